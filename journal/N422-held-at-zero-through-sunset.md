@@ -20,3 +20,5 @@ Two ways were not tried. Lifting the limit before each gate breaks the setpoint.
 
 Another independent tester found a second way into it, on real processes. A battery filled the export envelope at dawn, so the inverter was held at zero, and stayed there in full sun for all seven intervals seen.
 The home gave what it was scheduled, but from its battery. `though_a_battery_fills_the_envelope` shows it, and is expected to fail. No fix was tried: only room beyond the envelope, or a bid of sun that nobody has seen, would let the inverter climb without idling part of the envelope.
+
+Since changed: see [limits and measured bids](design/limits-and-measured-bids.md).

@@ -17,3 +17,5 @@ Models still run in the home's process, so one that crashes Python, or hangs in 
 
 **What is left.** The home keeps its lock during that second, so its adapters wait as long. An independent review found that the new test allowed this, and the first one did not.
 That is back, with its steps and limit unchanged, as `a_tick_that_begins_during_the_hang`, and is expected to fail. Left to try: call models outside the lock.
+
+Since changed: see [limits and measured bids](design/limits-and-measured-bids.md).

@@ -13,8 +13,10 @@ The machine sleeps for 35 s, and the relays open by themselves. On waking, the a
 The agent must decide at once, and the two cases need opposite things. After a suspension the pump is off, and must rest. After a clock is set it is running, and to stop it cuts its run short.
 The relays report nothing, so no choice is right in both. Clocks are set far more often, so the pump runs on.
 
-**Test.** `tests/findings/test_n504_a_pump_whose_agent_slept.py`. Its first case failed before, and the second is expected to fail. No real machine was put to sleep.
+**Test.** `tests/devices/test_sg_ready.py`. Its first case failed before, and the second is expected to fail. No real machine was put to sleep.
 
 **Cost.** None seen.
 
 **An independent attack** read the fix, and saw its test fail without it. It found nothing, and ran no real device.
+
+Since changed: see [limits and measured bids](design/limits-and-measured-bids.md).

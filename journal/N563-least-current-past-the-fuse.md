@@ -17,3 +17,5 @@ Status: partly fixed
 **What is left.** An envelope, "Charge now" and a hold that is cut still keep their limits only on average. A test that is expected to fail shows the first two. The rule was not tried on those: under an envelope below its least current, a car would never charge before it had to, and would then pass it by more.
 
 **Attacked** by an independent tester, who saw its test fail without the fix. A second car broke it: [N600](N600-a-car-behind-another.md).
+
+Since changed: see [limits and measured bids](design/limits-and-measured-bids.md).

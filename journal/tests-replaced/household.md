@@ -13,3 +13,5 @@ Bare names are in `tests/devices/test_measured_bids.py`, unless a file is given.
 | `test_n561_a_solar_plant_that_is_out_stays_at_zero_when_the_sun_comes` called a deleted method | As its name says | The same test, on the limit that the adapter is given |
 | `test_solar_is_limited_only_when_it_is_curtailed_and_remembers_its_sun`, `test_an_inverter_that_follows_the_sun_is_not_written_to` left it to the adapter to tell a curtailment | As their names say | The same tests, which now set the room that the household gives. `test_at_a_price_that_it_would_take_it_may_follow_the_sun` checks that room |
 | `test_charge_now_takes_only_the_room_that_is_left` gave a car 2.5 kW on an envelope of 2.5, by running it at 4.14 for part of the time | "Charge now" keeps the envelope | The same test: that car gets nothing, and one with 4.5 kW of room gets it all |
+| `test_n423_a_tick_that_begins_during_the_hang_is_over_in_a_second`, expected to fail, and not strict | A model that hangs does not hold up the adapters | `test_hanging_models.py`: `test_a_tick_that_begins_during_the_hang_is_over_before_it`, where the hang outlasts the test. The other three tests of a hang moved there unchanged |
+| `test_it_rests_after_a_sleep[0]`, expected to fail. With relays that report nothing, it has the inputs of `test_it_runs_on_if_the_clock_is_only_set_forward`, and needs the opposite | A pump whose relays opened by themselves rests | `test_sg_ready.py`: `test_after_a_leap_of_the_clock_relays_that_report_are_heard_first`, for both histories, and `test_a_pump_rests_if_its_relay_reports_that_it_has_opened`. The two cases that passed moved there unchanged |

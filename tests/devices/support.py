@@ -14,9 +14,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
 
+import aiomqtt
 import paho.mqtt.client as paho
 from ocpp.routing import after, on
 from ocpp.v16 import ChargePoint, call, call_result
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.reasoncodes import ReasonCode
 from websockets import WebSocketException
 from websockets.asyncio.client import connect
 from websockets.headers import build_authorization_basic
@@ -43,6 +46,25 @@ def mosquitto(folder: Path, port: int) -> Iterator[subprocess.Popen]:
             broker.kill()
 
 
+@contextlib.contextmanager
+def refusing(monkeypatch) -> Iterator[set[str]]:
+    """The topics to which our client's subscriptions are answered as a broker's refusal is.
+
+    Mosquitto's plain rules of access grant every subscription, and then send nothing.
+    """
+    topics, subscribe = set(), aiomqtt.Client.subscribe
+
+    async def unless_refused(client, topic):
+        return (
+            [ReasonCode(PacketTypes.SUBACK, identifier=0x80)]
+            if topic in topics
+            else await subscribe(client, topic)
+        )
+
+    monkeypatch.setattr(aiomqtt.Client, "subscribe", unless_refused)
+    yield topics
+
+
 def _select(readers: list, writers: list, _: list, timeout_s: float) -> tuple[list, list, list]:
     """In place of paho's `select`, which fails in a process that has over 1,024 files open."""
     with selectors.PollSelector() as selector:
@@ -58,7 +80,7 @@ paho.select = SimpleNamespace(select=_select)
 
 
 class MqttPeer:
-    """Hears everything on the broker, and repeats `readings` a few times a second."""
+    """Hears everything on the broker, and repeats `readings` (values or functions) a few times a second."""
 
     def __init__(self, port: int, readings: dict[str, object] | None = None) -> None:
         self.readings = dict(readings or {})
@@ -89,7 +111,7 @@ class MqttPeer:
     def _repeat(self) -> None:
         while not self._closed.wait(0.2):
             for topic, value in list(self.readings.items()):
-                self.client.publish(topic, str(value))
+                self.client.publish(topic, str(value() if callable(value) else value))
 
 
 class Wallbox:

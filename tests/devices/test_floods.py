@@ -204,7 +204,7 @@ def test_a_huge_mqtt_payload_is_nonsense_and_is_not_queued_whole(tmp_path, monke
     device = parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test")
     sizes = []
     monkeypatch.setattr(
-        "hushgrid.devices.adapters.sources.Source.value", lambda _, __, payload: sizes.append(len(payload))
+        "hushgrid.devices.adapters.sources.Source.read", lambda _, __, payload: sizes.append(len(payload))
     )
     with mosquitto(tmp_path, port), MqttPeer(port, {POWER: " " * MB + "1"}), running(device, port):
         assert eventually(lambda: sizes)[0] < MB / 8

@@ -158,6 +158,12 @@ def test_one_that_never_moves_is_turned_down_for_an_interval_to_find_out(make):
     assert worst_kw(home.run(CHEAP)) < 0.05
 
 
+def test_one_that_the_file_leaves_out_is_counted_once_from_its_second_step():
+    home = SimulatedHome(behind_meter=["car", "solar"], includes=["solar"], car=charger(), solar=inverter(2))
+    intervals = [interval for price in [DEAR, CHEAP] * 3 for interval in home.run(price)]
+    assert worst_kw(intervals[3:]) < 0.05 and 'includes = ["solar", "car"]' in home.shown("base")
+
+
 def test_a_house_that_only_looks_so_is_tried_once():
     home = SimulatedHome(5, it=charger(phases=1))
     intervals = home.run(CHEAP, 30)

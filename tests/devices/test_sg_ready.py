@@ -1,12 +1,15 @@
 """A heat pump that is only on or off, steered through two relays."""
 
+import asyncio
 import itertools
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from hushgrid.devices.adapters import mqtt
 from hushgrid.devices.adapters.port import Command
-from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.adapters.settings import MqttConfig, parse_device
 from hushgrid.devices.adapters.sg_ready import Relays
 from hushgrid.devices.models.model import Outlook, limits_kw
 from tests.devices.support import MqttPeer, mosquitto
@@ -71,6 +74,43 @@ def test_a_lapsed_command_opens_both_relays():
     assert relays.messages(320, 320) == {"one": "off", "two": "off"}
 
 
+def running_pump(**how):
+    """Switched on at time zero, and told so every ten seconds until 20."""
+    device = pump(**how)
+    relays = Relays(device.wiring.sg_ready, device.port)
+    device.port.command = Command(3, False, 3000, 3020)
+    for now_s in 0, 10, 20:
+        assert relays.messages(now_s, now_s)["two"] == "on"
+    return device.port, relays
+
+
+@pytest.mark.parametrize(
+    ("topic", "says", "then"), [("s2", b"OFF", "off"), ("s2", b"on", "on"), ("s1", b"off", "on")]
+)
+def test_a_pump_rests_if_its_relay_reports_that_it_has_opened(topic, says, then):
+    _, relays = running_pump(states=["s1", "s2"])
+    relays.hear(topic, says, 25)
+    assert [relays.messages(now_s, now_s)["two"] for now_s in (26, 620, 630)] == [then, then, "on"]
+
+
+@pytest.mark.parametrize(
+    ("says", "then"), [(b"off", "off"), (None, "on")], ids=["it slept", "the clock was set"]
+)
+def test_after_a_leap_of_the_clock_relays_that_report_are_heard_first(says, then):
+    _, relays = running_pump(states=["s1", "s2"])
+    assert relays.messages(20.1, 55) == {}
+    if says:
+        relays.hear("s2", says, 20.2)
+    assert relays.messages(24, 59)["two"] == then
+
+
+@pytest.mark.parametrize(("spare_kw", "then"), [(2.9, "off"), (3, "on")])
+def test_only_the_homes_limits_end_a_run_early(spare_kw, then):
+    port, relays = running_pump()
+    port.spare_kw, port.command = spare_kw, Command(0, True, 3000, 3020)
+    assert relays.messages(30, 30)["two"] == then
+
+
 def test_the_relays_are_switched_repeated_and_opened_over_mqtt(tmp_path, monkeypatch):
     monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.2)
     port = free_port()
@@ -86,3 +126,37 @@ def test_the_relays_are_switched_repeated_and_opened_over_mqtt(tmp_path, monkeyp
             device.port.command = None
         eventually(lambda: peer.last("two") == b"OFF")
         assert set(peer.heard["one"]) == {b"OFF"}
+
+
+def test_a_relays_report_comes_over_mqtt(tmp_path, monkeypatch):
+    monkeypatch.setattr("hushgrid.devices.adapters.sg_ready._REPORTS_WITHIN_S", 0)
+    port, device = free_port(), pump(states=["s1", "s2"])
+    with mosquitto(tmp_path, port), MqttPeer(port) as peer, running(device, port):
+        eventually(peer.client.is_connected)
+        device.port.command = command(3)
+        eventually(lambda: peer.last("two") == b"on")
+        peer.readings["s2"] = "off"
+        eventually(lambda: peer.last("two") == b"off" and device.port.latest("held") == -1)
+
+
+def is_on_after(monkeypatch, boot_clock_s, wall_s):
+    """It was on when all three clocks read zero. The monotonic one has stood still since."""
+    clock, device = mock.Mock(), pump()
+    monkeypatch.setattr(mqtt, "time", clock)
+    monkeypatch.setattr(mqtt, "uptime", clock.uptime)
+    bridge, states = mqtt.Bridge(MqttConfig(), [device], bytes), []
+    clock.monotonic.return_value = 0
+    device.port.command = Command(3, False, 300, 320)
+    for clock.uptime.return_value, clock.time.return_value in (0, 0), (boot_clock_s, wall_s):
+        asyncio.run(bridge._switch(mock.AsyncMock(), switched := {}))
+        states.append(switched["two"] == "on")
+    assert states[0]
+    return states[1]
+
+
+def test_it_rests_after_a_sleep(monkeypatch):
+    assert not is_on_after(monkeypatch, 35, 35)
+
+
+def test_it_runs_on_if_the_clock_is_only_set_forward(monkeypatch):
+    assert is_on_after(monkeypatch, 0, 35)

@@ -16,7 +16,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import MeterMqtt
 from hushgrid.services.coordinator.meter import MqttMeter
 from tests.console.support import Site
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import MqttPeer, mosquitto, refusing
 from tests.support import eventually, free_port
 
 
@@ -46,19 +46,19 @@ class Substation:
         self.site, self._port, self._peer = site, port, peer
         self.meters: list[MqttMeter] = []
 
-    def coordinator(self, period_s: float) -> Store:
+    def coordinator(self, period_s: float, **fields: str) -> Store:
         ledger = LedgerConfig(path=self.site.ledger_file)
         config, store = self.site.config, Store(self.site.ledger_file)
         posts = Posts(config, store, Signer.from_files(config))
         meter = MqttMeter(
-            MeterMqtt("meter", port=self._port), ledger, Timetable(period_s, time.time()), posts
+            MeterMqtt("meter", port=self._port, **fields), ledger, Timetable(period_s, time.time()), posts
         )
         self.meters.append(meter)
         meter.start()
         eventually(lambda: meter.problem is None)
         return store
 
-    def send(self, import_kw: float) -> None:
+    def send(self, import_kw: float | str) -> None:
         self._peer.client.publish("meter", str(import_kw))
 
     def await_posted(self, import_kw: float) -> None:
@@ -122,3 +122,36 @@ def test_what_came_during_a_pause_is_not_filed_under_a_later_record(substation: 
     time.sleep(0.5)
     eventually(lambda: substation.send(300) or (1, 300) in paused.written)
     assert set(paused.written) == {(0, 100), (1, 300)}
+
+
+def test_other_messages_on_its_topic_and_odd_fields_cost_no_reading(substation: Substation) -> None:
+    substation.coordinator(period_s=60, field="params.16.7.0")
+    for import_kw in 100, 200:
+        substation.send(f'{{"params": {{"hz": nan, "16.7.0": {import_kw}}}}}')
+        substation.send('{"params": {"energy": 5}}')
+        substation.await_posted(import_kw)
+
+
+def test_a_reading_that_was_taken_before_the_gate_or_before_another_is_dropped(
+    substation: Substation,
+) -> None:
+    store = substation.coordinator(period_s=6, field="kw", time_field="at")
+    taken_at = time.time()
+    substation.send(f'{{"kw": 1, "at": {taken_at - 600}}}')
+    eventually(lambda: substation.meters[0]._taken_at and substation.meters[0]._heard is None)
+    for import_kw, at in (100, taken_at), (2, taken_at - 0.001):
+        substation.send(f'{{"kw": {import_kw}, "at": {at}}}')
+    substation.await_posted(100)
+    substation.send(f'{{"kw": 200, "at": {time.time()}}}')
+    substation.await_posted(200)
+    assert [import_kw for _, import_kw in store.written] == [100, 200]
+
+
+def test_a_subscription_that_is_refused_is_a_problem(substation: Substation, monkeypatch) -> None:
+    substation.coordinator(period_s=60)
+    with refusing(monkeypatch) as refused:
+        refused.add("meter")
+        substation.send(100)
+        eventually(lambda: "refuses a subscription to meter" in (substation.meters[0].problem or ""))
+        refused.clear()
+        eventually(lambda: substation.meters[0].problem is None)

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import os
 import ssl
+import sys
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -42,6 +43,7 @@ from hushgrid.transport.enrolment import Visit
 from hushgrid.transport.nats import trusting
 
 _BEACON_WITHIN_S = 2 * BEACON_EVERY_S
+_SAY_INCLUDES = 'Then write includes = ["car"] under [devices.base], or the agent will find it out.'
 _AGAIN = "Run the same command again later"
 
 
@@ -60,6 +62,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOST[:PORT[/UNIT]]",
         help="a battery or an inverter",
     )
+    add(
+        "--meter-includes",
+        nargs="*",
+        metavar="DEVICE",
+        help="the devices that the house's meter also measures, such as car (default: ask or find out)",
+    )
     add("--page", nargs="?", const="0.0.0.0:8480", metavar="HOST:PORT", help="serve the home's own page")
     add("--wait-s", type=float, default=60.0, help="for the board's answer (default %(default)g)")
 
@@ -67,7 +75,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     invitation, folder = _read_invitation(arguments.invitation), arguments.dir
     had_file = os.path.exists(folder / HOME_FILE)  # noqa: PTH110, which raises if the folder is another's
-    home_file = "" if had_file else first_file(arguments.sunspec, arguments.page)
+    ask_includes = partial(_ask_includes, arguments.meter_includes)
+    home_file = "" if had_file else first_file(arguments.sunspec, arguments.page, ask_includes)
     try:
         with _own_folder(folder):
             _refuse_anothers_folder(folder, invitation)
@@ -86,10 +95,28 @@ def main(arguments: argparse.Namespace) -> int:
         print(f"Kept {folder / HOME_FILE} as it was.")
     elif not arguments.sunspec:
         print(f"Describe your devices in {folder / HOME_FILE}. So far it expects only a meter, over MQTT.")
+    if "[devices.base" in home_file and "includes" not in home_file:
+        print(f"Does the meter also measure a car or another listed device? {_SAY_INCLUDES}")
     if arguments.page and not had_file:
         print(f"The page's password is in {folder / HOME_FILE}.")
     print(f"Start: hushgrid home {folder / HOME_FILE}")
     return 0
+
+
+def _ask_includes(given: list[str] | None, found: list[str], has_a_meter: bool) -> list[str] | None:
+    """None leaves it to the agent. Only somebody at a terminal is asked."""
+    if given is not None or not sys.stdin.isatty():
+        return given
+    if not has_a_meter:
+        print("Skip this unless a meter for the house reports over MQTT.")
+    print(
+        f"Which devices does the house's meter also measure, such as {' '.join(found or ['car', 'battery'])}?"
+    )
+    try:
+        names = input("Their names, or `none`, or Enter to skip: ").lower().replace(",", " ").split()
+    except EOFError:
+        return None
+    return [] if names == ["none"] else names or None
 
 
 def _refuse_anothers_folder(folder: Path, invitation: Invitation) -> None:

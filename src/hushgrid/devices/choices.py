@@ -20,6 +20,7 @@ from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
+from hushgrid.devices.adapters.plausible import doubts
 from hushgrid.devices.adapters.settings import Device
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -156,7 +157,9 @@ class Choices:
         port = self._devices[name].port
         note = f"departure {departure}"
         noted_at = port.kept.get(note, math.inf)
-        port.kept = {key: value for key, value in port.kept.items() if not key.startswith("departure ")}
+        for key in list(port.kept):  # in place, since other threads keep other keys
+            if key.startswith("departure "):
+                del port.kept[key]
         if departure is None:
             port.given = {}
             return
@@ -199,6 +202,9 @@ class Choices:
                 )
             except msgspec.ValidationError as error:
                 raise BadInput(f"{name}: {self._in_labels(str(error))}") from error
+            for doubt in doubts(models[name]):
+                if doubt.is_sure:
+                    raise BadInput(f"{name}: {self._in_labels(doubt.text)}")
         return models
 
     def _in_labels(self, message: str) -> str:

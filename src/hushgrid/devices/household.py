@@ -51,6 +51,7 @@ GRACE_S = 20.0
 _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
+_BUSY_S = 0.25
 _MAX_BIDS_KEPT = 8
 _FUSE_SHARE_TO_PLAN_ON = 0.6
 """The rest is for the load that nobody steers."""
@@ -192,26 +193,18 @@ class Household:
             self._take_up(self._resuming_kw)
             self._command()
 
-    def tick(self) -> None:
-        """Call often, to keep the limits between gates, and to stand in for a gate that does not come."""
-        with self._lock:
-            self._count_sleep(anew=self._hosts_offset_s == math.inf)
-            for meter in self._bidder.meters.values():
-                meter.watch()
-            is_held = not self._is_fresh()
-            if self._bid_left_s() < -_GATE_OVERDUE_S:
-                self._rebid()
-                self._command()
-            elif is_held and self._resuming_kw is None and self._models != self._present_models():
-                self._make_bids(is_new_interval=False)
-                self._command()
-            elif is_held and any(map(_is_commanded_afresh, self._devices)):
-                self._command()
-            elif self._resuming_kw:
-                self._take_up(self._resuming_kw)
-            if self._guard.measure(self._wanted_kw, self._envelope(), self._now()) | self._probe_the_sun():
-                self._steer(renews=False)
-            self._warn_of_late_cars()
+    def tick(self) -> bool:
+        """Call often, to keep the limits between gates, and to stand in for a gate that does not come.
+
+        Returns False, and does nothing, while a bid is held up by an owner's model. So should its caller.
+        """
+        if not self._lock.acquire(timeout=_BUSY_S):
+            return False
+        try:
+            self._tick()
+        finally:
+            self._lock.release()
+        return True
 
     def release(self) -> None:
         """Hand every device back to its own default, until the next setpoint."""
@@ -246,6 +239,25 @@ class Household:
                     model, reading = device.port.model, device.port.reading()
                     plans[device.name] = device.planning.run(model, partial(plan_kw, model, reading, outlook))
         return outlook, plans
+
+    def _tick(self) -> None:
+        self._count_sleep(anew=self._hosts_offset_s == math.inf)
+        for meter in self._bidder.meters.values():
+            meter.watch()
+        is_held = not self._is_fresh()
+        if self._bid_left_s() < -_GATE_OVERDUE_S:
+            self._rebid()
+            self._command()
+        elif is_held and self._resuming_kw is None and self._models != self._present_models():
+            self._make_bids(is_new_interval=False)
+            self._command()
+        elif is_held and any(map(_is_commanded_afresh, self._devices)):
+            self._command()
+        elif self._resuming_kw:
+            self._take_up(self._resuming_kw)
+        if self._guard.measure(self._wanted_kw, self._envelope(), self._now()) | self._probe_the_sun():
+            self._steer(renews=False)
+        self._warn_of_late_cars()
 
     def _count_sleep(self, anew: bool) -> None:
         """The order of the readings is such that being held up between two never counts."""

@@ -4,8 +4,8 @@ The meter is bid at the *rest*: its reading, less those devices' powers. Their r
 than its own, so a device that has just moved may be anywhere in a span. The rest is then the value that fits
 that span and is nearest to the rest at the last *steady moment*, when no device was moving.
 
-If the home's file does not say which devices the meter includes, steady moments are compared. A device that
-has moved between two is included if the meter has moved with it, and is not if the meter has stood still.
+The home's file need not say which devices the meter includes, since steady moments are compared. A device
+that has moved between two gains a vote if the meter has moved with it, and loses one if it has stood still.
 """
 
 import logging
@@ -43,23 +43,31 @@ class _Moment(NamedTuple):
 
 
 class Meter:
-    def __init__(self, own: Appliance, devices: Sequence[Appliance], finds_out: bool, lag_s: float) -> None:
-        """It includes all `devices`, unless it `finds_out` which. A reading may lag by `lag_s`."""
-        self._own, self._devices, self._finds_out, self._lag_s = own, devices, finds_out, lag_s
+    def __init__(
+        self, own: Appliance, listed: Sequence[Appliance] | None, others: Sequence[Appliance], lag_s: float
+    ) -> None:
+        """It includes the devices that its file has `listed`, and finds out which of the `others` it does."""
+        self._own, self._listed, self._others, self._lag_s = own, listed or (), others, lag_s
+        self._is_described = listed is not None
+        """The owner has said what it includes, so one step is not enough to show that there is more."""
         self._steady: _Moment | None = None
         self._watched_through = -math.inf
         self._intervals = 0
 
     @property
     def included(self) -> list[Appliance]:
-        return [each for each in self._devices if not self._finds_out or each.port.kept.get(_VOTES, 0) > 0]
+        return [*self._listed, *self._found]
+
+    @property
+    def _found(self) -> list[Appliance]:
+        return [device for device in self._others if device.port.kept.get(_VOTES, 0) > self._is_described]
 
     @property
     def finding(self) -> str | None:
         """For its owner."""
-        if not (self._finds_out and (names := [device.name for device in self.included])):
+        if not (names := [device.name for device in self._found]):
             return None
-        listed = ", ".join(f'"{name}"' for name in names)
+        listed = ", ".join(f'"{device.name}"' for device in self.included)
         return (
             f"this meter moves with {' and '.join(names)}, so that is taken off it, and counted once. "
             f"If that is right, write includes = [{listed}] under [devices.{self._own.name}]"
@@ -75,7 +83,7 @@ class Meter:
         if (steady := self._steady) and all(device in steady.devices_kw for device in included):
             likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
             for device, steady_kw in steady.devices_kw.items():
-                if self._finds_out and not device.port.kept.get(_VOTES):
+                if device in self._others and not self._is_described and not device.port.kept.get(_VOTES):
                     low_kw, high_kw = self._span_kw(device, sample.at)
                     spans_kw.append((min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)))
         least_kw = sample.value - sum(high_kw for _, high_kw in spans_kw)
@@ -83,7 +91,9 @@ class Meter:
 
     def watch(self) -> None:
         """Call often. It looks at each of the meter's readings, once the devices have reported after it."""
-        devices = [device for device in self._devices if device.port.latest("power_kw") is not None]
+        devices = [
+            device for device in (*self._listed, *self._others) if device.port.latest("power_kw") is not None
+        ]
         if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
             return
         for sample in self._own.port.powers.after(self._watched_through):
@@ -91,7 +101,7 @@ class Meter:
                 break
             self._watched_through = sample.at
             if moment := self._moment(sample, devices):
-                if self._finds_out and self._steady and moment.at - self._steady.at < _LONGEST_STEP_S:
+                if self._steady and moment.at - self._steady.at < _LONGEST_STEP_S:
                     self._compare(self._steady, moment)
                 self._steady = moment
 
@@ -100,10 +110,9 @@ class Meter:
 
         That is one that has never moved, though the meter's reading looks as if it held the device's.
         """
-        meter_kw = self._own.port.latest("power_kw")
-        if not self._finds_out or meter_kw is None:
+        if self._is_described or self._own.port.latest("power_kw") is None:
             return None
-        doubted = [device for device in self._devices if _may_be_hidden(device, self.rest_kw())]
+        doubted = [device for device in self._others if _may_be_hidden(device, self.rest_kw())]
         self._intervals += bool(doubted)
         turn, place = divmod(self._intervals - _FIRST_TRIAL, _TRIAL_EVERY)
         return doubted[turn % len(doubted)] if doubted and place == 0 else None
@@ -136,7 +145,7 @@ class Meter:
         steps_kw = {device: after.devices_kw[device] - before.devices_kw[device] for device in both}
         for device, is_included in _votes(after.meter_kw - before.meter_kw, steps_kw).items():
             may_cover = isinstance(device.port.model, Battery) and not device.commands(before.at, after.at)
-            if is_included or not may_cover:
+            if device in self._others and (is_included or not may_cover):
                 votes = device.port.kept.get(_VOTES, 0.0) + (1 if is_included else -1)
                 device.port.kept[_VOTES] = min(max(votes, -_SUREST), _SUREST)
         if self.finding != finding:
@@ -151,12 +160,13 @@ def meters_of(
     """`includes` is what the home's file says. Only `base`, or else the first meter, finds out."""
     by_name = {device.name: device for device in devices}
     owns = sorted((device for device in devices if device.is_meter), key=lambda own: own.name != "base")
-    meters = {
-        own: Meter(own, [by_name[name] for name in includes.get(own.name, ())], False, lag_s) for own in owns
-    }
-    if owns and owns[0].name not in includes:
-        taken = {owns[0].name, *(name for names in includes.values() for name in names)}
-        meters[owns[0]] = Meter(owns[0], [each for each in devices if each.name not in taken], True, lag_s)
+    taken = {name for names in includes.values() for name in names}
+    meters = {}
+    for own in owns:
+        listed = [by_name[name] for name in includes[own.name]] if own.name in includes else None
+        finds_out = own is owns[0] and own.name not in taken
+        others = [each for each in devices if finds_out and each is not own and each.name not in taken]
+        meters[own] = Meter(own, listed, others, lag_s)
     return meters
 
 

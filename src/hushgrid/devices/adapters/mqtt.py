@@ -1,11 +1,12 @@
 """Readings in and setpoints out, over the home's own MQTT broker. docs/home.md lists the topics.
 
 Rules:
-- Retained readings are ignored, because their age is unknown. Setpoints are never retained, because they
+- A retained reading is ignored unless it says when it was taken. Setpoints are never retained, because they
   would outlive us; they are repeated instead, for a device that has just connected.
 - Readings that may have waited through a pause, ours or the broker's, are dated from its start.
 - Retained commands are ignored too, or an old one would undo its owner's later choice at each restart.
 - Every setpoint says when it lapses, and our last will marks us offline.
+- A subscription that the broker refuses is reported, and asked for again until it is granted.
 - Without the broker we keep dialling, and its devices simply fall silent.
 """
 
@@ -25,9 +26,10 @@ from hushgrid.devices.adapters.discovery import announcements, command_topic
 from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import Device, MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
-from hushgrid.devices.adapters.sources import MAX_PAYLOAD_BYTES, Source
+from hushgrid.devices.adapters.sources import Source
 from hushgrid.devices.choices import Choices
 from hushgrid.system.errors import BadInput
+from hushgrid.system.mqtt_readings import MAX_PAYLOAD_BYTES, refusal, subscribe
 
 _REDIAL_S = 2.0
 _REPEAT_S = 10.0
@@ -109,7 +111,7 @@ class Bridge:
         tls: ssl.SSLContext | None = None,
         choices: Choices | None = None,
     ) -> None:
-        self.problem: str | None = "not connected yet"
+        self.problem: str | None = "no MQTT broker: not connected yet"
         self._config, self._status, self._tls = config, status, tls
         self._choices = choices
         controls = list(choices.controls.values()) if choices else []
@@ -117,6 +119,8 @@ class Bridge:
         self._announcements = announcements(config, [device.name for device in devices], controls)
         self._ports = {device.name: device.port for device in devices if device.wiring.steered_over_mqtt}
         self._relays = [Relays(wired, device.port) for device in devices if (wired := device.wiring.sg_ready)]
+        self._relay_states = {topic: relays for relays in self._relays for topic in relays.state_topics}
+        self._timeless: set[Source] = set()
         self._listeners: dict[str, list[tuple[Port, str, Source]]] = {}
         for device in devices:
             for reading, source in (*device.sources, *_own_sources(config, device)):
@@ -130,14 +134,17 @@ class Bridge:
                 async with client:
                     await self._serve(client, stop)
             except* aiomqtt.MqttError as errors:
-                problem = f"{self._config.host}:{self._config.port}: {errors.exceptions[0]}"
-                if problem != self.problem:
-                    log.warning("no MQTT broker at %s", problem)
-                self.problem = problem
+                problem = f"no MQTT broker: {self._config.host}:{self._config.port}: {errors.exceptions[0]}"
+                self._complain(problem)
             finally:
                 client.hang_up()
             with suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), _REDIAL_S)
+
+    def _complain(self, problem: str | None) -> None:
+        if problem and problem != self.problem:
+            log.warning("%s", problem)
+        self.problem = problem
 
     def _client(self) -> _Client:
         config = self._config
@@ -158,28 +165,45 @@ class Bridge:
     async def _serve(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
         availability = f"{self._config.prefix}/availability"
         backlog = _Backlog()
-        for topic in (*self._listeners, *self._controls):
-            await client.subscribe(topic)
+        refused = await subscribe(client, (*self._listeners, *self._controls, *self._relay_states))
         for topic, announcement in self._announcements.items():
             await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
         await client.publish(availability, "online", qos=1, retain=True)
-        self.problem = None
+        self._complain(refusal(refused) if refused else None)
         async with asyncio.TaskGroup() as tasks:
             listening = tasks.create_task(self._listen(client, backlog))
+            asking = tasks.create_task(self._ask_again(client, refused))
             await self._speak(client, backlog, stop)
             listening.cancel()
+            asking.cancel()
         await client.publish(availability, "offline", qos=1, retain=True)
+
+    async def _ask_again(self, client: aiomqtt.Client, refused: list[str]) -> None:
+        while refused:
+            await asyncio.sleep(_REPEAT_S)
+            refused = await subscribe(client, refused)
+            self._complain(refusal(refused) if refused else None)
 
     async def _listen(self, client: aiomqtt.Client, backlog: _Backlog) -> None:
         async for message in client.messages:
             age_s = backlog.take()
-            if message.retain:
-                continue
             for port, reading, source in self._listeners.get(message.topic.value, ()):
-                if (value := source.value(reading, message.payload)) is not None:
-                    port.report(reading, value, age_s)
-            if key := self._controls.get(message.topic.value):
+                if (heard := source.read(reading, message.payload)) is None:
+                    continue
+                if heard.taken_at is not None:
+                    port.report_if_newer(reading, heard.value, max(age_s, time.time() - heard.taken_at))
+                elif not message.retain:
+                    port.report(reading, heard.value, age_s)
+                    self._miss_the_time(source)
+            if relays := self._relay_states.get(message.topic.value):
+                relays.hear(message.topic.value, message.payload, uptime())
+            if not message.retain and (key := self._controls.get(message.topic.value)):
                 await self._choose(client, key, message.payload.decode(errors="replace"))
+
+    def _miss_the_time(self, source: Source) -> None:
+        if source.time and source not in self._timeless:
+            self._timeless.add(source)
+            log.warning("%s has no time at %s, so its readings count as new", source.topic, source.time)
 
     async def _choose(self, client: aiomqtt.Client, key: str, text: str) -> None:
         assert self._choices

@@ -154,6 +154,12 @@ class Port:
                     "available_kw", self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at), age_s
                 )
 
+    def report_if_newer(self, name: str, value: float, age_s: float) -> None:
+        """For a reading that says when it was taken. A broker may bring it after a later one."""
+        last = self._samples.get(name)
+        if last is None or self._now() - age_s > last.at - _CLOCK_NOISE_S:
+            self.report(name, value, age_s)
+
     @property
     def most_given_kw(self) -> float:
         """The limit that an inverter is to keep. Infinite if it may give all that it can."""

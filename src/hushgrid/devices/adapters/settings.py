@@ -1,16 +1,19 @@
 """The tables of a home's TOML file that describe its devices and how to reach them."""
 
 import datetime
+import logging
 import pkgutil
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
 
+from hushgrid.devices.adapters.plausible import Doubt, doubts
 from hushgrid.devices.adapters.port import Port
-from hushgrid.devices.adapters.sources import PRESETS, Source, Topic
+from hushgrid.devices.adapters.sources import PRESETS, Source
 from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
@@ -21,6 +24,7 @@ from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.system.errors import BadInput
+from hushgrid.system.mqtt_readings import Topic
 
 KINDS: dict[str, type[Model]] = {
     "base": BaseLoad,
@@ -31,6 +35,8 @@ KINDS: dict[str, type[Model]] = {
     "solar": Solar,
 }
 _NAME = r"^[A-Za-z0-9_-]{1,48}\Z"
+
+log = logging.getLogger(__name__)
 
 Name = Annotated[str, msgspec.Meta(pattern=_NAME)]
 PortNumber = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -95,6 +101,8 @@ class SgReadyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The command topics of the relays on its first and second contacts."""
     closed: str = "on"
     open: str = "off"
+    states: tuple[Topic, Topic] | None = None
+    """Where the relays report their state, as `closed` or `open`, if they do."""
     on_state: Literal[3, 4] = 3
     off_state: Literal[1, 2] = 2
 
@@ -115,7 +123,7 @@ class Wiring(msgspec.Struct, frozen=True):
     sunspec: SunSpecConfig | None = None
     sg_ready: SgReadyConfig | None = None
     includes: tuple[Name, ...] | None = None
-    """Of a meter: the listed devices that it also measures. With None, the agent finds that out."""
+    """Of a meter: the listed devices that it also measures."""
 
     @property
     def steered_over_mqtt(self) -> bool:
@@ -135,9 +143,13 @@ class Device:
         return self.wiring.steered_over_mqtt or bool(self.sources)
 
 
+def is_a_name(text: str) -> bool:
+    return re.match(_NAME, text) is not None
+
+
 def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
     """Raises `BadInput`, starting with `where`."""
-    if not re.match(_NAME, name):
+    if not is_a_name(name):
         raise BadInput(f"{where}: name it with up to 48 letters, digits, - and _")
     table = {"kind": name} | table
     settings = {key: value for key, value in table.items() if key not in Wiring.__struct_fields__}
@@ -148,6 +160,7 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
         model: Model = msgspec.convert(settings, SwitchedHeatPump if wiring.sg_ready else model_class)
     except msgspec.ValidationError as error:
         raise BadInput(f"{where}: {error}") from error
+    report(doubts(model), where)
     readings = model.readings()
     if "power_kw" not in readings:
         raise BadInput(f"{where}: the readings of {wiring.kind} must include power_kw")
@@ -163,9 +176,21 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
     if wiring.includes is not None and not isinstance(model, BaseLoad):
         raise BadInput(f'{where}: only a meter, of kind = "base", can have includes')
     port = Port(model, wiring.silent_after_s, wiring.fallback_kw)
+    if abs(wiring.fallback_kw) > (most_kw := max(map(abs, port.ranges["power_kw"]))):
+        raise BadInput(
+            f"{where}: fallback_kw is beyond the {most_kw:g} kW that it could show. Is it in watts?"
+        )
     if isinstance(model, Solar) and wiring.sunspec and "available_kw" not in wiring.topics:
         port.sun = Sunlight()
     return Device(name, wiring, port, sources)
+
+
+def report(found: Iterable[Doubt], where: str) -> None:
+    """Raises `BadInput` for a setting that can't be right, and warns of one that may be wrong."""
+    for doubt in found:
+        if doubt.is_sure:
+            raise BadInput(f"{where}: {doubt.text}")
+        log.warning("%s: %s", where, doubt.text)
 
 
 def _check_kind(wiring: Wiring, where: str) -> None:

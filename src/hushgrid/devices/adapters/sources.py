@@ -1,13 +1,10 @@
 """Where a reading comes from over MQTT, and how to turn what is published there into our unit and sign."""
 
-import math
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
-MAX_PAYLOAD_BYTES = 1 << 16
-
-Topic = Annotated[str, msgspec.Meta(pattern=r"^[^#+\x00-\x1f]{1,256}\Z")]
+from hushgrid.system.mqtt_readings import FieldPath, Heard, Topic, read
 
 UNITS: dict[str, dict[str, tuple[float, float]]] = {
     "kw": {"W": (1e-3, 0), "kW": (1, 0), "MW": (1e3, 0)},
@@ -24,8 +21,9 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     topic: Topic
     unit: str | None = None
     sign: Literal[1, -1] = 1
-    path: Annotated[str, msgspec.Meta(min_length=1, max_length=256)] | None = None
-    """Keys and list positions in a JSON message, with dots between."""
+    path: FieldPath | None = None
+    time: FieldPath | None = None
+    """Where the message says when the reading was taken."""
 
     def check(self, reading: str) -> None:
         """Raises `ValueError`."""
@@ -36,19 +34,12 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.unit is not None and self.unit not in units:
             raise ValueError(f"its unit must be {' or '.join(units) or 'left out'}, not {self.unit}")
 
-    def value(self, reading: str, payload: bytes) -> float | None:
-        """NaN if it is not a number. None if `path` is not in it."""
-        if len(payload) > MAX_PAYLOAD_BYTES:
-            return math.nan
-        try:
-            found = payload if self.path is None else _at(self.path, msgspec.json.decode(payload))
-            number = math.nan if isinstance(found, bool) else float(found)  # type: ignore[arg-type]
-        except LookupError:
+    def read(self, reading: str, payload: bytes) -> Heard | None:
+        """In our unit and sign. None if the message is about something else."""
+        if (heard := read(payload, self.path, self.time)) is None:
             return None
-        except (ValueError, TypeError, OverflowError, RecursionError, msgspec.DecodeError):
-            return math.nan
         factor, offset = UNITS[_quantity(reading)][self.unit] if self.unit else (1, 0)
-        return self.sign * number * factor + offset
+        return heard._replace(value=self.sign * heard.value * factor + offset)
 
 
 PRESETS: dict[str, dict[str, list[tuple[str, Source]]]] = {
@@ -70,14 +61,3 @@ PRESETS: dict[str, dict[str, list[tuple[str, Source]]]] = {
 
 def _quantity(reading: str) -> str:
     return reading.rpartition("_")[2]
-
-
-def _at(path: str, found: object) -> object:
-    for key in path.split("."):
-        if isinstance(found, dict):
-            found = found[key]
-        elif isinstance(found, list):
-            found = found[int(key)]
-        else:
-            raise TypeError("neither an object nor a list")
-    return found

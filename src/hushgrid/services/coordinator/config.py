@@ -30,6 +30,8 @@ class MeterMqtt(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Connect over TLS, and trust this authority."""
     field: str | None = None
     """If the payload is a JSON object: the keys that lead to the number, with dots between."""
+    time_field: str | None = None
+    """The same for the time at which the reading was taken, if the message has that."""
     kw_per_unit: float = 1.0
     """0.001 for watts. Negative if the meter counts export as positive."""
 

@@ -1,16 +1,16 @@
 """The grid connection's meter: posting its readings for the leader, and hearing them over MQTT.
 
 A reading is filed under the record that is in force when it comes, and the last one before a gate counts.
-Every coordinator listens and posts, so that none is lost while the lead changes. A message carries no time,
+Every coordinator listens and posts, so that none is lost while the lead changes. Few messages carry a time,
 so these rules keep an old reading from replacing a newer one:
 - A coordinator looks at what is posted, and then waits for a round trip to the broker. By then it has heard
   whatever another had posted. It posts the newest that it has heard, unless another has posted since.
 - After a pause it can't tell under which record the waiting messages came, so it drops them and dials again.
+- A message that does carry its time is dropped if it is from before the gate of the record in force.
 """
 
 import asyncio
 import logging
-import math
 import ssl
 import threading
 import time
@@ -27,6 +27,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.services.coordinator.config import MeterMqtt
 from hushgrid.system.errors import BadInput
+from hushgrid.system.mqtt_readings import Heard, read, refusal, subscribe
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +35,6 @@ _REDIAL_S = 2.0
 _KEEPALIVE_S = 20
 _TICK_S = 0.05
 _LEAST_PAUSE_S = 2.0
-_MOST_BYTES = 1 << 16
 _POSTS_A_PERIOD = 60
 
 
@@ -59,17 +59,6 @@ def _same(one: Reading | None, other: Reading | None) -> bool:
     return msgspec.msgpack.encode(one) == msgspec.msgpack.encode(other)
 
 
-def reading_kw(payload: bytes, config: MeterMqtt) -> float:
-    """NaN, which is absurd, unless the payload holds a number where the config says."""
-    try:
-        value = msgspec.json.decode(payload[:_MOST_BYTES])
-        for key in config.field.split(".") if config.field else ():
-            value = value[key]
-        return math.nan if isinstance(value, bool) else float(value) * config.kw_per_unit
-    except (msgspec.DecodeError, LookupError, TypeError, ValueError, OverflowError, RecursionError):
-        return math.nan
-
-
 class MqttMeter:
     def __init__(self, config: MeterMqtt, ledger: LedgerConfig, timetable: Timetable, posts: Posts) -> None:
         self.problem: str | None = "not connected yet"
@@ -81,8 +70,10 @@ class MqttMeter:
         self._gap_s = (timetable.period_s or 0.0) / _POSTS_A_PERIOD
         self._posted: tuple[int, float] | None = None
         """The interval of the last reading that it posted, and when."""
-        self._heard: tuple[bytes, float] | None = None
-        """The newest payload and when it was heard, until it is filed under an interval."""
+        self._heard: tuple[Heard, float] | None = None
+        """The newest reading and when it was heard, until it is filed under an interval."""
+        self._taken_at = 0.0
+        """Of the newest reading that said when it was taken."""
         self._filed: Reading | None = None
         """The newest reading, until it is posted."""
         self._pause_s = max(_LEAST_PAUSE_S, self._gap_s)
@@ -102,7 +93,7 @@ class MqttMeter:
             try:
                 async with self._client() as client:
                     self._awake_at = time.monotonic()
-                    await client.subscribe(config.topic)
+                    await self._subscribe(client)
                     self.problem = None
                     await self._relay(client)
             except _Paused:
@@ -110,9 +101,13 @@ class MqttMeter:
                 continue
             except aiomqtt.MqttError as error:
                 if self.problem != (problem := f"{config.host}:{config.port}: {error}"):
-                    log.warning("the meter's MQTT broker can't be reached at %s", problem)
+                    log.warning("the meter's MQTT broker can't be used at %s", problem)
                 self.problem = problem
             await asyncio.sleep(_REDIAL_S)
+
+    async def _subscribe(self, client: aiomqtt.Client) -> None:
+        if refused := await subscribe(client, [self._config.topic]):
+            raise aiomqtt.MqttError(refusal(refused))
 
     def _client(self) -> aiomqtt.Client:
         config, hear = self._config, self._hear
@@ -134,8 +129,12 @@ class MqttMeter:
         )
 
     def _hear(self, message: aiomqtt.Message) -> None:
-        if not message.retain:  # its age is unknown
-            self._heard = message.payload, time.monotonic()
+        if message.retain:  # it has waited for who knows how long, and comes again with each round trip
+            return
+        heard = read(message.payload, self._config.field or None, self._config.time_field)
+        if heard is not None and not (heard.taken_at is not None and heard.taken_at < self._taken_at):
+            self._heard = heard, time.monotonic()
+            self._taken_at = min(heard.taken_at or self._taken_at, time.time())
 
     async def _relay(self, client: aiomqtt.Client) -> None:
         disconnected = asyncio.ensure_future(anext(client.messages))  # since nothing is ever queued
@@ -155,7 +154,7 @@ class MqttMeter:
         if (reading := self._newest()) is None or not self._is_due(reading):
             return
         seen = self._posts.read().reading
-        await client.subscribe(self._config.topic)  # the round trip
+        await self._subscribe(client)  # the round trip
         if (reading := self._newest()) and replace_reading(self._posts, seen, reading):
             self._posted = reading.interval, time.monotonic()
             self._filed = None
@@ -164,11 +163,15 @@ class MqttMeter:
         """The reading that waits to be posted. Raises `_Paused`."""
         self._check_for_a_pause()
         if self._heard is not None:
-            payload, heard_at = self._heard
+            heard, heard_at = self._heard
             self._filed = None
             interval = interval_in_force(self._reader)
-            if time.monotonic() <= heard_at + self._pause_s:  # or the ledger was away, and may have moved on
-                self._filed = Reading(interval, reading_kw(payload, self._config), came_at=time.time())
+            has_waited = time.monotonic() > heard_at + self._pause_s  # the ledger may have moved on meanwhile
+            is_old = heard.taken_at is not None and heard.taken_at < (
+                self._timetable.gate_at(interval) or 0.0
+            )
+            if not (has_waited or is_old):
+                self._filed = Reading(interval, heard.value * self._config.kw_per_unit, came_at=time.time())
             self._heard = None
         return self._filed
 

@@ -7,7 +7,8 @@ from typing import Annotated, Any
 
 import msgspec
 
-from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device
+from hushgrid.devices.adapters.plausible import of_a_fuse
+from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
@@ -62,6 +63,7 @@ class HomeConfig:
 def load_home(path: Path) -> HomeConfig:
     file = load_table(path, _HomeFile)
     devices = [parse_device(name, table, f"{path}: [devices.{name}]") for name, table in file.devices.items()]
+    report(of_a_fuse(file.main_fuse_kw), str(path))
     charger_ids = set()
     addresses = set()
     for device in devices:

@@ -1,14 +1,14 @@
 """The `home.toml` that `hushgrid join` writes."""
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 import tomli_w
 
-from hushgrid.devices.adapters.settings import SunSpecConfig
+from hushgrid.devices.adapters.settings import SunSpecConfig, is_a_name
 from hushgrid.devices.adapters.sunspec import describe
 from hushgrid.services.home.config import PageConfig
 from hushgrid.system.errors import BadInput
@@ -19,8 +19,11 @@ HOME_FILE = "home.toml"
 _HEADING = "# docs/home.md says what else a home can have. Keep this file private.\n"
 _PASSWORD_BYTES = 12
 
+AskIncludes = Callable[[list[str], bool], list[str] | None]
+"""From the devices that were found, and whether the home is known to have a meter: those that it includes."""
 
-def first_file(sunspec: Sequence[str], page: str | None) -> str:
+
+def first_file(sunspec: Sequence[str], page: str | None, ask_includes: AskIncludes) -> str:
     """Each SunSpec device is asked what it is. With none, the home has a meter on a local MQTT broker."""
     tables: dict[str, Any] = {"host": CONFIG_FILE}
     if page is not None:
@@ -34,9 +37,19 @@ def first_file(sunspec: Sequence[str], page: str | None) -> str:
         for device in describe(config_of_one):
             kind = device["kind"]
             devices[f"{kind}_{len(devices) + 1}" if kind in devices else kind] = device
-    if not devices:
-        tables["mqtt"] = {"host": "127.0.0.1"}
-    return _HEADING + tomli_w.dumps(tables | {"devices": devices or {"base": {}}})
+    found = [name for name, device in devices.items() if device["kind"] != "base"]
+    includes = ask_includes(found, "base" in devices or not devices)
+    if "base" in devices:  # a SunSpec meter is at the connection to the grid
+        includes = found + (includes or [])
+    elif includes is not None or not devices:
+        tables["mqtt"], devices["base"] = {"host": "127.0.0.1"}, {}
+    if includes is not None:
+        if "base" in includes or not all(map(is_a_name, includes)):
+            raise BadInput(
+                f"the meter can include devices such as car or battery, not {' '.join(includes)!r}"
+            )
+        devices["base"]["includes"] = list(dict.fromkeys(includes))
+    return _HEADING + tomli_w.dumps(tables | {"devices": devices})
 
 
 def _parse_sunspec(text: str) -> SunSpecConfig:

@@ -225,7 +225,8 @@ class _Home:
 
     def _tick(self) -> bytes:
         self._choices.tick(self.world.wall())
-        self._household.tick()
+        if not self._household.tick():
+            return msgspec.json.encode(self._status)
         self._status = status = self._summing_up(self._present_status())
         encoded = msgspec.json.encode(status)
         with contextlib.suppress(OSError):  # a full disk or a closed terminal must not stop the devices

@@ -73,7 +73,7 @@ def warnings(status: HomeStatus) -> list[str]:
     if status.choices_problem and status.choices_problem != status.reason:
         found.append(status.choices_problem)
     if status.broker_problem:
-        found.append(f"no MQTT broker: {status.broker_problem}")
+        found.append(status.broker_problem)
     return found
 
 
