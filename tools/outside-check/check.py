@@ -319,9 +319,7 @@ class Judge:
     def audit(self):
         pages = collections.defaultdict(list)
         for _, page in self.h["audit"]:
-            is_from_before = self.h.get("upgraded") and any("blurred" not in s for s in page["sets"])
-            if not is_from_before:
-                pages[page["interval"], page["begun_at"]].append(page)
+            pages[page["interval"], page["begun_at"]].append(page)
         for (n, _), versions in pages.items():
             page, t = versions[-1], self.gate(n) + 1
             sets, r = page["sets"], self.ledger[n] if n < len(self.ledger) else None
@@ -364,12 +362,9 @@ class Judge:
                 f"interval {n}",
             )
         for r in self.ledger:
-            self.hold(
-                "D17",
-                r["status"] != "fresh" or records.is_countersigned(r, self.h["directory"]),
-                "fresh means countersigned",
-                self.gate(r["interval"]),
-            )
+            t, directory = self.gate(r["interval"]), self.h["directory"]
+            self.hold("D17", records.is_countersigned(r, directory), "the auditor has signed each record", t)
+            self.hold("D17", records.is_requested(r, directory), "a coordinator has signed each record", t)
         logged = {page["interval"]: page for page in self.h["last_audit"]}
         lost_until = max((f["over"] for f in self.faults if f["lost_log"]), default=0)
         for n, r in enumerate(self.ledger):
@@ -462,10 +457,7 @@ class Judge:
                 t,
                 f"{who}: agent {key[off.argmax()] // 8} is {off.max():.4g} kW off",
             )
-            first_at, told, told_kw = self.acted[n].get(i, (t, key, kw))
-            # An upgrade sets its journal aside, and it then knows only its generators' lines.
-            kept = ~np.isin(told, key) & bool(self.h.get("upgraded") and self.lost_disk(i, t))
-            self.acted[n][i] = first_at, np.append(key, told[kept]), np.append(kw, told_kw[kept])
+            self.acted[n][i] = self.acted[n].get(i, (t,))[0], key, kw
 
     def held_rows(self, t, i, n, who, key, kw, age, expired):
         """Present limits are those of its interval's bid, or of the file that the gateway has put

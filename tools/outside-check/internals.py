@@ -28,7 +28,7 @@ def record_hash(stored):
 # Log lines at which blows are aimed. A coordinator that writes any of them is the leader.
 LEADER_SAYS = {
     "leading": b'"event": "leading"',
-    "append": b'"outcome": "decided"',  # a few milliseconds before the record is in the ledger
+    "append": b'"outcome": "decided"',  # the auditor has signed, and the append is milliseconds away
     "sent": b'"event": "committed"',
 }
 JOINED_BROKER = re.compile(rb"connected to a broker.*?(\d+\.\d+\.\d+\.\d+)")
@@ -73,10 +73,9 @@ from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.ledger.etcd import EtcdLedger
 store, append = EtcdLedger.append, Leader._append
 EtcdLedger.append = lambda *args: (time.sleep(.4), store(*args))[1]
-def early(s, record_now, **how):
-    record = record_now()
+def early(s, record):
     s._cells.deliver(record, s._cells.audience(), True, 0.0, {})
-    return (yield from append(s, lambda: record, **how))
+    yield from append(s, record)
 Leader._append = early
 """
 

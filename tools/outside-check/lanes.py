@@ -4,6 +4,7 @@ Every lane is held against every rule of check.py; `checks` are the promises tha
 """
 
 import functools
+import json
 import re
 import shutil
 import subprocess
@@ -16,7 +17,7 @@ import internals
 import nemesis
 from faults import blow, case, kill, start, strike
 from market import bids
-from rig import NATS, now, sh
+from rig import now, sh
 
 LANES = {}
 ALWAYS = "B1 B2 B3 B4 B5 B7 D1 D2 D3 D4 D6 D7 D12 D16 D17 D19 D20"
@@ -211,10 +212,34 @@ def hold_power_cut(rig):
             start(rig.C)
 
 
+def was_reissued(rig, since):
+    """The first two deadlines with no auditor: within 3 s, each route must repeat the last schedule."""
+    records = [r for _, r in sorted(rig.clients.records.items()) if r["gate_closed_at"] > since]
+    missed = [r["interval"] for r in records if r["reason"] == "no_auditor"]
+    rig.expect("B6", len(missed) >= 2, f"stale records are written afterwards, and say why: {missed}")
+    for n in missed[:2]:
+        due, last = rig.gate(n) + rig.deadline, rig.clients.records[missed[0] - 1]
+        answers = [(path, text) for t, _, path, _, text in list(rig.history["api"]) if due <= t <= due + 3]
+        for route in ("/api/schedule", "/api/stream"):
+            shown = [json.loads(text) for path, text in answers if path == route and text]
+            wanted = {
+                "interval": n,
+                "status": "stale",
+                "reason": "no_auditor",
+                "hash": None,
+                "prev_hash": last["hash"],
+            }
+            wanted |= {name: last[name] for name in ("price", "homes_kw")}
+            is_reissued = any(wanted.items() <= each.items() for each in shown)
+            rig.expect("B6", is_reissued, f"the last schedule is reissued at the deadline: {route} {n}")
+
+
 @lane("B6 D5 D10 D30 D31", **SMALL | {"period": 8, "deadline": 5, "standing": (1,)})
 def outage(rig):
     """No auditor, and then no coordinator for 15 periods."""
+    began = now()
     blow(rig, "kill", "auditor", "sent", 3 * rig.period)
+    was_reissued(rig, began)
     with case(rig, "no coordinator for 15 periods", rig.C, when="sent"):
         kill(rig.C)
         time.sleep(15 * rig.period)
@@ -782,34 +807,4 @@ def access(rig):
     rig.hushgrid("token", console.config, "viewer", "--revoke")
     time.sleep(1.5)
     rig.expect("D21", get(console, "/api/schedule", tokens["viewer"])[0] == 401, "a revoked token stops")
-    time.sleep(2 * rig.period)
-
-
-@lane("D10 D25", old=True, auditors=1)
-def upgrade(rig):
-    """From the release in $OLD, an installed clone of 567e67d: members one by one, and all other nodes
-    between two gates.
-    """
-    rig.bin, rig.history["upgraded"] = str(rig.repo / ".venv/bin/hushgrid"), True
-    for member in rig.M:
-        with case(rig, f"upgrade {member.name}", [member], free="D25"):
-            strike(rig, "sigterm", [member])()
-    rig.at_gate(1.5)
-    with case(rig, "upgrade the rest", rig.A + rig.C + rig.H + rig.B, "damage", limit_s=60):
-        mend = strike(rig, "kill", rig.A + rig.C + rig.H + rig.B)
-        settings = rig.grid / "authority/settings.toml"
-        settings.write_text(re.sub(r"brokers = \[[^]]*\]", "", settings.read_text()))
-        rig.authority("brokers", *(f"{broker.ip}:{NATS}" for broker in rig.B))
-        rig.push()
-        for node in rig.A:
-            node.copy("directory.signed", source=rig.grid)
-        for node in rig.B:
-            node.copy("nats.conf", "broker-authority.crt", "broker.crt", "broker.key", "guard.key")
-        for node in rig.C + rig.H:
-            node.copy("broker.jwt", "broker-authority.crt")
-        mend()
-    time.sleep(2 * rig.period)
-    with case(rig, "list the chain", [], free="D25"):
-        rig.authority("chain", "--period-s", rig.period, "--first-gate-at", rig.t0)
-        rig.push()
     time.sleep(2 * rig.period)

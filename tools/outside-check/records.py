@@ -1,4 +1,4 @@
-"""A record's hash and countersignature, written from docs/ledger.md alone."""
+"""A record's hash and signatures, written from docs/ledger.md alone."""
 
 import contextlib
 import hashlib
@@ -102,6 +102,14 @@ def lists_root(record):
     return level[0].hex()
 
 
+def is_signed(keys, text, signature):
+    for key in keys:
+        with contextlib.suppress(InvalidSignature):
+            Ed25519PublicKey.from_public_bytes(key).verify(bytes.fromhex(signature or ""), text)
+            return True
+    return False
+
+
 def is_countersigned(record, directory):
     """By any key that the auditor has had. Before version 6, a stale record needs none."""
     is_earlier = record["version"] < 6
@@ -110,11 +118,16 @@ def is_countersigned(record, directory):
     unsigned = hashed_bytes(
         record | {"countersignature": None} | ({"committed_at": 0.0} if is_earlier else {})
     )
-    for key, _ in msgspec.msgpack.decode(directory[64:])[20][1]:
-        with contextlib.suppress(InvalidSignature):
-            signature = bytes.fromhex(record["countersignature"] or "")
-            Ed25519PublicKey.from_public_bytes(key).verify(
-                signature, b"hushgrid countersignature 1\0" + unsigned
-            )
-            return True
-    return False
+    keys = [key for key, _ in msgspec.msgpack.decode(directory[64:])[20][1]]
+    return is_signed(keys, b"hushgrid countersignature 1\0" + unsigned, record["countersignature"])
+
+
+def is_requested(record, directory):
+    """By any key that its coordinator has had, in a deployment's first chain. Only from version 6."""
+    if record["version"] < 6:
+        return True
+    request = record | {"countersignature": None, "signature": None, "ratio_terms": [], "outlooks": []}
+    keys = msgspec.msgpack.decode(directory[64:])[14][record["coordinator"]]
+    return is_signed(
+        keys, b"hushgrid record 1\0hushgrid requested " + hashed_bytes(request), record["signature"]
+    )

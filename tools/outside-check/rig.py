@@ -357,8 +357,8 @@ class Rig:
 
         self.M, ledger_flags = self._etcd("m", ips(20, 3), "--etcd") if etcd else ([], [])
         self.E, log_flags = self._etcd("e", ips(50, 3), "--auditor-etcd") if auditors > 1 else ([], [])
-        if not old:  # Each coordinator gets its own key to the ledger.
-            ledger_flags = ledger_flags[: ledger_flags.index("--etcd-cert")] if etcd else []
+        # Each coordinator gets its own key to the ledger.
+        ledger_flags = ledger_flags[: ledger_flags.index("--etcd-cert")] if etcd else []
         c, a, b = ips(10, 3 if etcd else 1), ips(30, auditors), ips(40, brokers)
         self.hushgrid(
             "init",
@@ -378,7 +378,7 @@ class Rig:
             *(
                 [f"--{k.replace('_', '-')}={v}" for k, v in connection.items()]
                 if connection
-                else ["--island"] * (not old)
+                else ["--island"]
             ),
             *["--cell-hosts", cell_hosts] * bool(cell_hosts),
             *["--ledger", "etcd"] * etcd,
@@ -410,7 +410,7 @@ class Rig:
             text = node.config.read_text().replace("[tuning]", f'[tuning]\nconsensus = "{consensus}"')
             node.config.write_text(f'{text}\n[http]\nlisten = "0.0.0.0:{HTTP}"\n')
             node.token = self.token(node, "me", *["--role", "operator"] * (node.role == "c"))
-        for member in [] if old else self.M:
+        for member in self.M:
             member.copy("coordinators.crt", source=self.grid)
         self.push()
         self.leader = self.C[0]

@@ -25,6 +25,7 @@ def play(repo, out, name, seed):
     import open_lanes  # noqa: F401 (it, and the files that it imports, add theirs to lanes.LANES)
     import played_lanes
     import rig
+    import upgrade_lanes  # noqa: F401
 
     if name in played_lanes.LANES:
         signal.alarm(int(LIMIT_S))

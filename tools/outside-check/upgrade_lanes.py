@@ -1,0 +1,142 @@
+"""Lanes that upgrade a live market by the steps in CHANGELOG.md. $OLD is an installed clone of 2374d0c."""
+
+import json
+import time
+
+import faults
+from faults import case, kill, start, strike
+from lanes import SMALL, lane, new_key, newest_record
+from misuse_lanes import export
+from open_lanes import told
+from rig import now
+
+CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60, "wholesale_price": 70}
+
+
+def audit_pages(rig):
+    log = rig.hushgrid("auditor-log", rig.A[0].config, "--first", 0, "--json").stdout
+    return [json.loads(line) for line in log.splitlines()]
+
+
+def kept_in(before, after):
+    """Each has all that it had, though it may have gained fields."""
+    return len(after) >= len(before) and all(
+        old.items() <= new.items() for old, new in zip(before, after, strict=False)
+    )
+
+
+class Stored:
+    """What the old release says that it has stored. Make it once the market has run for a while."""
+
+    def __init__(self, rig):
+        self.rig, self.at = rig, now()
+        newest_record(rig)
+        self.ledger, self.pages = export(rig, rig.C[0].config), audit_pages(rig)[:-1]
+        for record in self.ledger:
+            del record["packed_left_out"], record["packed_not_acted"]
+
+    def expect_whole(self):
+        rig, ledger = self.rig, export(self.rig, self.rig.C[0].config)
+        rig.expect("D25", kept_in(self.ledger, ledger), "the ledger is whole")
+        versions = self.ledger[-1]["version"], ledger[-1]["version"]
+        rig.expect("D25", versions == (5, 6), f"both releases have written records: {versions}")
+        rig.expect("D25", kept_in(self.pages, audit_pages(rig)), "the auditor's log is whole")
+        for node in rig.everyone:
+            lost = node.said("aside", self.at) + node.said("damaged", self.at)
+            rig.expect(
+                "D25", not lost, f"nothing that was stored is taken for damage: {node.name} {lost[:1]}"
+            )
+
+
+def install(rig):
+    rig.bin = str(rig.repo / ".venv/bin/hushgrid")
+
+
+def back_up(rig):
+    backup = rig.out / f"backup-{now()}.db"
+    rig.hushgrid("ledger", "backup", rig.C[0].config, "--out", backup)
+    return backup
+
+
+def stop(nodes):
+    for thread in [node.rig.spawn(node.terminate) for node in nodes]:
+        thread.join()
+
+
+def carry_on(rig):
+    """The authority's register serves the new release: it enrols, retires and changes a key."""
+    host = rig.enroll(10)
+    host.start()
+    with case(rig, "enrol a host", [host], "kill", "sent", free="D25"):
+        rig.push()
+    with case(rig, "retire a home, and change the leader's key", when="sent", free="D25"):
+        rig.authority("retire", rig.H[0].homes[-1])
+        rig.push()
+        rig.history["retired"][rig.H[0].homes[-1]] = now()
+        new_key(rig, rig.leader)
+
+
+def between_two_gates(rig):
+    time.sleep(rig.period)
+    stored = Stored(rig)
+    with case(rig, "upgrade every node", rig.everyone, "sigterm", "sent", 90, free="D25"):
+        time.sleep(1.5)
+        before = {host: told(host) for host in rig.H if not host.real}
+        stop(rig.C)
+        back_up(rig)
+        stop(rig.everyone)
+        install(rig)
+        start(rig.everyone)
+        rig.at_gate(-0.5)
+        for host, rows in before.items():
+            rig.expect("D25", told(host) == rows, f"devices keep their setpoints: {host.name}")
+    carry_on(rig)
+    stored.expect_whole()
+
+
+ROOMY = {"old": True, "period": 30, "deadline": 25}
+lane("D10 D25", name="upgrade", **ROOMY)(lambda rig: between_two_gates(rig))
+lane("D10 D25", name="upgrade_sqlite", connection=CONNECTION, **SMALL | ROOMY)(
+    lambda rig: between_two_gates(rig)
+)
+
+
+def midway(rig, when):
+    """All are killed in mid-clearing. One host has been down for two intervals, and is for two more."""
+    stored, late = Stored(rig), rig.H[1]
+    absence = faults.begin(rig, "a host is down across the upgrade", [late], "kill")
+    bring_back, others = strike(rig, "kill", [late]), [node for node in rig.everyone if node is not late]
+    time.sleep(2 * rig.period)
+    with case(rig, "upgrade in mid-clearing", others, "kill", when, 60, away=[late]):
+        kill(others)
+        install(rig)
+        start(others)
+    time.sleep(rig.period)
+    bring_back()
+    faults.recover(rig, [absence])
+    stored.expect_whole()
+
+
+for moment in ("opened", "append"):
+    lane("D10 D25", name=f"upgrade_{moment}", old=True, **SMALL)(lambda rig, when=moment: midway(rig, when))
+
+
+@lane("D10 D14 D25", old=True, **SMALL | {"real": 0})
+def upgrade_behind(rig):
+    """The ledger is put back as it is upgraded. Only the backup has the rest, so the leader must wait."""
+    leader = rig.C[0]
+    newest_record(rig)
+    faults.snapshot(leader)
+    time.sleep(2 * rig.period)
+    stored = Stored(rig)
+    with case(rig, "upgrade on an old ledger", rig.everyone, "sigterm", "sent", 60, lost_ledger=True):
+        stop(rig.everyone)
+        backup = back_up(rig)
+        faults.roll_back(leader)
+        install(rig)
+        start(rig.everyone)
+        time.sleep(4 * rig.period)
+        problems = str(rig.clients.problems())
+        rig.expect("D25", "restore" in problems, f"it waits, and says what to do: {problems}")
+        rig.hushgrid("ledger", "restore", backup, "--into", leader.config)
+    stored.expect_whole()
