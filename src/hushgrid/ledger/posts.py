@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
@@ -22,7 +23,7 @@ from msgspec.structs import replace
 from hushgrid.ledger.notices import FileNotices, Notices
 from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, post_in
-from hushgrid.market.controls import BETWEEN_POSTS_S, Posted
+from hushgrid.market.controls import BETWEEN_POSTS_S, Kind, Posted
 from hushgrid.market.posts import Post, in_force
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.process import locked
@@ -30,6 +31,8 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import KEPT_FILE
 
 _COPY = "posts"
+
+_decoded = lru_cache(maxsize=4)(Stored.from_bytes)
 
 log = logging.getLogger(__name__)
 
@@ -90,7 +93,7 @@ class Posts:
     def keep(self) -> None:
         """Brings the store and the copy up to each other."""
         data, kept = self._store.notice("grid"), self._kept()
-        found, (due, _, own) = Stored.from_bytes(data), self._view(data, kept)
+        found, (due, _, own) = _decoded(data), self._view(data, kept)
         if set(due.posts) - set(found.posts) or due.revoked != found.revoked:
             data = self._store.change("grid", lambda data: self._view(data, kept).stored.to_bytes())
         self._remember(data, own, has_adopted=True)
@@ -116,18 +119,18 @@ class Posts:
         def change(kept: bytes) -> bytes:
             stored, _, known = self._view(data, kept)
             standing = (own | known) & {each.signature for each in stored.posts}
-            adopts = Stored.from_bytes(kept).adopts and not has_adopted
+            adopts = _decoded(kept).adopts and not has_adopted
             return Stored(stored.posts, own=frozenset(standing), adopts=adopts).to_bytes()
 
         kept = self._kept()
-        if Stored.from_bytes(change(kept)) != Stored.from_bytes(kept):
+        if _decoded(change(kept)) != _decoded(kept):
             with suppress(Unavailable):  # the store has it
                 kept = self._copy.change("grid", change)
         return self._view(data, kept).posted
 
     def _view(self, data: bytes, kept: bytes) -> _View:
         with self._lock:
-            copy = Stored.from_bytes(kept)
+            copy = _decoded(kept)
             sources = data, kept, self._signer.directory(), self._certificate(copy)
             if self._last is None or self._last[0] != sources:
                 self._last = sources, self._merge(data, copy)
@@ -135,20 +138,15 @@ class Posts:
             return self._last[1]
 
     def _merge(self, data: bytes, copy: Stored) -> _View:
-        found = replace(Stored.from_bytes(data), own=frozenset(), adopts=False)
+        found = replace(_decoded(data), own=frozenset(), adopts=False)
         if copy.adopts and is_unsigned(data):
             found = Stored.adopted(data, self._signer, self._timetable, time.time())
         renewed = self._signed_again(copy)
         every = {*found.posts, *copy.posts, *self._seen, *renewed}
-        verdicts = {each: self._signer.judge("grid", each) for each in every}
+        directory = self._signer.directory()
+        verdicts = {each: self._signer.judge("grid", each, directory) for each in every}
         posted, posts = _in_force(tuple(each for each in every if verdicts[each] == "genuine"))
-        interval = self._timetable.interval_at(time.time()) or 0
-        _, with_revoked = _in_force((*posts, *(each for each in every if verdicts[each] == "revoked")))
-        revoked = found.revoked | {
-            post_in(each).kind: each.coordinator
-            for each in with_revoked
-            if verdicts[each] == "revoked" and post_in(each).reaches(interval + 1)
-        }
+        revoked = found.revoked | self._missed(posts, [each for each in every if verdicts[each] == "revoked"])
         was_damaged = found.was_damaged or any(verdicts[each] == "forged" for each in found.posts)
         if was_damaged and not (self._last and self._last[1].stored.was_damaged):
             log.warning("something that was posted beside the ledger is damaged or forged, and is not used")
@@ -158,6 +156,13 @@ class Posts:
             replace(posted, was_damaged=was_damaged, revoked=revoked, restored=found.restored),
             own,
         )
+
+    def _missed(self, genuine: tuple[Signed, ...], revoked: list[Signed]) -> dict[Kind, int]:
+        """By kind, a coordinator whose revoked posts would still have had an effect."""
+        would_stand = set(revoked) & set(_in_force((*genuine, *revoked))[1]) if revoked else ()
+        next_gate = (self._timetable.interval_at(time.time()) or 0) + 1
+        posts = ((post_in(each), each.coordinator) for each in sorted(would_stand, key=lambda each: each.at))
+        return {post.kind: coordinator for post, coordinator in posts if post.reaches(next_gate)}
 
     def _certificate(self, copy: Stored) -> bytes | None:
         """The one that the copy's own posts should be signed under, if it has any."""

@@ -89,23 +89,20 @@ class Signer:
             identity = self._identity()
         except BadInput as error:
             raise Unavailable(f"this coordinator can't sign: {error}") from error
-        if self._is_revoked(identity.credential, identity.key.public_key().public_bytes_raw()):
+        if _is_revoked(self.directory(), identity.credential, identity.key.public_key().public_bytes_raw()):
             raise Unavailable("this coordinator's certificate is revoked")
         unsigned = Signed(self._number, identity.certificate, self._chain, at, body)
         return msgspec.structs.replace(unsigned, signature=identity.key.sign(unsigned.statement(topic)))
 
-    def judge(self, topic: Topic, signed: Signed) -> Verdict:
+    def judge(self, topic: Topic, signed: Signed, directory: Directory | None = None) -> Verdict:
+        """Give its `directory` to judge many posts, since finding that may take a look at the disk."""
         is_small = len(signed.body) + len(signed.certificate) + len(signed.signature) < _SMALL_BYTES
         signer = (_signer_of if is_small else _signer_of.__wrapped__)(self._authority, topic, signed)
         if signer is None:
             return "forged"
         if signed.chain != self._chain:
             return "other_chain"
-        return "revoked" if self._is_revoked(*signer) else "genuine"
-
-    def _is_revoked(self, credential: Credential, key: bytes) -> bool:
-        directory = self.directory()
-        return directory.has_revoked(credential) or key in directory.revoked_keys
+        return "revoked" if _is_revoked(directory or self.directory(), *signer) else "genuine"
 
 
 class _Followed(Generic[T]):
@@ -123,6 +120,10 @@ class _Followed(Generic[T]):
             with suppress(BadInput):
                 self._value = self._read()
         return self._value
+
+
+def _is_revoked(directory: Directory, credential: Credential, key: bytes) -> bool:
+    return directory.has_revoked(credential) or key in directory.revoked_keys
 
 
 @lru_cache(maxsize=4096)  # the same posts are read twice a second
