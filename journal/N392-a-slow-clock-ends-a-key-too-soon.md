@@ -14,7 +14,7 @@ The auditor's clock never sets the end, since a thief may run the auditor. Nor c
 And the refusal advised `--compromised-since`, which `revoke --superseded` rejects after a renewal of the same key. An independent review suspected that. The advice is now `--trust-clock`, and the clock is asked about only if a key ends by it.
 An end that is too soon also costs less now. Devices stay where they are (N550), and hosts give the withdrawn records back once a later one vouches for them (N551).
 
-**Test.** `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`, which failed before. The tester's command is now refused, and every record is kept.
+**Test.** `tests/cli/test_authoritys_clock.py`, which failed before. The tester's command is now refused, and every record is kept.
 For the second round, `a_fast_clock`, which failed before.
 
 **Cost.** A node sends the authority one more frame. Such a revocation makes one more call, which takes 5 s if a replica is silent.

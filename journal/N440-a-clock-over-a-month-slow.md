@@ -9,6 +9,6 @@ With the authority's clock a day slow, `revoke coordinator-0` was refused. At 40
 
 **Fix.** That failure now counts as an answer: the auditor is at least 30 days ahead.
 
-**Test.** `n440` in `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`, which failed before. The tester's command is now refused.
+**Test.** `n440` in `tests/cli/test_authoritys_clock.py`, which failed before. The tester's command is now refused.
 
 **Cost.** If it was the certificate that was signed by a wrong clock, the revocation needs `--trust-clock`. The refusal says so.

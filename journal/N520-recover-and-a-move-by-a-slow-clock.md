@@ -10,7 +10,7 @@ An independent tester found the first on real processes, at the same time. A pla
 
 **Fix, in part.** `recover` now leaves such keys alone, whatever the clock says. If it ends another key it makes N392's check, and so does a move.
 
-**Test.** `n520` in `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`. All failed before. They run the commands, and no market. In the tester's case all 10 records now come back.
+**Test.** `n520` in `tests/cli/test_authoritys_clock.py`. All failed before. They run the commands, and no market. In the tester's case all 10 records now come back.
 
 **Cost.** If the auditor's clock is wrong, these commands need `--trust-clock`.
 

@@ -10,7 +10,7 @@ A script that revokes a stolen key would have left it in use. The test rigs hid 
 
 **Fix.** That rule is undone. Silence gives a warning with the command's time, and only replicas that answer and disagree stop it. [N440](N440-a-clock-over-a-month-slow.md)'s rule is back, and the rigs no longer try again.
 
-**Test.** `n570` in `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`. All three failed before.
+**Test.** `n570` in `tests/cli/test_authoritys_clock.py`. All three failed before.
 
 **Cost.** N392 and N520 are open again in part. That takes a slow clock, a silent auditor, an ignored warning, and the loss of the ledger before its next record. This bug took only the silent auditor.
 

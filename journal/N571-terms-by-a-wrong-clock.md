@@ -10,7 +10,7 @@ A fast one dropped the terms in force, and kept two that had yet to start.
 
 **Fix, in part.** New terms are built on the newest, and the other set applies until they start. So a wrong clock can only shift the date. The command also makes [N392](N392-a-slow-clock-ends-a-key-too-soon.md)'s check of the clock.
 
-**Test.** `n571` in `tests/findings/test_n392_a_slow_clock_ends_a_key_too_soon.py`, which failed before for each wrong clock. In the tester's cases homes now stay at 2 kW, also with the auditor down.
+**Test.** `n571` in `tests/cli/test_authoritys_clock.py`, which failed before for each wrong clock. In the tester's cases homes now stay at 2 kW, also with the auditor down.
 
 **Cost.** One more call to the auditor. If its clock is wrong, the command needs `--trust-clock`.
 

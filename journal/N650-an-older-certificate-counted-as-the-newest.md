@@ -9,7 +9,7 @@ Status: partly fixed
 
 **Fix.** It goes before any certificate of that node which was signed later. A date that has not yet come is a fast clock's, and does not count. In the tester's case the market now goes on.
 
-**Test.** `tests/findings/test_n650_an_older_certificate_is_recovered_last.py`, which failed before for each of three roles.
+**Test.** `tests/cli/test_newest_certificate.py`, which failed before for each of three roles.
 
 **Cost.** None seen.
 

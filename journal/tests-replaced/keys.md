@@ -11,3 +11,7 @@
 | `…n162…::test_an_old_chains_posts_in_a_backup_replace_nothing` | As named | The same name in `console/test_restored_posts.py`, with signed posts |
 | `findings/test_n366_a_lost_order_comes_back.py` | A lost order does not take effect late | Moved to `console/test_restored_posts.py`. The order's signed last interval now bounds it, not the backup's end, so the ledger is caught up before the order is made |
 | `findings/test_n160_…`, `test_n161_…`, `test_n54_…` | Damage is not served; abandoned posts are not made; late readings don't count | Moved to `console/test_damaged_posts.py`, `test_abandoned_posts.py` and `test_reading_after_an_outage.py`. A test that needs posts to be lost now removes the coordinator's copy too |
+| `findings/test_n392_…`: every test of `revoke`, `revoke-auditor-keys`, `recover` and `chain` by a wrong clock, and two xfails | A wrong clock withdraws no true record, and a silent auditor keeps no stolen key in use | `cli/test_authoritys_clock.py::test_by_a_slow_clock_and_with_no_auditor_a_key_or_a_place_ends_and_its_records_stand`. No date decides a record now |
+| The same file's tests of `terms`, and N571's xfail | New terms start at the midnight that was meant, and take no envelope away | The other tests of `cli/test_authoritys_clock.py` |
+| `findings/test_n650_…` | The newest certificate is spared | Moved to `cli/test_newest_certificate.py`, where its xfail passes |
+| `cli/test_enroll.py::test_a_revoked_key_signs_only_the_intervals_that_had_closed` and `test_with_no_period_a_revoked_key_signs_nothing` | A revoked key commits nothing new | `test_a_key_that_has_ended_signs_nothing_new_and_its_records_stand`, and `etcd/test_revoked_coordinators.py` |

@@ -14,15 +14,12 @@ import psutil
 import pytest
 
 from hushgrid.cli.broker import find_server
-from hushgrid.cli.deployment import opened
 from hushgrid.cli.main import main
-from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
-from hushgrid.market.timetable import Timetable
+from hushgrid.fleet.directory import END_OF_TIME
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import by_key_in_use, by_key_that_had_ended, open_record, sign_record
+from hushgrid.protocol.signing import is_requested, sign_record
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.host.config import HostConfig
-from hushgrid.system.errors import Rejected
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
@@ -188,13 +185,15 @@ def test_replicas_share_a_key_and_a_log_of_their_own(hushgrid, node, auditor, tm
     assert "board" not in (tmp_path / "grid/nodes/coordinator-0/node.toml").read_text()
 
 
-def test_a_replaced_auditors_key_countersigns_only_the_intervals_that_had_closed(hushgrid, node, auditor):
+def test_a_replaced_auditors_key_signs_outlooks_only_for_the_intervals_that_had_closed(
+    hushgrid, node, auditor
+):
     hushgrid(f"init grid --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
     old = auditor().countersign(b"record")
     hushgrid("enroll grid replace-auditor-key")
     assert node("coordinator-0").verify_auditor(10, b"record", old)
     for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("", 4)):
-        assert f"from interval {first_refused} on" in hushgrid(f"enroll grid revoke-auditor-keys {flags}")
+        assert "key 1 has ended" in hushgrid(f"enroll grid revoke-auditor-keys {flags}")
         verify = node("coordinator-0").verify_auditor
         assert verify(first_refused - 1, b"record", old) and not verify(first_refused, b"record", old)
     assert verify(10, b"record", auditor().countersign(b"record"))
@@ -242,39 +241,17 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
     assert not third.verify(0, 9, b"old", first.sign(b"old"))
 
 
-def test_a_revoked_key_signs_only_the_intervals_that_had_closed(hushgrid, node):
+@pytest.mark.parametrize("flags", ["", "--compromised-since 4"])
+def test_a_key_that_has_ended_signs_nothing_new_and_its_records_stand(hushgrid, node, flags):
     hushgrid(f"init grid --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
     old = node("coordinator-0")
     hushgrid("enroll grid renew coordinator-0 --new-key")
-    records = [
-        Record(interval=n, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
-        for n in range(12)
-    ]
-    signed = [sign_record(record, 0, old) for record in records]
-    assert [open_record(each, node("coordinator-0")) for each in signed] == records
-    assert all(by_key_in_use(each, old) and not by_key_in_use(each, node("coordinator-0")) for each in signed)
-    for flags, first_refused in (("", 10), ("--compromised-since 4", 4), ("--compromised-since 11", 4)):
-        assert f"from interval {first_refused} on" in hushgrid(
-            f"enroll grid revoke coordinator-0 --superseded {flags}"
-        )
-        new = node("coordinator-0")
-        assert [open_record(each, new) for each in signed[:first_refused]] == records[:first_refused]
-        assert [by_key_that_had_ended(each, new) for each in signed] == [
-            n >= first_refused for n in range(12)
-        ]
-        assert not any(by_key_in_use(each, new) for each in signed)
-        with pytest.raises(Rejected):
-            open_record(signed[first_refused], new)
-    assert open_record(sign_record(records[0], 0, new), new) == records[0]
-    assert by_key_in_use(sign_record(records[0], 0, new), new)
-
-
-def test_with_no_period_a_revoked_key_signs_nothing(hushgrid, tmp_path):
-    hushgrid("init grid --limit-kw 500 --first-gate-at 1000")
-    with opened(tmp_path / "grid") as deployment:
-        deployment.list_chain(ChainListing(Timetable(period_s=None), LedgerPlace()), None)
-        deployment.save()
-    assert "from interval 0 on" in hushgrid("enroll grid revoke coordinator-0")
+    assert "key 1 has ended" in hushgrid(f"enroll grid revoke coordinator-0 --superseded {flags}")
+    new = node("coordinator-0")
+    record = Record(interval=9, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+    assert is_requested(sign_record(record, 0, old), new)
+    assert [new.verify(0, END_OF_TIME, b"new", each.sign(b"new")) for each in (old, new)] == [False, True]
+    assert new.directory.has_revoked(old.identity.credential)
 
 
 def test_ratings_and_the_least_share_reach_the_nodes(hushgrid, node):
@@ -535,8 +512,8 @@ def test_the_operator_proposes_envelopes_and_the_board_signs_them_from_midnight(
     (tmp_path / "homes.csv").write_text("agent,bus,draws_kw,gives_kw\n0,1,7.5,0\n1,3,,5\n4,2,11,\n")
     assert "transformer 1 has room for 1.5 kW" in hushgrid("envelopes net.json homes.csv --out e.csv")
     monkeypatch.setattr(time, "time", lambda now=time.time: now() + 600)  # so that a gate has closed
-    hushgrid("enroll grid terms --envelopes e.csv")
-    hushgrid("enroll grid terms --fee 150")
+    hushgrid("enroll grid terms --envelopes e.csv --trust-clock")
+    hushgrid("enroll grid terms --fee 150 --trust-clock")
 
     fleet = node("coordinator-0").fleet
     terms = fleet.terms[-1]
@@ -548,7 +525,7 @@ def test_the_operator_proposes_envelopes_and_the_board_signs_them_from_midnight(
     for row, said in ("0,0,5", "at least 2 kW"), ("3,5,5", "not an enrolled home"), ("0,x,5", "line 2"):
         (tmp_path / "e.csv").write_text(f"agent,import_kw,export_kw\n{row}\n")
         assert said in hushgrid("enroll grid terms --envelopes e.csv", code=2)
-    assert "the fee must be" in hushgrid("enroll grid terms --fee -1", code=2)
+    assert "the fee must be" in hushgrid("enroll grid terms --fee -1 --trust-clock", code=2)
 
 
 @pytest.mark.parametrize("row", ["0,4,5,3,2", "0,4", "0"], ids=["decimal commas", "cut short", "no limits"])

@@ -354,7 +354,7 @@ def test_a_revoked_key_signs_nothing_in_a_new_chain(tmp_path):
 
 def test_on_etcd_each_chain_has_its_own_prefix_and_the_terms_carry_over(tmp_path):
     enrolled = deployed(tmp_path, *OLD_ETCD, age=100)
-    enrolled.enroll("terms --fee 150")
+    enrolled.enroll("terms --fee 150 --trust-clock")
     new_chain(enrolled)
     printed = enrolled.enroll(f"new-chain --first-gate-at {int(time.time()) + 7200}")
     take_directory(enrolled, printed, COORDINATOR)

@@ -68,7 +68,6 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     etcd = _etcd(deployment, arguments)
     listed = (chain or ChainListing(timetable, place_of(etcd)))._replace(timetable=timetable)
     if listed.ledger != place_of(etcd):
-        deployment.check_clock(arguments.trust_clock)
         moved_after = (*listed.moved_after, deployment.last_closed_interval())
         listed = listed._replace(ledger=place_of(etcd), moved_after=moved_after)
     deployment.list_chain(listed, etcd)

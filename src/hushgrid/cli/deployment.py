@@ -15,11 +15,9 @@ import argparse
 import contextlib
 import math
 import os
-import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -192,32 +190,12 @@ class Deployment:
         listening = self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
         return ask_for_directories(self.authority_folder, self.register, listening)
 
-    def check_clock(self, is_trusted: bool) -> None:
-        """For a change that is dated by `last_closed_interval`.
-
-        By a slow clock a key would end too soon, for good. The auditor's clock only stops the command, and
-        the operator can overrule it, since a thief may run the auditor. Its silence stops nothing, or it
-        would keep a stolen key in use.
-        """
-        if is_trusted or self.settings.timetable.period_s is None:
-            return
+    def clock_problem(self) -> str | None:
+        """Why this machine's clock can't be relied on. None if a replica of the auditor agrees with it."""
         apart_s = ask_for_clocks(self.authority_folder, self.register, self.nodes("auditor"))
-        says = (
-            f"It says {datetime.fromtimestamp(time.time(), UTC):%Y-%m-%d %H:%M:%S} UTC, so the next gate is "
-            f"that of interval {self.last_closed_interval() + 1}."
-        )
         if not apart_s:
-            print(
-                f"Warning: this change goes by this machine's clock, and no auditor has confirmed it. {says} "
-                "If that is wrong, first see docs/deployment.md, under 'A wrong clock'.",
-                file=sys.stderr,
-            )
-        elif min(apart_s) > CLOCK_SLACK_S:
-            raise BadInput(
-                "nothing was signed, because this change goes by this machine's clock, and the auditor's "
-                f"differs by {min(apart_s):,.0f} s or more. {says} If that is wrong, set it by NTP. "
-                "If it is right, add --trust-clock"
-            )
+            return "no auditor has confirmed it"
+        return f"the auditor's differs by {min(apart_s):,.0f} s" if min(apart_s) > CLOCK_SLACK_S else None
 
     def check_against_nodes(self) -> bool:
         """An authority that was restored from a backup must sign nothing. Returns whether a node answered."""

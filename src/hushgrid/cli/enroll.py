@@ -7,7 +7,6 @@ import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -133,13 +132,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             "--compromised-since",
             type=int,
             metavar="INTERVAL",
-            help="the first whose record the key may not sign; default: the next to close",
+            help="for an auditor's key: its outlooks from then on are void; default: the next to close",
         )
-    # Gains: the change is signed although the auditor's clock is wrong, or it lies (nothing to measure). Off
-    # because a slow clock ends a key too soon, for good. Turn it on once you have checked the clock. See
-    # journal/N392-a-slow-clock-ends-a-key-too-soon.md.
-    for command in (revoke, revoke_keys, recover, change_chain, change_terms):
-        command.add_argument("--trust-clock", action="store_true", help="even if the auditor's differs")
+    for command in (revoke, revoke_keys, recover, change_chain):  # none of them goes by the clock any more
+        command.add_argument("--trust-clock", action="store_true", help=argparse.SUPPRESS)
     AUDITOR_ETCD.add_to(auditor)
     files: dict[str, Any] = {"type": Path, "nargs": "+", "action": "extend", "default": [], "metavar": "FILE"}
     recover.add_argument(
@@ -228,7 +224,6 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     last_interval = deployment.last_closed_interval(newest_whole(held).chain)
     paths = [*deployment.handed_out(), *arguments.certificate]
     found = [read_issued(path, register.authority.certificate) for path in paths]
-    ended = _ended_keys(register.directory, *held)
     unlisted = register.recover(held, found, last_interval)
     unknown = [*register.without_certificate(), *register.renewed_unseen(newest_whole(held))]
     if unknown and not arguments.drop_unknown:
@@ -238,8 +233,6 @@ def _recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
             "--certificate. For one that can't be had, add --drop-unknown"
         )
     register.drop_unknown_keys(last_interval)
-    if _ended_keys(register.directory) - ended:
-        deployment.check_clock(arguments.trust_clock)
     lines = [
         f"Recovered from version {max(directory.fleet.version for directory in held)}. Every revocation "
         "stands. Any other change that the nodes never took is dropped: make it again."
@@ -377,12 +370,14 @@ def _revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     )
     if keeps_its_key and arguments.compromised_since is not None:
         raise BadInput(f"nothing was revoked. {same_key}")
-    _end_keys(deployment, arguments, partial(register.revoke, chosen))
+    register.revoke(chosen, _last_interval(deployment, arguments))
     lines = [f"Revoked {len(chosen)} of the {len(certificates)} certificates of {arguments.node}."]
     if keeps_its_key:
         lines.append(same_key)
     if peer.role == "coordinator":
         lines += _ended(register.directory.record_keys[peer.number])
+        if not arguments.superseded:
+            lines.append("Prices and pending controls that were posted through it are void: post them again.")
         if deployment.settings.etcd and not deployment.issues_ledger_keys:
             lines.append(
                 "It can still hold up the ledger, since coordinators share one key to etcd, or need none. "
@@ -416,35 +411,22 @@ def _replace_auditor_key(deployment: Deployment, _arguments: argparse.Namespace)
 
 
 def _revoke_auditor_keys(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    _end_keys(deployment, arguments, deployment.register.revoke_auditor_keys)
+    deployment.register.revoke_auditor_keys(_last_interval(deployment, arguments))
     keys = deployment.register.directory.auditor.record_keys
     return "\n".join([f"The auditor now has only its key {len(keys)}.", *_ended(keys)])
 
 
-def _end_keys(deployment: Deployment, arguments: argparse.Namespace, revoke: Callable[[int], None]) -> None:
-    """`revoke` is given the last interval that a key may sign, if it is revoked now."""
+def _last_interval(deployment: Deployment, arguments: argparse.Namespace) -> int:
+    """Of a key that is revoked now. It withdraws no record, and only says which outlooks stand."""
     since, last_closed = arguments.compromised_since, deployment.last_closed_interval()
     if since is not None and since < 0:
         raise BadInput("--compromised-since takes an interval from 0 up")
-    if since is not None and since - 1 <= last_closed:
-        return revoke(since - 1)
-    ended = _ended_keys(deployment.register.directory)
-    revoke(last_closed)
-    if _ended_keys(deployment.register.directory) - ended:
-        deployment.check_clock(arguments.trust_clock)
-
-
-def _ended_keys(*directories: Directory) -> set[RecordKey]:
-    lists = (keys for each in directories for keys in (*each.record_keys, each.auditor.record_keys))
-    return {key for keys in lists for key in keys if key.last_interval is not None}
+    return last_closed if since is None else min(since - 1, last_closed)
 
 
 def _ended(keys: Iterable[RecordKey]) -> list[str]:
-    return [
-        f"Its key {number} may sign no record from interval {key.last_interval + 1} on."
-        for number, key in enumerate(keys, 1)
-        if key.last_interval is not None
-    ]
+    ended = (number for number, key in enumerate(keys, 1) if key.last_interval is not None)
+    return [f"Its key {number} has ended. The records that it has signed stand." for number in ended]
 
 
 def _move(deployment: Deployment, arguments: argparse.Namespace) -> str:

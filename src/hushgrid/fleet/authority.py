@@ -29,6 +29,7 @@ _SERVICE_DAYS = 10 * 365
 BACKDATED = timedelta(days=30)  # so that a node whose clock is behind accepts a new certificate
 _EXCHANGE_KEY = x509.ObjectIdentifier("2.25.20677990579973558600570563496176297512")  # a UUID: ITU-T X.667
 _REVOKED_AUDITOR_KEYS = x509.ObjectIdentifier("2.25.131366114164187132993872721578714245355")
+_COUNTER = x509.ObjectIdentifier("2.25.108071066877722005187876630257729848398")
 
 
 class PublicKeys(NamedTuple):
@@ -69,11 +70,13 @@ class Authority:
         serial: int | None = None,
         revoked_auditor_keys: int = 0,
         earliest: int = 0,
+        counter: int = 0,
     ) -> x509.Certificate:
         """An operator can keep a directory from a host for ever, but not its next certificate.
 
         It counts as signed no sooner than `earliest`, since a revocation may cover all before that.
         A fast clock may have dated that far ahead, so it goes into the name, and does not delay the start.
+        The `counter` orders a node's certificates, whatever the clock said.
         """
         both_ends = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
@@ -82,8 +85,9 @@ class Authority:
         builder = builder.add_extension(_key_usage(signs_certificates=False), critical=True)
         builder = builder.add_extension(both_ends, critical=False).add_extension(issuer, critical=False)
         if revoked_auditor_keys and peer.role == "host":
-            octets = b"\x04\x04" + revoked_auditor_keys.to_bytes(4)  # in DER
-            builder = builder.add_extension(x509.UnrecognizedExtension(_REVOKED_AUDITOR_KEYS, octets), False)
+            builder = builder.add_extension(_number(_REVOKED_AUDITOR_KEYS, revoked_auditor_keys, 4), False)
+        if counter:
+            builder = builder.add_extension(_number(_COUNTER, counter, 8), False)
         return builder.sign(self.key, None)
 
     def issue_to_service(
@@ -166,7 +170,20 @@ def certificate_builder(
 
 def revoked_auditor_keys(certificate: x509.Certificate) -> int:
     """How many of the auditor's keys, from the first on, were revoked when it was signed."""
-    found = (one.value for one in certificate.extensions if one.oid == _REVOKED_AUDITOR_KEYS)
+    return _number_in(certificate, _REVOKED_AUDITOR_KEYS)
+
+
+def counter_of(certificate: x509.Certificate) -> int:
+    """A node's later certificate has a higher one. It is zero in those of earlier releases."""
+    return _number_in(certificate, _COUNTER)
+
+
+def _number(name: x509.ObjectIdentifier, value: int, size: int) -> x509.UnrecognizedExtension:
+    return x509.UnrecognizedExtension(name, bytes([4, size]) + value.to_bytes(size))  # octets, in DER
+
+
+def _number_in(certificate: x509.Certificate, name: x509.ObjectIdentifier) -> int:
+    found = (one.value for one in certificate.extensions if one.oid == name)
     return next((int.from_bytes(value.public_bytes()[2:]) for value in found), 0)
 
 

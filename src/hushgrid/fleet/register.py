@@ -35,6 +35,7 @@ from hushgrid.fleet.authority import (
     Authority,
     PublicKeys,
     certificate_pem,
+    counter_of,
     key_pem,
     signed_at,
 )
@@ -67,6 +68,9 @@ from hushgrid.system.forks import map_in_forks
 AUTHORITY_KEY_FILE = "authority.key"
 REGISTER_FILE = "register.json"
 _SALT_BYTES = 16
+_COUNTERS_A_VERSION = 1 << 24
+"""Counters keep up with the directory's version, which `recover` raises. So a restored authority's next
+certificate follows those that it has forgotten."""
 _SERIAL = ">u8"
 
 
@@ -79,6 +83,8 @@ class Issued(msgspec.Struct, frozen=True, omit_defaults=True):
     """Left out if it is not known, so that checksums from before format 3 still hold."""
     signed_at: int = 0
     """Likewise, before format 8."""
+    counter: int = 0
+    """Likewise, if the certificate has none."""
 
 
 class _Saved(msgspec.Struct):
@@ -182,7 +188,7 @@ class Register:
         self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked), signed_cells=())
         for directory in every:
             self._revoke_before(directory.revoked_before)
-        self._learn(sorted(found, key=lambda certificate: certificate.not_valid_before_utc))
+        self._learn(sorted(found, key=lambda each: (counter_of(each), each.not_valid_before_utc)))
         before = self.directory.revoked_before
         revoked |= {one.serial for one in self.issued if 0 < one.signed_at < before.get(one.node, 0)}
         self.directory = dataclasses.replace(self.directory, revoked=frozenset(revoked))
@@ -274,12 +280,11 @@ class Register:
     def _learn(self, found: Iterable[x509.Certificate]) -> None:
         """A certificate does not show its exchange key, so a host's is taken to be the listed one.
 
-        Each goes before any of its node's that was signed later. A date that has not come is a fast clock's.
+        Each goes before any of its node's that is newer.
         """
-        dated: defaultdict[str, list[Issued]] = defaultdict(list)
+        known: defaultdict[str, list[Issued]] = defaultdict(list)
         for issued in self.issued:
-            if issued.signed_at <= time.time():
-                dated[issued.node].append(issued)
+            known[issued.node].append(issued)
         serials = {issued.serial for issued in self.issued}
         exchange_keys = {issued.key: issued.exchange_key for issued in reversed(self.issued)}
         keyless = {peer for peer in self.without_certificate() if peer.role == "host"}
@@ -292,7 +297,7 @@ class Register:
                 exchange_keys[new.key] = self.directory.exchange_key(peer.number)
             serials.add(new.serial)
             exchange_key = exchange_keys.setdefault(new.key, b"")
-            later = next((one for one in dated[new.node] if one.signed_at > new.signed_at), None)
+            later = next((one for one in known[new.node] if _is_newer(one, new)), None)
             place = self.issued.index(later) if later else len(self.issued)
             self.issued.insert(place, msgspec.structs.replace(new, exchange_key=exchange_key))
 
@@ -478,10 +483,14 @@ class Register:
         if not 0 < days <= MOST_CERTIFICATE_DAYS:
             raise BadInput(f"a certificate can last up to {MOST_CERTIFICATE_DAYS} days, not {days:g}")
 
+        counters = {issued.node: issued.counter for issued in self.issued}
+        least = self.directory.fleet.version * _COUNTERS_A_VERSION
+
         def certify(peer: Peer) -> tuple[bytes, Issued]:
             serial, revoked = (serials or {}).get(peer), self.directory.auditor.revoked_keys
             earliest = self.directory.revoked_before.get(peer_name(peer), 0)
-            certificate = self.authority.issue(peer, requests[peer].signing, days, serial, revoked, earliest)
+            key, counter = requests[peer].signing, max(least, counters.get(peer_name(peer), 0)) + 1
+            certificate = self.authority.issue(peer, key, days, serial, revoked, earliest, counter)
             return certificate_pem(certificate), _entry(certificate, requests[peer].exchange)
 
         certified = map_in_forks(certify, list(requests))
@@ -612,11 +621,26 @@ def newest_whole(held: Iterable[Directory]) -> Directory:
     return max(wholes, key=lambda directory: (age_of(directory.chain), directory.fleet.version))
 
 
+def _is_newer(one: Issued, other: Issued) -> bool:
+    """Two with no counter have only their dates, and one that has not come is a fast clock's."""
+    if one.counter != other.counter:
+        return one.counter > other.counter
+    return other.signed_at < one.signed_at <= time.time()
+
+
 def _entry(certificate: x509.Certificate, exchange_key: bytes = b"") -> Issued:
     key = public_key(certificate).public_bytes_raw()
     expires_at = certificate.not_valid_after_utc.timestamp()
     at = signed_at(certificate)
-    return Issued(holder_of(certificate), certificate.serial_number, key, expires_at, exchange_key, at)
+    return Issued(
+        holder_of(certificate),
+        certificate.serial_number,
+        key,
+        expires_at,
+        exchange_key,
+        at,
+        counter_of(certificate),
+    )
 
 
 def _checksum(issued: list[Issued]) -> str:

@@ -110,7 +110,9 @@ class _Books:
         days = (issued.expires_at + 0.5 - time.time()) / _DAY_S
         key = Ed25519PublicKey.from_public_bytes(issued.key)
         revoked_keys = directory.auditor.revoked_keys
-        certificate = authority.issue(peer, key, days, issued.serial, revoked_keys, issued.signed_at)
+        certificate = authority.issue(
+            peer, key, days, issued.serial, revoked_keys, issued.signed_at, issued.counter
+        )
         cells = directory.signed_cells
         signed = cells[directory.fleet.cell_of(peer.number)] if cells else self.signed
         return Credentials(

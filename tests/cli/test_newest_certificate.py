@@ -1,4 +1,4 @@
-"""N650: an older certificate that was given to a second `recover` counted as the newest."""
+"""A node's newest certificate is the one that was issued last, whatever the authority's clock said."""
 
 import shutil
 import time
@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.identity import read_certificate
 from hushgrid.fleet.register import Register
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
@@ -46,7 +47,6 @@ def test_a_date_that_has_not_come_does_not_make_one_the_newest(tmp_path):
     assert _spared_after_recovering(enrolled, "host-0", [newer]) == {read_certificate(newer).serial_number}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N650: `recover` has only the dates to go by")
 def test_nor_does_a_fast_clocks_date_that_has_since_come(tmp_path):
     """It was two hours fast, and the true renewal came an hour later."""
     with mock.patch.object(time, "time", lambda real=time.time: real() - 4 * HOUR_S):
@@ -55,3 +55,29 @@ def test_nor_does_a_fast_clocks_date_that_has_since_come(tmp_path):
     shutil.copytree(enrolled.grid, tmp_path / "backup")
     newer = _renew(enrolled, "host-0", -2, tmp_path / "newer.crt")
     assert _spared_after_recovering(enrolled, "host-0", [newer]) == {read_certificate(newer).serial_number}
+
+
+def test_one_that_is_issued_after_a_restore_is_newer_than_any_that_was_forgotten(tmp_path):
+    enrolled = Enrolled(tmp_path, 1)
+    shutil.copytree(enrolled.grid, tmp_path / "backup")
+    forgotten = [_renew(enrolled, "host-0", 0, tmp_path / f"{number}.crt") for number in range(3)]
+    shutil.rmtree(enrolled.grid)
+    shutil.copytree(tmp_path / "backup", enrolled.grid)
+    enrolled.enroll(f"recover --directory {enrolled.grid / 'directory.signed'}")
+    newest = _renew(enrolled, "host-0", -1, tmp_path / "by a slow clock.crt")
+    shutil.copytree(enrolled.grid, tmp_path / "backup", dirs_exist_ok=True)
+    assert _spared_after_recovering(enrolled, "host-0", forgotten) == {read_certificate(newest).serial_number}
+
+
+def test_an_earlier_releases_certificates_have_no_counter_and_are_older(tmp_path):
+    def with_no_counter(*arguments, issue=Authority.issue):
+        return issue(*arguments[:-1])
+
+    with mock.patch.object(Authority, "issue", with_no_counter):
+        enrolled = Enrolled(tmp_path, 1)
+        shutil.copytree(enrolled.grid, tmp_path / "backup")
+        uncounted = _renew(enrolled, "host-0", -1, tmp_path / "uncounted.crt")
+    assert '"counter"' not in (enrolled.grid / "authority/register.json").read_text()
+    counted = _renew(enrolled, "host-0", -3, tmp_path / "counted.crt")
+    spared = _spared_after_recovering(enrolled, "host-0", [counted, uncounted])
+    assert spared == {read_certificate(counted).serial_number}
