@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.agent_lists import AgentLists
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.scenario.markets import GENERATORS
@@ -193,3 +194,20 @@ def test_homes_that_are_retired_between_their_pass_and_its_record_still_act_and_
     play_until(cluster, 58)
     first, second = cluster.ledger.records
     assert (first.homes, second.homes, second.not_acted.tolist()) == (HOMES, HOMES - 20, [])
+
+
+@pytest.mark.parametrize("hides", ["nobody", "a participant", "an absent home"])
+def test_the_auditor_signs_no_fresh_record_that_misstates_who_was_enrolled(monkeypatch, hides):
+    """A home that is not listed could never be named for not acting, or be seen to have been left out."""
+    cluster = cluster_for(steady(HOMES, 1), timetable=Timetable(30.0, EPOCH + 1, 25.0, 1))
+    absent, present = (cluster.setup.fleet.agents_of(host)[-1] for host in (3, 2))
+    is_listed = {"nobody": -1, "a participant": present, "an absent home": absent}[hides] != AGENTS
+    honest = AgentLists.of
+    monkeypatch.setattr(
+        AgentLists,
+        "of",
+        lambda at, enrolled, out, idle: honest(at, enrolled & is_listed, out & is_listed, idle),
+    )
+    cluster.kill(cluster.hosts[3], down_s=100)
+    play_until(cluster, 29)
+    assert cluster.ledger.records[0].reason == (None if hides == "nobody" else "auditor_refused")
