@@ -24,7 +24,7 @@ The format should also last to 4,000,000 homes in 1,600 cells. The plan was a le
 | 4,000,000 | by number, a quarter absent | 690 kB | 220 ms | 348 ms | 1.4 kB |
 
 **The plan's guess was wrong: a cell's agents are not runs.** Hosts are dealt to cells by lot, so that nobody can choose to be beside a victim. A record that names each home's cell needs
-log2(160) bits a home, whatever its coding. That is 366 kB at 400,000 homes and 5.3 MB at 4,000,000. The ledger would fill etcd's quota in six weeks, where it lasted three years.
+log2(160) bits a home, whatever its coding. That is 366 kB at 400,000 homes and 5.3 MB at 4,000,000. At the size measured, the ledger would fill etcd's quota in six weeks, where it lasted three years.
 
 These were argued, and not built:
 
