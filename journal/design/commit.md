@@ -1,0 +1,46 @@
+# The auditor's signature is the commit
+
+Supersedes the claims of `F3` and `F2`'s witnesses, and all that was built on withdrawn records (N392, N520, N522, N550 to N552, N670, N672).
+
+## The problem
+
+A record could be granted by the auditor *or* by most hosts. Those two quorums need not meet, so two leaders on two stores could each have one. A coordinator's signature alone made a stale record,
+so ending a key had to withdraw records, by a date from a wall clock. Sixteen known issues followed from the two, and each fix had brought another.
+
+We knew by playing random stories of restores, copied stores and partitions: `2374d0c` forked in 5 of 250, and stopped in 5.
+The hosts' vote also sent every record to every home before each commit, with a synced write: 6 GB an interval at 400,000 homes, and 574 GB at 4,000,000.
+
+All that the vote bought was stale records on time while the auditor is away. Devices don't need those, since they hold by themselves.
+
+## Options
+
+| option | result | |
+|---|---|---|
+| Keep claims, but send them only to the sample of 256 hosts | no fork in 60 seeds, and 150 MB an interval | the two quorums still need not meet, and withdrawal stays |
+| The auditor signs every record, with no terms | a rough patch: 0 forks in 250, but 4 stops | in three, two leaders on copied stores took the concentrators from each other |
+| The same, with terms | what we built | |
+| A signed epoch for each restore | not built | a chain that never goes back leaves nothing for it to order |
+
+## Decisions on the way
+
+- **Both signatures are in the record's header.** A record then travels and is stored as one value, and an export can be checked against both. The auditor fills in `ratio_terms` and `outlooks`, so the coordinator signs the header without them.
+- **The auditor's doubt ends the term.** The first idea was a lease that a leader gives up if it is not renewed. But an auditor that adds up seals for 35 s would then have restarted every clearing, and safety would have rested on a clock.
+  A leader that slept while another wrote, and whose old term came back with the log, is caught by the boot instead. It costs one takeover for each boot of a replica.
+- **Only a lone auditor settles the ledger's end by itself.** One replica of several may have been cut off while another signed, so its memory proves nothing. With replicas the hosts are always asked, as they were before.
+- **A term's number is at least the time.** With a plain counter, a log that was lost would have let a cut-off leader outrank every later one at the concentrators.
+- **One way to restore.** It walks the hashes back from the newest genuine record, whoever supplies the bodies. That replaced counting hosts for each record, three kinds of key, a list of 64 overrides and a second, backward trace. Records of old releases and of ended keys need no rule of their own.
+- **The auditor takes only the ledger's newest record after a loss or the upgrade,** and not its last five weeks. That would be 10,000 synced writes into old pages, for records that hosts and the upgrade's backup hold.
+- **A host passes over records that it can't verify.** Genuine records are all on one chain, so it needs no link to be safe.
+- **An override first restores what it can.** The first version gave up at once, and so would have dropped records that two hosts in reach could give back.
+
+## Wrong guesses
+
+- We dropped the wait for hosts that the directory lacks, thinking that the one-day rule covered it. On the first day it does not, and an existing test forked. The wait is back, as one field of the evidence.
+- We meant to check the coordinator's key for its expiry at the auditor. A renewed certificate with an older directory would then have stopped the market. The link's certificate already decides who is served.
+
+## What it costs
+
+- No record is written while the auditor is away. The API reissues the schedule by itself.
+- A fresh record can be appended after its deadline. Nobody acts on it, as when a leader died just after its append.
+- If the auditor's key has ended, its log is empty and the ledger is lost before the next record, the leader waits for a backup.
+- A forged record at the end of the store stops the leader until a backup is restored. It reaches no host.
