@@ -32,7 +32,7 @@ from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
-from hushgrid.protocol.record import parse_record, unpack_agents
+from hushgrid.protocol.record import Record, parse_record, unpack_agents
 from hushgrid.protocol.signing import sign_record
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.coordinator.config import CoordinatorConfig
@@ -55,7 +55,7 @@ class Operator(Relay):
     def __init__(self, trick: str, folder: Path, world: World, build: Callable[[World], Node]) -> None:
         super().__init__(world)
         self._trick, self._folder = trick, folder
-        self._own_chain: dict[int, m.SignedRecord] = {}
+        self._own_chain: dict[int, Record] = {}
         self._striking = False
         self._seals: dict[int, int] | None = None
         """By column, once it has struck."""
@@ -102,12 +102,11 @@ class Operator(Relay):
                 return replace(message, request=self._altered(message.request))
         return message
 
-    def _own_copy(self, true: m.SignedRecord) -> m.SignedRecord:
-        record = parse_record(true.body)
+    def _own_copy(self, true: bytes) -> bytes:
+        record = parse_record(true)
         before = self._own_chain.get(record.interval - 1)
-        record = replace(record, rounds=0, prev_hash=before and parse_record(before.body).hash)
-        record = replace(record, outlooks=[]) if HAS_OUTLOOK else record
-        return self._own_chain.setdefault(record.interval, sign_record(record, 0, self.world.membership))
+        record = replace(record, rounds=0, prev_hash=before and before.hash, outlooks=[])
+        return self._own_chain.setdefault(record.interval, sign_record(record, 0, self.world.membership)).body
 
     def _note_sealed_totals(self) -> None:
         to_bytes = SealedTotals.to_bytes

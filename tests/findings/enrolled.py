@@ -14,11 +14,14 @@ from unittest import mock
 from hushgrid.cli.deployment import opened
 from hushgrid.cli.main import main
 from hushgrid.fleet.chain_listing import ChainListing
+from hushgrid.protocol.signing import sign_record
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
+from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
+from tests.signed import countersigned
 from tests.support import eventually, free_broker, free_port
 
 AUDITOR = "auditor-0"
@@ -101,6 +104,15 @@ class Enrolled(contextlib.AbstractContextManager):
 
     def config(self, name: str):
         return load_config(self.machine(name) / "node.toml", CONFIGS[name.split("-")[0]])
+
+    def auditor_keys(self) -> FileAuditorKeys:
+        return FileAuditorKeys(self.config(AUDITOR), self.membership(AUDITOR))
+
+    def committed(self, record, coordinator=None):
+        """Returns the record with the auditor's signature, and that of this membership or coordinator 0."""
+        return countersigned(
+            sign_record(record, 0, coordinator or self.membership(COORDINATOR)), self.auditor_keys()
+        )
 
     def membership(self, name: str) -> FileMembership:
         return FileMembership(self.config(name))

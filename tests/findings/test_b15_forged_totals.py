@@ -43,9 +43,9 @@ def cut_off(_, world, build):
     return build(Cut(world))
 
 
-def played(consensus="tree", **setup):
+def played(consensus="tree", limit_s=3600.0, **setup):
     cluster = cluster_for(MARKET, HOSTS, tuning=Tuning(consensus), **setup)
-    cluster.run()
+    cluster.run(limit_s)
     play_until(cluster, cluster.network.now + 5)
     return cluster
 
@@ -81,9 +81,9 @@ def watching_the_records():
     """That the leader asks to have countersigned."""
     records, ask = [], Unsealing.ask_to_countersign
 
-    def watched(unsealing, nonce, record, seals):
+    def watched(unsealing, nonce, record, *more):
         records.append(record)
-        return ask(unsealing, nonce, record, seals)
+        return ask(unsealing, nonce, record, *more)
 
     with mock.patch.object(Unsealing, "ask_to_countersign", watched):
         yield records
@@ -92,7 +92,7 @@ def watching_the_records():
 def is_stopped(cluster):
     """The auditor has refused the record, and every device holds."""
     (record,) = cluster.ledger.records
-    return (record.reason, record.countersignature) == ("auditor_refused", None) and all_hold(cluster)
+    return (record.status, record.reason) == ("stale", "auditor_refused") and all_hold(cluster)
 
 
 def all_hold(cluster):
@@ -121,8 +121,9 @@ def test_nor_if_the_leader_writes_the_record_with_no_countersignature(monkeypatc
         return (yield from answer(link, request, kind))
 
     monkeypatch.setattr(AuditorLink, "answer", own_word)
-    cluster = forged()
-    assert cluster.ledger.records[0].status == "fresh" and all_hold(cluster)
+    cluster = forged(limit_s=90)
+    assert cluster.ledger.records[0].status == "fresh" and cluster.network.dropped["unsigned_record"] >= HOSTS
+    assert cluster.acts and all(act.setpoints.hash is None for act in cluster.acts)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="B15: every host learns the key for receipts")

@@ -12,13 +12,11 @@ import tomli_w
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.source import records_at
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import open_record, sign_record
+from hushgrid.protocol.signing import is_genuine, is_requested, sign_record
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.auditor_keys import FileAuditorKeys
-from hushgrid_testbed.simulator.stores import SharedLedger
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.ledger.support import contents
-from tests.protocol.simulated.stories import Story
 from tests.support import eventually, free_port
 
 PERIOD_S = 3
@@ -160,7 +158,7 @@ def test_the_deadline_can_be_changed(tmp_path):
     signed = sign_record(stale(9999), 0, enrolled.membership(COORDINATOR))
     take_directory(enrolled, enrolled.enroll("chain --deadline-s 2"), "host-0")
     assert enrolled.config("host-0").timetable.deadline_s == 2
-    assert open_record(signed, enrolled.membership("host-0"))
+    assert is_requested(signed, enrolled.membership("host-0"))
 
 
 def test_an_older_deployment_keeps_to_its_ledgers_timetable_and_can_list_its_chain(tmp_path):
@@ -192,16 +190,14 @@ def test_an_older_deployment_keeps_to_its_ledgers_timetable_and_can_list_its_cha
 # Moving the ledger.
 
 
-def test_after_a_move_a_coordinator_on_the_old_ledger_moves_no_device(tmp_path):
+def test_after_a_move_a_coordinator_on_the_old_ledger_stops_and_its_records_stand(tmp_path):
     enrolled = deployed(tmp_path, *OLD_ETCD, age=100)
     left_behind, host = enrolled.membership(COORDINATOR), enrolled.membership("host-0")
     enrolled.enroll("chain --etcd http://new.example:2379")
     host.adopt(moved := (enrolled.grid / "directory.signed").read_bytes())
-    last = enrolled.config(COORDINATOR).timetable.interval_at(time.time())
 
-    assert open_record(sign_record(stale(100), 0, left_behind), host)
-    with pytest.raises(Rejected):
-        open_record(sign_record(stale(last + 1), 0, left_behind), host)
+    assert is_genuine(enrolled.committed(stale(100), left_behind), host)
+    assert not is_genuine(sign_record(stale(101), 0, left_behind), host)
     with pytest.raises(Rejected):
         left_behind.adopt(moved)
     with pytest.raises(BadInput, match=r"`ledger\.endpoints` is"):
@@ -260,17 +256,6 @@ def test_a_move_that_leaves_the_newest_records_behind_gets_them_back(tmp_path, c
         assert not any("aside" in log_of(enrolled, host) for host in HOSTS)
 
 
-def test_a_standby_whose_endpoints_lead_to_another_store_writes_no_second_record():
-    story, other = Story(coordinators=2), SharedLedger()
-    story.play_to(1.5)
-    leader = story.ledger.lease[0].now.__self__.peer
-    (standby,) = set(story.cluster.coordinators) - {leader}
-    story.cluster.kill(standby, 1.0)
-    story.cluster.ledger = other
-    story.play_to(5.9)
-    assert {each.hash for each in other.confirmed} <= {each.hash for each in story.ledger.confirmed}
-
-
 def test_nor_does_one_with_a_mistyped_prefix_before_the_chain_is_listed(tmp_path, cluster):
     options = "--ledger", "etcd", *etcd_options(cluster.ledger), "--coordinator", f"127.0.0.1:{free_port()}"
     with deployed(tmp_path, *options) as enrolled:
@@ -280,7 +265,7 @@ def test_nor_does_one_with_a_mistyped_prefix_before_the_chain_is_listed(tmp_path
         enrolled.start(*NODES)
         enrolled.await_fresh(DEMAND_KW)
         enrolled.start(STANDBY)
-        eventually(lambda: "to another store" in log_of(enrolled, COORDINATOR) + log_of(enrolled, STANDBY))
+        eventually(lambda: "another store" in log_of(enrolled, COORDINATOR) + log_of(enrolled, STANDBY))
         enrolled.await_fresh(DEMAND_KW)
         one, other = (contents(enrolled.config(name).ledger) for name in (COORDINATOR, STANDBY))
         assert one[: len(other)] == other[: len(one)]
@@ -335,9 +320,8 @@ def test_no_signature_of_the_old_chain_counts_in_the_new(tmp_path):
     take_directory(enrolled, new_chain(enrolled), COORDINATOR, "host-0")
 
     host = enrolled.membership("host-0")
-    assert open_record(sign_record(stale(0), 0, enrolled.membership(COORDINATOR)), host)
-    with pytest.raises(Rejected):
-        open_record(old_record, host)
+    assert is_requested(sign_record(stale(0), 0, enrolled.membership(COORDINATOR)), host)
+    assert not is_requested(old_record, host)
     assert not host.verify_auditor(0, b"record", countersignature)
     assert (enrolled.grid / "chain-0.signed").read_bytes() == old_directory
 
@@ -346,10 +330,13 @@ def test_a_revoked_key_signs_nothing_in_a_new_chain(tmp_path):
     """Its thief can read the new directory, and so sign for the new chain."""
     enrolled = deployed(tmp_path, age=100)
     enrolled.enroll(f"renew {COORDINATOR} --new-key")
-    assert "from interval 0 on" not in enrolled.enroll(f"revoke {COORDINATOR} --superseded")
-    take_directory(enrolled, new_chain(enrolled), COORDINATOR, "host-0")
-    with pytest.raises(Rejected):
-        open_record(sign_record(stale(0), 0, enrolled.membership(COORDINATOR)), enrolled.membership("host-0"))
+    thief = enrolled.membership(COORDINATOR)
+    enrolled.enroll(f"revoke {COORDINATOR} --superseded")
+    take_directory(enrolled, new_chain(enrolled), COORDINATOR, AUDITOR, "host-0")
+    assert enrolled.membership(AUDITOR).directory.has_revoked(thief.identity.credential)
+    assert not is_genuine(
+        sign_record(stale(0), 0, enrolled.membership(COORDINATOR)), enrolled.membership("host-0")
+    )
 
 
 def test_on_etcd_each_chain_has_its_own_prefix_and_the_terms_carry_over(tmp_path):

@@ -1,9 +1,7 @@
 """F8: a key that had been replaced or had expired, but was not revoked, and one host forged a record."""
 
 import time
-from unittest import mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -12,7 +10,8 @@ from hushgrid.fleet.register import Register
 from hushgrid.ledger.source import records_at
 from hushgrid.market.controls import Change, Controls
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import by_key_in_use, open_record, sign_record
+from hushgrid.protocol.signing import sign_record
+from hushgrid.services.auditor.note import note_of
 from hushgrid.services.host.journal import FileJournal
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually, free_port
@@ -20,8 +19,9 @@ from tests.support import eventually, free_port
 
 def plant(enrolled: Enrolled, thief, signer: int, **fields) -> Record:
     """Host 2 shows a restarted coordinator a forgery of the next record."""
-    for name in (COORDINATOR, "host-2"):
+    for name in (COORDINATOR, AUDITOR, "host-2"):
         enrolled.stop(name)
+    note_of(enrolled.machine(AUDITOR) / "node.toml").unlink()  # as after a boot, so that hosts are asked
     *_, head = records_at(enrolled.machine(COORDINATOR) / "node.toml")
     forged = replace(
         head,
@@ -32,9 +32,10 @@ def plant(enrolled: Enrolled, thief, signer: int, **fields) -> Record:
         countersignature=None,
         **fields,
     )
+    forged = sign_record(forged, signer, thief)
     journal = FileJournal(enrolled.machine("host-2") / "data/journal", None)
-    journal.save("record", forged.interval, msgspec.msgpack.encode(sign_record(forged, signer, thief)))
-    enrolled.start("host-2", COORDINATOR)
+    journal.save("record", forged.interval, forged.body)
+    enrolled.start("host-2", AUDITOR, COORDINATOR)
     return forged
 
 
@@ -62,7 +63,7 @@ def test_one_host_with_a_replaced_key_adds_no_record_and_stops_none(tmp_path, st
 
 
 def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
-    """A stale record needs no countersignature, and every later record would repeat its controls."""
+    """Every later record would repeat its controls."""
     with Enrolled(tmp_path, 3, "--period-s", 2, "--min-share", 0.5) as enrolled:
         with opened(enrolled.grid) as deployment:  # it never runs, so it needs no shared ledger
             second = deployment.register.add_node("coordinator", f"127.0.0.1:{free_port()}")
@@ -82,28 +83,3 @@ def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
         await_fresh_after(config, forged)
         assert not any(record.controls for record in records_at(config))
         enrolled.await_fresh(30)
-
-
-def test_a_key_that_has_expired_and_was_never_replaced_is_not_in_use(tmp_path):
-    enrolled = Enrolled(tmp_path, 1)
-    enrolled.enroll(f"renew {COORDINATOR} --new-key --days 1")
-    for file in ("directory.signed", "node.key", "node.crt"):
-        enrolled.copy(file)
-    membership = enrolled.membership(COORDINATOR)
-    record = Record(interval=0, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
-    signed = sign_record(record, 0, membership)
-    assert by_key_in_use(signed, membership)
-    later = mock.patch("time.time", return_value=membership.identity.credential.expires_at + 43_200)
-    with later:
-        assert not by_key_in_use(signed, membership)
-        assert open_record(signed, membership) == record
-
-    for line, is_in_use in [
-        (f"renew {COORDINATOR} --days 3", True),
-        (f"renew {COORDINATOR} --days 1", True),
-        (f"revoke {COORDINATOR} --superseded", False),
-    ]:
-        enrolled.enroll(line)
-        membership.adopt((enrolled.grid / "directory.signed").read_bytes())
-        with later:
-            assert by_key_in_use(signed, membership) == is_in_use

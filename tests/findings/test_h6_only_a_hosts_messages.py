@@ -10,8 +10,7 @@ from tests.transport.support import HOST_1
 from tests.transport.test_broker_links import Brokered
 from tests.transport.test_byte_limit import Host
 
-RECORDS = [m.ShownRecord(0, m.SignedRecord(b"", 0, b""), 0, 0)] * 256
-STATE = m.CellState(False, None, RECORDS, None, None, False, None, 0, None, None)
+STATE = m.CellState(False, None, [bytes(256)] * m.HEADS_LISTED, None, None, False, None, 0, None, None)
 
 
 @pytest.mark.parametrize(
@@ -19,7 +18,7 @@ STATE = m.CellState(False, None, RECORDS, None, None, False, None, 0, None, None
     [
         m.CellStates(0, 0, 0.0, 0, 0, dict.fromkeys(range(1000), STATE)),
         m.Announce(0, 1, 0, 1, 0.0, [0] * (1 << 20), False, [1.0], 0, 1.0),
-        m.AuditStanding(0, b"", record=bytes(1 << 20)),
+        m.Countersignature(0, bytes(1 << 20)),
     ],
     ids=lambda message: type(message).__name__,
 )

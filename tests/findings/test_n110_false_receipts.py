@@ -258,7 +258,7 @@ def test_no_record_is_countersigned_that_comes_with_no_receipts():
     del auditor.machine._true_terms  # the auditor's own, again
     auditor.open(announce := auditor.announce(), fleet.active)
     assert refused(auditor.countersign(record_of(fleet, announce, fleet.active, (0, 0)))) == "unconfirmed"
-    assert auditor.standing().record is None
+    assert auditor.log.newest().log.committed is None
 
 
 def test_totals_that_an_earlier_release_has_left_are_not_opened(monkeypatch):

@@ -76,11 +76,13 @@ def test_or_none(monkeypatch):
     assert street.finish() == ["fresh"] * INTERVALS
 
 
-def test_if_none_can_write_stale_records_go_on_until_one_can(monkeypatch):
+def test_if_none_can_write_devices_hold_and_the_records_follow_once_one_can(monkeypatch):
     street = Street(monkeypatch, 50.0)
     street.holed = {0, 1, 2}
     street.cluster.network.after(150, street.holed.clear)
-    assert street.finish() == ["fresh", "deadline", "deadline", "fresh", "fresh"]
+    assert street.finish() == ["fresh", "fresh", "fresh", "fresh", "fresh"]
+    assert all(each.stale_for.all() for each in street.cluster.setpoints(1))
+    assert len(street.cluster.ledger.records[2].not_acted) == street.cluster.setup.fleet.agents
 
 
 def test_a_short_outage_of_the_ledger_moves_nothing(monkeypatch):

@@ -40,6 +40,6 @@ def test_openadr_marks_the_price_in_force_while_devices_refuse_it(tmp_path):
 
     site.report()
     assert marks("") == [[], []]
-    site.report(price_checks=m.PriceChecks(1, holding={3: "not_countersigned"}))
+    site.report(price_checks=m.PriceChecks(1, holding={3: "wrong_fill"}))
     assert marks("") == [[["record_refused"]], []]
     assert marks("/interval-1") == marks("?active=true") == [[["record_refused"]]]

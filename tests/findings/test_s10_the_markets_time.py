@@ -33,8 +33,8 @@ def test_hosts_count_by_their_agents_so_many_small_ones_that_are_behind_stop_not
     clocks.play_to(gate_s(0.5))
     clocks.restart(clocks.cluster.hosts[1:], ahead_s=-100)
     clocks.restart(clocks.cluster.auditors, down_s=1000)
-    clocks.play_to(gate_s(3))
-    assert [record.reason for record in clocks.cluster.ledger.records] == [None, "no_auditor", "no_auditor"]
+    clocks.play_to(gate_s(1.5))
+    assert (health(clocks.cluster).phase, health(clocks.cluster).problem) == ("clearing", None)
 
 
 @pytest.mark.parametrize("ahead_s", [-YEAR_S, -100.0, -12.0, 12.0, 2.5 * PERIOD_S, YEAR_S])
@@ -46,7 +46,8 @@ def test_one_role_with_wrong_clocks_costs_only_time(monkeypatch, role, how, ahea
     clocks.play_to(gate_s(0.2))
     getattr(clocks, how)(peers, ahead_s)
     clocks.play_to(gate_s(2.9))
-    assert clocks.cluster.interval == 3
+    signs_nothing = role == "auditors" and ahead_s < -PERIOD_S  # no gate has closed by its clock
+    assert clocks.cluster.interval == (1 if signs_nothing else 3)
     clocks.step(peers, 0)
     assert clocks.finish() == []
     unharmed = role == "coordinators" or (role, how) == ("hosts", "step")
@@ -54,16 +55,21 @@ def test_one_role_with_wrong_clocks_costs_only_time(monkeypatch, role, how, ahea
 
 
 @pytest.mark.parametrize("role", ["hosts", "coordinators"])
-@pytest.mark.parametrize(("ahead_s", "records"), [(YEAR_S, 3), (-YEAR_S, 1)])
-def test_of_two_clocks_the_earlier_counts(monkeypatch, role, ahead_s, records):
+@pytest.mark.parametrize(("ahead_s", "phase"), [(YEAR_S, "committing"), (-YEAR_S, "waiting")])
+def test_of_two_clocks_the_earlier_counts(monkeypatch, role, ahead_s, phase):
     clocks = Clocks(monkeypatch, 5)
     peers = getattr(clocks.cluster, role)
     clocks.play_to(gate_s(0.2))
     clocks.restart(clocks.cluster.auditors, down_s=3.5 * PERIOD_S)
     clocks.restart(peers, ahead_s)
+    clocks.play_to(gate_s(0.9))
+    assert health(clocks.cluster).phase in ("waiting", "recovering")
     clocks.play_to(gate_s(2.9))
-    assert clocks.cluster.interval == records
-    assert "disagree" in health(clocks.cluster).problem
+    seen = health(clocks.cluster)
+    if role == "hosts":
+        assert seen.phase == phase and "disagree" in seen.problem
+    else:
+        assert "it waits for the auditor" in seen.problem
     clocks.step(peers, 0)
     assert clocks.finish() == []
     assert outcomes(clocks.cluster)[4] == EVERYONE
@@ -74,7 +80,7 @@ def test_of_two_clocks_the_earlier_counts(monkeypatch, role, ahead_s, records):
     [
         (0.0, 0.0, "can't tell the time"),
         (YEAR_S, YEAR_S, "can't tell the time"),
-        (0.0, YEAR_S, "it waits for the auditor, and it waits for hosts 1, 2, 3"),  # the jump ends its term
+        (0.0, YEAR_S, "it waits for the auditor"),  # the jump ends its term
     ],
 )
 def test_one_clock_alone_writes_no_record(monkeypatch, ahead_before_s, ahead_s, problem):

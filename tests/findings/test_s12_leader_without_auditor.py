@@ -8,7 +8,7 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.cluster.prepare import Options
-from tests.findings.test_s4_leader_reaches_few_hosts import FOR_EVER_S, GATE_S, Story
+from tests.findings.test_s4_leader_reaches_few_hosts import GATE_S, PERIOD_S, Story
 from tests.testbed.chaos.support import small_campaign
 
 AUDITOR = Peer("auditor", 0)
@@ -48,21 +48,22 @@ def test_the_lead_comes_back_from_a_successor_that_reaches_fewer_hosts():
 
 
 @pytest.mark.parametrize("fault", ["kill", "stall", "cut"])
-def test_an_auditor_that_fails_for_all_moves_nothing_and_stale_records_are_on_time(fault):
-    story = Story()
+def test_an_auditor_that_fails_for_all_moves_nothing_and_devices_hold_on_time(fault):
+    story, away_s = Story(), 2 * PERIOD_S + 35
 
     def strike() -> None:
         if fault == "kill":
-            story.cluster.kill(AUDITOR, FOR_EVER_S)
+            story.cluster.kill(AUDITOR, away_s)
         elif fault == "stall":
-            story.network.processes[AUDITOR].pause(FOR_EVER_S)
+            story.network.processes[AUDITOR].pause(away_s)
         else:
-            story.cut(AUDITOR, list(story.cluster.coordinators))
+            story.cut(AUDITOR, list(story.cluster.coordinators), lasts_s=away_s)
 
     story.network.after(GATE_S - 0.1 - story.network.now, strike)
     records = story.finish()
     assert [record.reason for record in records] == ["no_auditor"] * 3
-    assert all(record.committed_at - record.gate_closed_at < 31 for record in records)
+    held = {(act.host, act.setpoints.interval) for act in story.cluster.acts if act.setpoints.hash is None}
+    assert held == {(host.number, interval) for host in story.hosts for interval in (1, 2, 3)}
     assert len(story.leaders) == 1
 
 

@@ -121,7 +121,6 @@ def spoiled(shares):
 # Dawdling.
 
 KINDS = [
-    "Grant",
     "secret",
     "Present",
     "masked_input",

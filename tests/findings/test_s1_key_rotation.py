@@ -6,7 +6,7 @@ from itertools import permutations
 import pytest
 
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import open_record, sign_record
+from hushgrid.protocol.signing import is_requested, sign_record
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually
@@ -29,7 +29,7 @@ def test_hosts_accept_the_signature_at_every_step_of_any_order(tmp_path, order, 
             if restarts:
                 coordinator = enrolled.membership(COORDINATOR)
             host.adopt(coordinator.signed)
-            assert open_record(sign_record(_RECORD, 0, coordinator), host) == _RECORD
+            assert is_requested(sign_record(_RECORD, 0, coordinator), host)
             assert coordinator.identity.credential.serial not in host.directory.revoked
 
 

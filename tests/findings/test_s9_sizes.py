@@ -8,28 +8,35 @@ import pytest
 from msgspec import inspect
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import open_record, sign_record
+from hushgrid.protocol.record import FIELDS, Record
+from hushgrid.protocol.signing import open_records
 from hushgrid.system.errors import Rejected
-from hushgrid.transport.membership import FileMembership
+from tests.findings.enrolled import COORDINATOR, Enrolled
 from tests.records import with_lists
-from tests.transport.support import COORDINATOR, config_of, provision_small
 
 RECORD = Record(interval=0, status="stale", gate_closed_at=1.0, committed_at=2.0, prev_hash=None)
 EMPTY = memoryview(b"")
 
 
 @pytest.fixture
-def leader(tmp_path) -> FileMembership:
-    return FileMembership(config_of(provision_small(tmp_path), COORDINATOR))
+def enrolled(tmp_path) -> Enrolled:
+    return Enrolled(tmp_path, 1)
 
 
-def test_a_forged_record_is_not_unpacked(leader: FileMembership) -> None:
-    forged = m.SignedRecord(msgspec.msgpack.encode([[]] * 1_000_000), 0, bytes(64))
+MANY = [[]] * 1_000_000
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [MANY, [6, MANY], [6, *[0] * 5, MANY], [6, 0, MANY[:50_000], *[0] * (len(FIELDS[6]) - 3)]],
+    ids=len,
+)
+def test_a_forged_record_is_not_unpacked(enrolled: Enrolled, fields) -> None:
+    forged, leader = msgspec.msgpack.encode(fields), enrolled.membership(COORDINATOR)
     tracemalloc.start()
     try:
         with pytest.raises(Rejected):
-            open_record(forged, leader)
+            open_records([forged], leader)
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
@@ -37,13 +44,15 @@ def test_a_forged_record_is_not_unpacked(leader: FileMembership) -> None:
 
 
 @pytest.mark.parametrize("field", ["left_out", "not_acted", "enrolled"])
-def test_a_signed_record_may_name_newcomers_but_not_millions(leader: FileMembership, field: str) -> None:
-    def naming(agents: int) -> m.SignedRecord:
-        return sign_record(with_lists(RECORD, **{field: [agents]}), 0, leader)
+def test_a_signed_record_may_name_newcomers_but_not_millions(enrolled: Enrolled, field: str) -> None:
+    leader = enrolled.membership(COORDINATOR)
 
-    open_record(naming(400_000), leader)
+    def naming(agents: int) -> list[bytes]:
+        return [enrolled.committed(with_lists(RECORD, **{field: [agents]})).body]
+
+    open_records(naming(400_000), leader)
     with pytest.raises(Rejected, match="malformed_record"):
-        open_record(naming(4_000_000), leader)
+        open_records(naming(4_000_000), leader)
 
 
 def test_shares_cannot_carry_bytes_that_are_not_counted() -> None:

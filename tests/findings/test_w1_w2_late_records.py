@@ -77,13 +77,18 @@ def test_a_record_in_flight_when_quorum_is_lost_is_not_acted_on_when_it_returns(
     assert audit(cluster) == []
 
 
-def test_an_answer_that_waits_for_the_ledger_past_its_deadline_is_not_committed():
+def test_an_answer_that_waits_for_the_ledger_past_its_period_moves_no_device():
     cluster = cluster_for(steady(10, 2), timetable=Timetable(PERIOD_S, EPOCH + 1, 2.0, 2))
     once_at(
-        cluster, "before appending", 1, lambda: setattr(cluster.ledger, "down_until", cluster.network.now + 3)
+        cluster,
+        "before appending",
+        1,
+        lambda: setattr(cluster.ledger, "down_until", cluster.network.now + PERIOD_S),
     )
     cluster.run()
-    assert [record.reason for record in cluster.ledger.records] == [None, "deadline"]
+    assert [record.reason for record in cluster.ledger.records] == [None, None]
+    assert all(act.setpoints.stale_for.all() for act in cluster.acts if act.setpoints.interval == 1)
+    assert cluster.acts[-1].setpoints.interval == 1
 
 
 @pytest.mark.parametrize("restart", [False, True])

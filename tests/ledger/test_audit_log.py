@@ -17,9 +17,16 @@ from hushgrid.ledger.etcd_store import connect, only_value
 from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Newest, Opened, SetFixed
+from hushgrid.protocol.auditor.log import (
+    Begun,
+    ChainEnd,
+    Countersigned,
+    IntervalLog,
+    Newest,
+    Opened,
+    SetFixed,
+)
 from hushgrid.protocol.ledger import Conflict, Unavailable
-from hushgrid.protocol.messages import Claim
 from hushgrid_etcd.process import find_etcd
 from hushgrid_etcd.replica import Replica
 from tests.ledger.support import ALL, chain, eventually, fill
@@ -77,16 +84,16 @@ def test_an_append_after_an_old_read_is_refused(config, opened):
     assert one.newest().log == IntervalLog(tuple(entries_of(0)))
 
 
-def test_the_newest_claim_is_kept_beside_the_entries_and_is_granted_only_after_a_fresh_read(config, opened):
+def test_the_chains_end_is_kept_beside_the_entries_and_is_replaced_only_after_a_fresh_read(config, opened):
     one, other = opened(config), opened(config)
-    first, second = (Claim(term, 1, 0, b"record", b"", overrides={0: "hash"}) for term in (7, 8))
+    first, second = (ChainEnd(term, 1, 5, b"header", True) for term in (7, 8))
     before = other.newest()
-    one.grant(one.newest(), first)
+    one.append(one.newest(), [], first)
     with pytest.raises(Conflict):
-        other.grant(before, second)
+        other.append(before, [], second)
     add(other, entries_of(0))
-    assert opened(config).newest().claim == first
-    one.grant(one.newest(), second)
+    assert opened(config).newest().end == first
+    one.append(one.newest(), [], second)
     assert opened(config).newest() == Newest(before.created_at, IntervalLog(tuple(entries_of(0))), second)
 
 

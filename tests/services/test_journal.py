@@ -24,10 +24,10 @@ def test_a_half_written_entry_is_not_seen(tmp_path):
     assert journal.load("record", 0) == b"whole"
 
 
-def test_a_journal_from_before_grants_were_kept_takes_one(tmp_path):
+def test_a_journal_from_before_holds_were_kept_takes_one(tmp_path):
     FileJournal(tmp_path, keep=None).save("record", 0, b"old")
-    (tmp_path / "grants").rmdir()
+    (tmp_path / "holds").rmdir()
     journal = FileJournal(tmp_path, keep=None)
     for interval in range(70):  # more than its drafts
-        journal.save("grants", interval, b"new")
-    assert (journal.load("record", 0), journal.load("grants", 0)) == (b"old", b"new")
+        journal.save("holds", interval, b"new")
+    assert (journal.load("record", 0), journal.load("holds", 0)) == (b"old", b"new")

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.seals import FleetSeals
 from hushgrid.fleet.fleet import Fleet
@@ -13,14 +14,15 @@ from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.auditor import AuditorMachine
-from hushgrid.protocol.auditor.jobs import AppendToLog
+from hushgrid.protocol.auditor.jobs import AppendToLog, ReadPages
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.ledger import Conflict, Unavailable
-from hushgrid.protocol.record import Record, pack_flags
+from hushgrid.protocol.record import Record, pack_flags, parse_header
 from hushgrid.protocol.step import Done, Received
 from hushgrid_testbed.attack.active.game import take_any_totals
-from hushgrid_testbed.simulator.stores import FixedAuditorKeys, SharedAuditLog
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership, SharedAuditLog
 from tests.records import with_lists
+from tests.signed import committed, requested
 
 LIMITS = -500.0, 3000.0
 GRID = price_grid(LIMITS).tolist()
@@ -74,8 +76,12 @@ class Replica:
         self.log = twin.log if twin else SharedAuditLog(self.clock.wall, created_at=0.0)
         self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable, recall=recall)
         take_any_totals(self.machine)
+        self._timetable = timetable
         self.jobs = deque()
         self.sent = []
+
+    def verify(self, *signed) -> bool:
+        return FixedMembership(self.fleet, 0).verify(*signed)
 
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         return signature == FixedAuditorKeys().countersign(data)
@@ -92,8 +98,13 @@ class Replica:
     def do_a_job(self) -> None:
         job = self.jobs.popleft()
         try:
-            appends = isinstance(job, AppendToLog)
-            result = self.log.append(job.after, job.entries) if appends else self.log.newest()
+            match job:
+                case AppendToLog(after, entries, end):
+                    result = self.log.append(after, entries, end)
+                case ReadPages(first, limit):
+                    result = self.log.read(first, limit)
+                case _:
+                    result = self.log.newest()
         except (Conflict, Unavailable) as error:
             self.step(Done(job, None, error))
         else:
@@ -135,8 +146,20 @@ class Replica:
             m.AskGeneratorSeals(1, announce.interval, announce, pack_flags(participants), columns)
         )
 
+    def request_for(self, record: Record) -> m.AskCountersignature:
+        """Takes a term, and returns the request for this record as the next. Any before it were stale."""
+        term = self.ask(m.AskTerm(self.clock.random.getrandbits(32), 0, None))
+        last = term.head and parse_header(term.head)
+        if record.interval > (last.interval + 1 if last else 0):
+            times = {"gate_closed_at": 0.0, "committed_at": 0.0}
+            last = committed(Record(interval=record.interval - 1, status="stale", prev_hash=None, **times))
+            self.ask(m.AskTerm(1, 0, term.number, last.header))
+        gate_at = self._timetable.gate_at(record.interval) or 0.0
+        record = replace(record, prev_hash=last.hash if last else None, gate_closed_at=gate_at)
+        return m.AskCountersignature(1, record.interval, requested(record).body, term.number)
+
     def countersign(self, record: Record):
-        return self.ask(m.AskCountersignature(1, record.interval, record.body))
+        return self.ask(self.request_for(record))
 
 
 def opening(announce: m.Announce, participants, column: int = 0, exact: bool = True) -> m.AskOpening:

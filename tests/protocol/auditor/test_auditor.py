@@ -143,9 +143,9 @@ def test_a_log_put_back_to_before_the_interval_leaves_its_seals_shut(timetable):
 each_order = pytest.mark.parametrize("order", sorted(set(itertools.permutations([0, 0, 1, 1]))))
 
 
-def race(auditor, order, *requests):
+def race(auditor, order, *requests, second=None):
     """Each reads and appends. `order` says whose turn it is."""
-    replicas = auditor, Replica(FLEET, twin=auditor)
+    replicas = auditor, second or Replica(FLEET, twin=auditor)
     for replica, request in zip(replicas, requests, strict=True):
         replica.receive(request)
     for turn in order:
@@ -190,8 +190,11 @@ def test_racing_replicas_countersign_one_record(order):
     auditor, announce = begun()
     auditor.open(announce, EVERYONE)
     record = record_of(FLEET, announce, EVERYONE, (0, 0))
-    requests = (m.AskCountersignature(1, 0, replace(record, homes_kw=kw).body) for kw in (1.0, 2.0))
-    one, other = race(auditor, order, *requests)
+    second = Replica(FLEET, twin=auditor)
+    second.request_for(record)  # its boot ends a term
+    requests = [auditor.request_for(replace(record, homes_kw=kw)) for kw in (1.0, 2.0)]
+    requests[0] = replace(requests[0], term=requests[1].term)
+    one, other = race(auditor, order, *requests, second=second)
     assert one.record == other.record
 
 
@@ -291,7 +294,7 @@ def test_a_request_is_about_the_interval_that_it_names():
     auditor, announce = begun(NO_PERIOD)
     record = record_of(FLEET, announce, EVERYONE)
     assert refused(auditor.ask(replace(opening(announce, EVERYONE), interval=1))) == "malformed"
-    assert refused(auditor.ask(m.AskCountersignature(1, 1, record.body))) == "malformed"
+    assert refused(auditor.ask(m.AskCountersignature(1, 1, record.body, 0))) == "malformed"
 
 
 @pytest.mark.parametrize(
@@ -301,7 +304,7 @@ def test_a_request_is_about_the_interval_that_it_names():
 )
 def test_a_malformed_record_is_refused(body):
     auditor, _ = begun()
-    assert refused(auditor.ask(m.AskCountersignature(1, 0, body))) == "malformed"
+    assert refused(auditor.ask(m.AskCountersignature(1, 0, body, 0))) == "malformed"
 
 
 def test_every_damaged_request_that_decodes_gets_one_reply():
@@ -315,7 +318,9 @@ def test_every_damaged_request_that_decodes_gets_one_reply():
             opening(announce, EVERYONE),
             opening(announce, EVERYONE, exact=False),
             m.AskGeneratorSeals(1, 0, announce, pack_flags(EVERYONE), (0, 0)),
-            m.AskCountersignature(1, 0, record.body),
+            auditor.request_for(record),
+            m.AskRecords(1, 0),
+            m.AskHead(1, 0),
         ]
         for request in draw.choices(requests, k=60):
             frame = bytearray(m.encode(request))

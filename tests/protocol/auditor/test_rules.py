@@ -252,19 +252,21 @@ def ready_to_countersign():
 
 def test_one_record_is_countersigned_and_whoever_asks_later_gets_that_one():
     auditor, _, record = ready_to_countersign()
-    body = auditor.countersign(record).record
+    request = auditor.request_for(record)
+    body, record = auditor.ask(request).record, parse_record(request.record)
     sign, outlook = FixedAuditorKeys().countersign, outlook_from([], HOUR)
     record = replace(record, outlooks=[outlook._replace(signature=sign(outlook.signed_part).hex())])
     assert parse_record(body) == replace(record, countersignature=sign(record.countersigned_part).hex())
     assert auditor.countersign(replace(record, homes_kw=5.0)).record == body
-    assert Replica(FLEET, twin=auditor).standing().record == body
+    assert Replica(FLEET, twin=auditor).countersign(record).record == body
 
 
 def test_nothing_new_is_opened_after_the_record():
     auditor, announce, record = ready_to_countersign()
+    later = auditor.announce(3)
     auditor.countersign(record)
     assert refused(auditor.open(announce, LESS_VICTIM, 3)) == "countersigned"
-    assert refused(auditor.open(auditor.announce(3), EVERYONE, exact=False)) == "countersigned"
+    assert refused(auditor.open(later, EVERYONE, exact=False)) == "countersigned"
     assert refused(auditor.open_generators(announce, LESS_VICTIM, (1, 2))) == "countersigned"
     assert not refused(auditor.open(announce, LESS_VICTIM, 2))
 
@@ -272,7 +274,7 @@ def test_nothing_new_is_opened_after_the_record():
 @pytest.mark.parametrize(
     ("change", "reason"),
     [
-        ({"status": "stale"}, "not_the_exact_pass"),
+        ({"status": "stale"}, "new_schedule"),
         ({"pass_id": 101}, "not_the_exact_pass"),
         ({"homes_enrolled": 201}, "not_the_exact_set"),
         ({"homes": 200}, "not_the_exact_set"),

@@ -13,13 +13,12 @@ from hushgrid.protocol.step import Context
 from hushgrid.protocol.timeouts import AUDITOR_ANSWERS_WITHIN_S, FIRST_RESEND_S
 from hushgrid.system.errors import Rejected
 from hushgrid_testbed.simulator.cluster import make_fleet
-from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.signed import committed
 
 REQUEST, STANDING = m.AskStanding(nonce=1, interval=0), m.AuditStanding(nonce=1, token=b"token")
 RECORD = Record(interval=0, status="fresh", price=80.0, gate_closed_at=1.0, committed_at=2.0, prev_hash=None)
-COUNTERSIGNED = replace(
-    RECORD, countersignature=FixedAuditorKeys().countersign(RECORD.countersigned_part).hex()
-)
+COUNTERSIGNED = committed(RECORD)
 
 
 class Link(AuditorLink):
@@ -98,11 +97,8 @@ def test_an_answer_of_the_wrong_kind_is_dropped():
 
 
 @pytest.mark.parametrize("body", [RECORD.body, replace(COUNTERSIGNED, price=81.0).body, b"junk"])
-@pytest.mark.parametrize(
-    ("request_", "reply"),
-    [(REQUEST, STANDING), (m.AskCountersignature(1, 0, RECORD.body), m.Countersignature(1, b""))],
-)
-def test_a_record_that_devices_would_hold_on_is_not_taken(request_, reply, body):
+def test_a_record_that_devices_would_hold_on_is_not_taken(body):
+    request_, reply = m.AskCountersignature(1, 0, RECORD.body, 1), m.Countersignature(1, b"")
     link = asking(0, 1, request=request_)
     with pytest.raises(Rejected, match="false_countersignature"):
         link.receive(0, replace(reply, record=body))

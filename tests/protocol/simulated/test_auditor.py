@@ -99,7 +99,7 @@ def test_an_auditor_that_has_lost_its_log_opens_no_second_set_and_serves_the_nex
         assert reasons(cluster) in ([None, None], ["auditor_refused", None])
 
 
-def test_a_record_that_was_countersigned_long_ago_is_not_committed_by_a_leader_that_lost_track_of_the_gate():
+def test_a_record_that_was_signed_long_ago_moves_no_device_though_its_leader_lost_track_of_the_gate():
     cluster = cluster_for(steady(40, 1), hosts=2, timetable=Timetable(None, 0.0, 25.0, 1))
 
     def strike():
@@ -109,14 +109,16 @@ def test_a_record_that_was_countersigned_long_ago_is_not_committed_by_a_leader_t
 
     once_at(cluster, "before appending", 0, strike)
     cluster.run()
-    assert reasons(cluster) == ["deadline"]
+    assert reasons(cluster) == [None]
+    assert cluster.acts and all(act.setpoints.stale_for.all() for act in cluster.acts)
 
 
 KINDS = [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values()]
+AFTER_A_LOSS = m.AskRecords, m.KeptRecords, m.AskHead, m.SignedHead
 AFTER_A_LIE = m.AskFalseReceipts, m.FalseReceipts  # N110's tests lose those
 
 
-@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LIE])
+@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LIE + AFTER_A_LOSS])
 def test_a_lost_message_to_or_from_the_auditor_is_made_good(kind):
     lost = []
 

@@ -355,15 +355,6 @@ def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentra
     assert outcomes(cluster) == [FRESH, ("fresh", left_out), FRESH]
 
 
-def test_so_does_one_that_needs_their_grants_because_the_auditor_is_away():
-    """N210."""
-    cluster = cluster_of(3, wrap=unheard_by_hosts(0))
-    play_until(cluster, 4)
-    cluster.kill(Peer("auditor", 0), down_s=1e6)
-    play_until(cluster, 4 * PERIOD_S)
-    assert statuses(cluster) == ["stale"] * 3
-
-
 @pytest.mark.parametrize("period_s", [2, 5, 10])
 def test_a_cell_whose_hosts_are_all_down_does_not_hold_up_the_gates(period_s):
     """N212."""

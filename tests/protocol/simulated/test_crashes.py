@@ -125,10 +125,8 @@ def test_later_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 
 
-@pytest.mark.parametrize(
-    ("asking", "tries"), [("AskCountersignature", []), ("AskToWrite", []), ("AskGrant", ["before appending"])]
-)
-def test_a_leader_that_wakes_up_deposed_commits_nothing_and_tries_to_only_with_a_claim(asking, tries):
+@pytest.mark.parametrize(("asking", "tries"), [("AskGeneratorSeals", []), ("AskCountersignature", [])])
+def test_a_leader_that_wakes_up_deposed_appends_nothing(asking, tries):
     cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
 
     def pause_once(peer, name):

@@ -156,7 +156,7 @@ def test_a_home_says_why_it_is_not_taking_part(home):
     market = home.market
     eventually(lambda: home.next_fresh()["reason"] is None)
     market.stop(AUDITOR)
-    home.await_reason("because the board's auditor is down")
+    home.await_reason("the board's auditor is down")
     market.enroll(f"revoke {HOME}")
     market.copy("directory.signed", COORDINATOR)
     home.await_reason("retired or its certificate revoked")

@@ -172,7 +172,14 @@ class Clearing:
     def _countersign(self) -> Work[ClearingPhase]:
         unsealing = self._unsealing
         ask_seals = unsealing.ask_for_generators(self._context.nonce())
+        asked_at = self._context.now()
         seals = yield from self._auditor.answer(ask_seals, m.GeneratorSeals)
+        round_trip_s = self._context.now() - asked_at
+        if (
+            self._context.now() + min(round_trip_s, timeouts.AUDITOR_ANSWERS_WITHIN_S)
+            >= self.gate.deadline_at
+        ):
+            return self._decide(Verdict("deadline"))  # once signed it would stand, too late to be acted on
         record = self._record_of(unsealing.verdict(seals.each))
         if 2 * unsealing.bound_kw > balance_tolerance_kw(record.supply_kw):
             unsealing.read_the_sum()  # gossip left no sign in doubt, so the two prices stay

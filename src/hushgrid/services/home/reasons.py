@@ -53,8 +53,8 @@ def without_a_record(reach: Reach | None, running_s: float) -> str:
         return "This home has only just started, and has had no record yet."
     if reach and reach.hears_the_market:
         return (
-            "The market is running, but has sent this home no record. If that lasts, the home has been "
-            "retired or its certificate revoked: ask the board."
+            "The market is running, but has sent this home no record. If that lasts, the board's auditor is "
+            "down, or the home has been retired or its certificate revoked: ask the board."
         )
     if reach and reach.failure:
         return f"The cooperative's broker can't be reached ({reach.failure}). Is your internet working?"

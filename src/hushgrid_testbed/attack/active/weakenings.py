@@ -118,7 +118,7 @@ WEAKENINGS = {
     "open_generators": Weakening(
         strategies.generators_curves, "generator_prices", _instead(rules, "open_generators", lambda *_: [])
     ),
-    "check_not_countersigned": Weakening(strategies.after_the_record, "records"),
+    "check_not_countersigned": Weakening(strategies.after_the_record, "openings"),
     "check_record": Weakening(strategies.unrecorded_absence, "unrecorded"),
     "no blur": Weakening(strategies.blurred_difference, "read", _instead(rules, "blur", lambda *_: 0)),
     "a blur in whole kW": Weakening(

@@ -1,0 +1,134 @@
+"""The auditor signs one record for each interval, in order, for one leader at a time."""
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import is_genuine, is_signed_head
+from hushgrid.protocol.step import Disconnected
+from tests.protocol.auditor.support import LEADER, TIMETABLE, Replica, fleet_of, refused
+from tests.signed import committed, requested
+
+RIVAL = LEADER._replace(number=1)
+
+
+def stale_after(last=None, **fields):
+    interval = last.interval + 1 if last else 0
+    placed = {"interval": interval, "gate_closed_at": TIMETABLE.gate_at(interval)}
+    record = Record(status="stale", committed_at=0.0, prev_hash=last and last.hash, **placed)
+    return replace(record, **fields)
+
+
+class Auditor(Replica):
+    auditors = 1
+
+    def __init__(self, twin=None):
+        super().__init__(fleet_of(20), twin=twin)
+
+    def term(self, number=None, head=None, peer=LEADER):
+        self.receive(m.AskTerm(self.clock.random.getrandbits(32), 0, number, head and head.header), peer)
+        return self.finish()
+
+    def sign(self, record, term, signer=0):
+        return self.ask(m.AskCountersignature(1, record.interval, requested(record, signer).body, term))
+
+
+@pytest.fixture
+def signed():
+    """An auditor that has signed records 0 and 1, its term, and those records. Gate 3 has yet to close."""
+    auditor, records = Auditor(), []
+    auditor.clock.time = TIMETABLE.gate_at(2) + 299
+    term = auditor.term().number
+    for _ in range(2):
+        records.append(parse_record(auditor.sign(stale_after(*records[-1:]), term).record))
+    return auditor, term, records
+
+
+def test_it_signs_stale_records_however_late_and_gives_them_back(signed):
+    auditor, _, records = signed
+    assert all(is_genuine(record, auditor) for record in records)
+    assert auditor.ask(m.AskRecords(1, 1)).records == [record.body for record in reversed(records)]
+
+
+def test_a_second_request_for_an_interval_gets_the_first_record(signed):
+    auditor, term, (first, second) = signed
+    assert auditor.sign(stale_after(first, reason="another"), term).record == second.body
+    assert refused(auditor.sign(stale_after(reason="another"), term)) == "out_of_turn"
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        ({"prev_hash": "0" * 64}, "out_of_turn"),
+        ({"interval": 3}, "out_of_turn"),
+        ({"gate_closed_at": 5.0}, "malformed"),
+        ({"price": 80.0}, "new_schedule"),
+        ({"homes_kw": 1.0}, "new_schedule"),
+        ({"generators": {0: -5.0}}, "new_schedule"),
+        ({"price_lo": 1.0, "price_hi": 2.0, "fill": 0.5}, "new_schedule"),
+    ],
+)
+def test_a_stale_record_follows_the_last_and_repeats_its_schedule(signed, change, reason):
+    auditor, term, records = signed
+    assert refused(auditor.sign(stale_after(records[-1], **change), term)) == reason
+    assert not refused(auditor.sign(stale_after(records[-1]), term))
+
+
+def test_it_signs_no_record_before_its_gate(signed):
+    auditor, term, records = signed
+    third = parse_record(auditor.sign(stale_after(records[-1]), term).record)
+    assert refused(auditor.sign(stale_after(third), term)) == "outside_its_time"
+
+
+def test_a_record_must_be_signed_by_the_coordinator_that_asks(signed):
+    auditor, term, records = signed
+    record = stale_after(records[-1])
+    assert refused(auditor.sign(record, term, signer=1))
+    altered = replace(requested(record), reason="altered")
+    assert refused(auditor.ask(m.AskCountersignature(1, 2, altered.body, term)))
+
+
+@pytest.mark.parametrize("how", ["resigns", "falls silent", "loses its link"])
+def test_a_new_term_is_given_only_once_the_holder_has_gone_and_ends_the_old(signed, how):
+    auditor, term, records = signed
+    assert refused(auditor.term(peer=RIVAL)) == "not_leading"
+    if how == "resigns":
+        auditor.receive(m.EndTerm())
+    elif how == "falls silent":
+        auditor.clock.time += timeouts.TERM_STANDS_S + 0.1
+    else:
+        auditor.step(Disconnected(LEADER))
+    assert auditor.term(peer=RIVAL).number > term
+    assert refused(auditor.term(term)) == "not_leading"
+    assert refused(auditor.sign(stale_after(records[-1]), term)) == "not_leading"
+    assert refused(auditor.standing(2)) == "not_leading"
+
+
+def test_a_boot_ends_the_term_and_the_log_is_in_doubt_until_the_next_record(signed):
+    before, term, records = signed
+    assert is_signed_head(head := before.ask(m.AskHead(1, 0)), before)
+    assert (head.next_interval, head.hash) == (2, records[-1].hash)
+    auditor = Auditor(twin=before)
+    assert refused(auditor.term(term)) == "not_leading"
+    said = auditor.term()
+    assert (said.head, said.is_whole) == (records[-1].header, False)
+    assert refused(auditor.ask(m.AskHead(1, 0))) == "log_in_doubt"
+    auditor.sign(stale_after(records[-1]), said.number)
+    assert auditor.term(said.number).is_whole
+
+
+def test_it_takes_a_later_head_only_if_that_is_genuine_and_never_an_earlier_one(signed):
+    auditor, _, records = signed
+    third = stale_after(records[-1])
+    for shown in records[0], requested(third), replace(third, version=5):
+        assert auditor.term(head=shown).head == records[-1].header
+    assert auditor.term(head=committed(third)).head == committed(third).header
+
+
+def test_a_new_log_takes_the_head_of_an_earlier_release():
+    auditor, old = Auditor(), replace(stale_after(), version=5)
+    auditor.clock.time += 300
+    said = auditor.term(head=old)
+    assert not refused(auditor.sign(stale_after(old), said.number))
