@@ -7,7 +7,7 @@ Status: partly fixed
 **Cause.** A new leader began once any host had answered and no more had for 15 s.
 
 **Fix.** `protocol/coordinator/ledger_check.py`: no record is written until the auditor's log and hosts with most of the agents vouch for the ledger's end
-([the rules](../docs/protocol.md#is-the-ledger-whole)). Cells only count, and the leader adds them up. It says whom it waits for.
+([the rules](../docs/commit.md#is-the-ledger-whole)). Cells only count, and the leader adds them up. It says whom it waits for.
 `hushgrid ledger override` ends the wait. It counts only for the leader that is waiting then, so an order in an old copy of the store does nothing.
 
 **Tests.** `tests/protocol/simulated/test_lost_records.py`, with one cell, several, and concentrators.

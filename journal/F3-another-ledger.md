@@ -17,7 +17,7 @@ So a coordinator that was forgotten, with the old directory and the old cluster,
 
 **Two stores that configs spell alike.** An independent attack still forked the ledger twice on real processes: with a live copy of a SQLite coordinator, and with a mistyped prefix before the chain was listed.
 No store can know of its copy, but the auditor and the hosts are the same for both. So a leader now *claims* each interval before it appends, for stale records too
-([the rules](../docs/protocol.md#one-record-for-each-interval)). The auditor grants one claim, or hosts with most of the agents do if it is away. The leader that loses stands aside, and says so.
+([the rules](../docs/commit.md)). The auditor grants one claim, or hosts with most of the agents do if it is away. The leader that loses stands aside, and says so.
 
 The auditor keeps the whole record, and a successor writes that same one. So it need not tell a leader that crashed before its append from one that appended to another store.
 Claims are signed, so a false auditor can't make one up, and a leader that it refuses goes to the hosts.

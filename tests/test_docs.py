@@ -9,7 +9,8 @@ import pytest
 from hushgrid.cli.main import COMMANDS, module_of
 
 ROOT = Path(__file__).parents[1]
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
+MANUAL = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+PAGES = [*MANUAL, *sorted(ROOT.glob("journal/*.md"))]
 each_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
 
 
@@ -47,8 +48,9 @@ def test_quoted_commands_and_their_flags_exist(page):
         assert set(re.findall(r"(?<!\S)--[a-z][a-z-]*", rest)) <= flags(parser), f"hushgrid {name}{rest}"
 
 
-@each_page
+@pytest.mark.parametrize("page", MANUAL, ids=lambda page: page.name)
 def test_quoted_benchmarks_and_tests_exist(page):
+    """The journal is history, so it may name those that have gone."""
     text = page.read_text()
     for path in re.findall(r"(?<![\w/.])(?:benchmarks|tests|deploy)/[\w/.@-]*[\w/]", text):
         assert (ROOT / path).exists(), path

@@ -19,3 +19,8 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | `findings/test_n451_n510_...`, `test_n450_n451_...`: false grants, votes and claims (11) | an altered concentrator forks nothing | nothing is granted. What it can still say: `S/test_altered_concentrator.py`, where N510's xfail passes |
 | `findings/test_n550_...`, `test_n651_...` | devices never go back, and no false alarm follows a key's end | `S/test_ended_keys.py::test_devices_never_go_back_and_hosts_report_nothing`, `test_no_host_follows_a_thief` |
 | `findings/test_n551_...`, `test_n552_...`, `test_n652_...`, `test_n670_n672_...` | records under an ended key come back, or the leader waits | the rest of `S/test_ended_keys.py`. The xfails of N551, N552 and N672 pass there |
+| `findings/test_n401_...::if_none_can_write_stale_records_go_on`, `test_w1_w2_...::an_answer_that_waits_for_the_ledger`, `S/test_auditor.py::a_record_that_was_countersigned_long_ago` | no device takes a late record as fresh | the same tests, renamed. The signed record now stands, and they assert that every device held |
+| `findings/test_s12_...::stale_records_are_on_time`; four tests of `test_s10_the_markets_time.py`; `S/test_cells.py::needs_their_grants` | the market's time is right, and staleness is said on time, with the auditor away | the same tests, but the last. They assert holds, or the leader's phase, where they counted stale records |
+| `findings/test_f3_...::after_a_move...`, `a_revoked_key_signs_nothing_in_a_new_chain`, `a_standby_whose_endpoints...`; `test_f8_...::a_key_that_has_expired...` | a coordinator that is left behind, revoked or expired moves no device | its signature alone now moves none: the first two, rewritten, and `protocol/test_signing.py`. The third is `S/test_two_stores.py`'s first |
+| the control `check_not_countersigned` of `hushgrid attack` | that rule is needed | it now counts openings after the record. A second record is stopped by `commit.check_follows` as well |
+| `test_docs.py`, for the journal's paths of tests | none for users | the manual's pages are still checked |
