@@ -19,7 +19,7 @@ from hushgrid_testbed.transcripts.recorder import Recorder
 TRACE = Path(__file__).with_name("five_homes.txt")
 HEADING = """\
 # One interval of five homes and a generator, each on its own host, when nothing fails.
-# Kinds of message are in the order in which each was first sent. Clock checks and the term's renewals are left out.
+# Kinds of message are in the order in which each was first sent. Periodic ones are left out.
 """
 PERIOD_S = 300.0
 
@@ -40,7 +40,11 @@ def second_interval(homes):
     assert audit(cluster) == []
     record = cluster.ledger.records[1]
     assert (record.status, record.passes, record.homes) == ("fresh", 1, homes)
-    return [entry for entry in entries if entry.sent and not isinstance(entry.message, m.AskTime | m.Time | m.AskTerm | m.Term)]
+    return [
+        entry
+        for entry in entries
+        if entry.sent and not isinstance(entry.message, m.AskTime | m.Time | m.AskTerm | m.Term)
+    ]
 
 
 def name_of(peer):
