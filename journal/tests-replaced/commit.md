@@ -24,3 +24,4 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | `findings/test_f3_...::after_a_move...`, `a_revoked_key_signs_nothing_in_a_new_chain`, `a_standby_whose_endpoints...`; `test_f8_...::a_key_that_has_expired...` | a coordinator that is left behind, revoked or expired moves no device | its signature alone now moves none: the first two, rewritten, and `protocol/test_signing.py`. The third is `S/test_two_stores.py`'s first |
 | the control `check_not_countersigned` of `hushgrid attack` | that rule is needed | it now counts openings after the record. A second record is stopped by `commit.check_follows` as well |
 | `test_docs.py`, for the journal's paths of tests | none for users | the manual's pages are still checked |
+| `S/test_outlook.py::an_operator_can_take_everybody_back_by_one_outlook_and_no_more`, `a_ledger_that_never_got_the_newest_outlooks_costs_one_interval` | an operator can't make homes bid by an old outlook, and lost outlooks don't stop the market | `cannot_take_anybody_back_to_an_old_outlook_with_a_stale_record`, which allows no step back; `auditor/test_commit.py::a_head_that_lacks_the_newest_outlooks...` |

@@ -6,6 +6,7 @@ The game `old_outlook` shows what that read. The honest cases are in tests/proto
 from msgspec.structs import replace
 
 from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.protocol.record import parse_record
 from tests.protocol.auditor.support import GRID, TIMETABLE, Replica, fleet_of, record_of, refused
 
 FLEET = fleet_of(20)
@@ -16,6 +17,7 @@ class Market:
     def __init__(self):
         self.auditor = Replica(FLEET)
         self.interval = 0
+        self.outlooks = []
 
     def announce(self, outlook, probes=TRUE):
         announce = self.auditor.announce(probes=probes, interval=self.interval)
@@ -24,12 +26,13 @@ class Market:
     def play(self, intervals, probes):
         """Returns the newest outlook."""
         for _ in range(intervals):
-            announce = self.announce(next(iter(self.auditor.standing(self.interval).outlooks), None), probes)
+            announce = self.announce(next(iter(self.outlooks), None), probes)
             self.auditor.open(announce, FLEET.active)
-            assert not refused(self.auditor.countersign(record_of(FLEET, announce, FLEET.active, (0, 0))))
+            reply = self.auditor.countersign(record_of(FLEET, announce, FLEET.active, (0, 0)))
+            self.outlooks = parse_record(reply.record).outlooks
             self.interval += 1
             self.auditor.clock.time += TIMETABLE.period_s
-        return self.auditor.standing(self.interval).outlooks[-1]
+        return self.outlooks[-1]
 
 
 def test_a_forged_outlook_takes_half_a_day_of_false_prices_and_cannot_be_kept_for_later():

@@ -3,8 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.market.outlook import HOUR, outlook_from
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.auditor import commit
+from hushgrid.protocol.auditor.log import Begun, ChainEnd, IntervalLog, Newest
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import is_genuine, is_signed_head
 from hushgrid.protocol.step import Disconnected
@@ -132,3 +135,13 @@ def test_a_new_log_takes_the_head_of_an_earlier_release():
     auditor.clock.time += 300
     said = auditor.term(head=old)
     assert not refused(auditor.sign(stale_after(old), said.number))
+
+
+def test_a_head_that_lacks_the_newest_outlooks_is_followed_by_a_record_that_has_them():
+    """An earlier release could sign an outlook in a record that never reached the ledger."""
+    old, newer, newest = (outlook_from([], hour * HOUR) for hour in (1, 2, 3))
+    head = committed(stale_after(outlooks=[old]))
+    log = IntervalLog((Begun(0, b"token", 0.0, outlooks=(old, newer, newest)),))
+    end = ChainEnd(head=head.header)
+    assert commit.with_outlooks(stale_after(head), Newest(0.0, log, end)).outlooks == [newer, newest]
+    assert commit.with_outlooks(stale_after(head), Newest(0.0, None, end)).outlooks == [old]

@@ -120,29 +120,19 @@ def alter_records(monkeypatch, change):
     monkeypatch.setattr(leader, "record_of", lambda gate, *rest: change(record_of, gate, *rest))
 
 
-@pytest.mark.parametrize(("hours_old", "refused"), [(1, False), (2, True), (3, True)])
-def test_an_operator_can_take_everybody_back_by_one_outlook_and_no_more(
-    cluster, monkeypatch, hours_old, refused
-):
-    """The outside attack. The auditor can't check a stale record, and homes take their outlook from it."""
+def test_an_operator_cannot_take_anybody_back_to_an_old_outlook_with_a_stale_record(cluster, monkeypatch):
     back = 3 * HOUR + 4
 
-    def change(record_of, gate, *rest):
-        record = record_of(gate, *rest)
+    def change(record_of, gate, verdict, *rest):
         if gate.interval != back - 1:
-            return record
-        return replace(record, outlooks=cluster.ledger.records[(3 - hours_old) * HOUR].outlooks[:-1])
+            return record_of(gate, verdict, *rest)
+        oldest = cluster.ledger.records[0].outlooks
+        return replace(record_of(gate, Verdict("deadline"), *rest), outlooks=oldest)
 
     alter_records(monkeypatch, change)
-    play_to(cluster, back - 1)
-    cluster.kill(cluster.auditors[0], down_s=PERIOD_S - 2)
-    found = troubles(cluster)
-    assert cluster.taken[back * len(cluster.hosts)].first_interval == (3 - hours_old) * HOUR
-    assert list(found) == [back - 1, back if refused else 4 * HOUR + 1]  # when a newer one is signed
-    assert (
-        any(entry.interval == back for entry in cluster.audit_log.entries if hasattr(entry, "price"))
-        != refused
-    )
+    assert list(troubles(cluster)) == [back - 1]
+    assert cluster.ledger.records[back - 1].outlooks == cluster.ledger.records[back - 2].outlooks
+    assert cluster.taken[back * len(cluster.hosts)].first_interval == 3 * HOUR
 
 
 def test_an_operator_cannot_keep_an_outlook_by_wasting_the_first_interval_of_each_hour(cluster):
@@ -151,17 +141,6 @@ def test_an_operator_cannot_keep_an_outlook_by_wasting_the_first_interval_of_eac
         cluster.kill(cluster.auditors[0], down_s=PERIOD_S - 2)
     assert list(troubles(cluster)) == [hour * HOUR for hour in range(1, 5)]
     assert cluster.taken[-1].first_interval == 3 * HOUR
-
-
-def test_a_ledger_that_never_got_the_newest_outlooks_costs_one_interval(cluster, monkeypatch):
-    """Each record that was countersigned with a new one missed its deadline."""
-
-    def change(record_of, gate, verdict, *rest):
-        is_lost = verdict.countersigned and gate.interval in (0, HOUR, 2 * HOUR)
-        return record_of(gate, Verdict("deadline") if is_lost else verdict, *rest)
-
-    alter_records(monkeypatch, change)
-    assert list(troubles(cluster)) == [0, HOUR, 2 * HOUR, 2 * HOUR + 1]
 
 
 def test_outlooks_whose_key_has_been_revoked_stop_nothing(cluster, monkeypatch):

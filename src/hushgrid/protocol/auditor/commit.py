@@ -53,6 +53,14 @@ def with_record(end: ChainEnd, record: Record) -> ChainEnd:
     return replace(end, head=record.header, is_whole=True)
 
 
+def with_outlooks(record: Record, newest: Newest) -> Record:
+    """Each record repeats the newest that were signed. A ledger of an earlier release may lack them."""
+    in_the_head = newest.end.record.outlooks if newest.end.record else []
+    in_the_log = list(newest.log.outlooks[-2:]) if newest.log else []
+    newer = max(in_the_head, in_the_log, key=lambda each: [last.first_interval for last in each[-1:]])
+    return replace(record, outlooks=newer)
+
+
 def check_term(end: ChainEnd, coordinator: int, term: int) -> None:
     """Rule 2."""
     if (end.holder, end.term) != (coordinator, term):

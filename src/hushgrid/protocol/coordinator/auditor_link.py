@@ -34,7 +34,7 @@ _ADVICE: dict[m.AuditRefusalReason, str] = {
     "other_directory": "it has another directory than this coordinator",
     "log_lost": "it has lost its log, and will serve the next gate",
     "log_in_doubt": "its log may have been put back to a copy, and it will serve the next gate",
-    "old_outlook": "the ledger lacked its newest outlooks, and it will serve the next gate",
+    "old_outlook": "the last record lacked its newest outlooks, and it will serve the next gate",
     "miscounted": "its sums of seals differ from one working to the next; have its memory tested",
     "other_seals": "its openings were damaged on their way, or here; test both machines' memory",
     "unconfirmed": "receipts don't bear out this coordinator's totals; check its software and memory",

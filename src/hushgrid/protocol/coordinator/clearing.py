@@ -239,8 +239,6 @@ class Clearing:
             return ClearingPhase.SUMMING
         if reason in ("other_seals", "unconfirmed"):  # the saved totals may be undamaged
             return self._end_pass("failed_certificate")
-        if reason == "old_outlook":  # the ledger never got the newer ones, so this record brings them
-            return self._decide(Verdict("auditor_refused", outlooks=self._standing.outlooks))
         return self._decide(Verdict("auditor_refused"))
 
     def _decide(self, verdict: Verdict) -> ClearingPhase:

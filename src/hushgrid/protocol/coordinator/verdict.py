@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
-from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.units import Flags, Index
 from hushgrid.protocol.agent_lists import AgentLists, division_for
 from hushgrid.protocol.messages import Source
@@ -51,8 +50,6 @@ class Verdict(NamedTuple):
     bound_kw: float | None = None
     consensus: Source | None = None
     ratio_terms: Sequence[int] = ()
-    outlooks: Sequence[SignedOutlook] = ()
-    """In place of the previous record's."""
     operator: AtGate | None = None
     """That the pass was opened with. An earlier leader's may differ from this one's."""
     countersigned: Record | None = None
@@ -76,7 +73,6 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Ind
         gate_closed_at=float(gate.closed_at),
         committed_at=float(now),
         prev_hash=previous.hash if previous else None,
-        outlooks=list(verdict.outlooks or (previous.outlooks if previous else [])),
         consensus=verdict.consensus,
         **operator.figures(verdict.bracket, fleet.limits, previous.import_kw if previous else None),
     )
