@@ -144,7 +144,7 @@ def play(trick: str, intervals: int, folder: Path) -> dict:
             "interval": _interval(town),
             **_judge(found, town.victims_bid(), crowd),
             "same_outlook": town.shares_the_crowds_outlook(),
-            "it_says": status["bid_problem"],
+            "it_says": status["bid_problem"] or status["reason"],
             "missed_records": status.get("missed_records"),
         }
 

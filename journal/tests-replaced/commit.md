@@ -25,3 +25,5 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | the control `check_not_countersigned` of `hushgrid attack` | that rule is needed | it now counts openings after the record. A second record is stopped by `commit.check_follows` as well |
 | `test_docs.py`, for the journal's paths of tests | none for users | the manual's pages are still checked |
 | `S/test_outlook.py::an_operator_can_take_everybody_back_by_one_outlook_and_no_more`, `a_ledger_that_never_got_the_newest_outlooks_costs_one_interval` | an operator can't make homes bid by an old outlook, and lost outlooks don't stop the market | `cannot_take_anybody_back_to_an_old_outlook_with_a_stale_record`, which allows no step back; `auditor/test_commit.py::a_head_that_lacks_the_newest_outlooks...` |
+| `findings/test_n71_...::gives_false_receipts_in_every_interval`, its claim that the cheat is never left out | false receipts raise no alarm, cost no pass and cost no other home its place | the same test. The cheat counts as silent, so whether it keeps its own place follows from the graph's draw |
+| `findings/test_p10_...[own_chain]`, its claim that the victim says `another outlook` | a home that is sent altered records is not counted, and says why | the same test. It now refuses those records, and says that none has come |

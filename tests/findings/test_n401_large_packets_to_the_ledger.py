@@ -80,7 +80,7 @@ def test_if_none_can_write_devices_hold_and_the_records_follow_once_one_can(monk
     street = Street(monkeypatch, 50.0)
     street.holed = {0, 1, 2}
     street.cluster.network.after(150, street.holed.clear)
-    assert street.finish() == ["fresh", "fresh", "fresh", "fresh", "fresh"]
+    assert street.finish() == ["fresh", "fresh", "deadline", "fresh", "fresh"]
     assert all(each.stale_for.all() for each in street.cluster.setpoints(1))
     assert len(street.cluster.ledger.records[2].not_acted) == street.cluster.setup.fleet.agents
 

@@ -104,7 +104,9 @@ def test_a_host_that_gives_false_receipts_in_every_interval_raises_no_alarm_and_
     cluster.run()
     play_until(cluster, cluster.network.now + 5)
     alarms = [any(each.differs.any() for each in cluster.own_prices(at)) for at in range(5)]
-    assert alarms == [False] * 5 and outcomes(cluster) == [("fresh", set())] * 5
+    assert alarms == [False] * 5
+    others = [(status, left_out - {A_HOME.number}) for status, left_out in outcomes(cluster)]
+    assert others == [("fresh", set())] * 5  # it counts as silent, so it may lose its own place
     assert [record.passes for record in cluster.ledger.records] == [1] * 5
     assert named(cluster) == {A_HOME.number: "false_receipt"}
 

@@ -39,7 +39,7 @@ _UNTIL_THE_OUTLOOK_HAS_MOVED = 2 * HOUR
 def test_a_home_bids_from_the_crowds_outlook_or_is_not_counted(tmp_path, trick):
     found = other_prices.play(trick, _UNTIL_THE_OUTLOOK_HAS_MOVED, tmp_path)
     assert found["counted"] == found["same_outlook"] == (trick in ("late", "newcomer"))
-    assert trick != "own_chain" or "another outlook" in found["it_says"]
+    assert trick != "own_chain" or "No record has come" in found["it_says"]
     assert trick != "late" or found["missed_records"] == HOUR
 
 

@@ -12,6 +12,7 @@ from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.signing import is_genuine, is_signed_head
 from hushgrid.protocol.step import Disconnected
 from tests.protocol.auditor.support import LEADER, TIMETABLE, Replica, fleet_of, refused
+from tests.records import with_lists
 from tests.signed import committed, requested
 
 RIVAL = LEADER._replace(number=1)
@@ -21,7 +22,13 @@ def stale_after(last=None, **fields):
     interval = last.interval + 1 if last else 0
     placed = {"interval": interval, "gate_closed_at": TIMETABLE.gate_at(interval)}
     record = Record(status="stale", committed_at=0.0, prev_hash=last and last.hash, **placed)
-    return replace(record, **fields)
+    return replace(with_lists(record), **fields)
+
+
+def of_version_5(interval):
+    return Record(
+        version=5, interval=interval, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None
+    )
 
 
 class Auditor(Replica):
@@ -125,13 +132,13 @@ def test_a_boot_ends_the_term_and_the_log_is_in_doubt_until_the_next_record(sign
 def test_it_takes_a_later_head_only_if_that_is_genuine_and_never_an_earlier_one(signed):
     auditor, _, records = signed
     third = stale_after(records[-1])
-    for shown in records[0], requested(third), replace(third, version=5):
+    for shown in records[0], requested(third), of_version_5(2):
         assert auditor.term(head=shown).head == records[-1].header
     assert auditor.term(head=committed(third)).head == committed(third).header
 
 
 def test_a_new_log_takes_the_head_of_an_earlier_release():
-    auditor, old = Auditor(), replace(stale_after(), version=5)
+    auditor, old = Auditor(), of_version_5(0)
     auditor.clock.time += 300
     said = auditor.term(head=old)
     assert not refused(auditor.sign(stale_after(old), said.number))

@@ -125,7 +125,9 @@ def test_later_seeds_that_once_failed(seed):
     assert play(seed)[2] == []
 
 
-@pytest.mark.parametrize(("asking", "tries"), [("AskGeneratorSeals", []), ("AskCountersignature", [])])
+@pytest.mark.parametrize(
+    ("asking", "tries"), [("AskGeneratorSeals", []), ("AskCountersignature", ["before appending"])]
+)
 def test_a_leader_that_wakes_up_deposed_appends_nothing(asking, tries):
     cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []
 
