@@ -10,7 +10,7 @@ and its disk was put back at 1.8 s. At 3.6 s it replaced them with one row, its 
 **Fix.** `services/host/last_told.py`. A host keeps a note of its last setpoints in a folder that is held in memory. After a boot it reads `setpoints.csv` back, or asks its equipment's `told`.
 Whatever is newer than the journal outranks it. Rows are fresh again only under the hash of the very record that the leader calls the newest, and in time. Holds begin from them, and no hold is due for an interval whose record they show.
 
-**Test.** `tests/findings/test_n14_what_devices_were_last_told.py`.
+**Test.** `tests/services/host/test_last_told.py`.
 
 **Not chosen.** Telling nothing: a host that had not acted would leave older rows marked fresh. Reading the bids again: nothing shows that they are the ones that were cleared.
 

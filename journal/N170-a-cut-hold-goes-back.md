@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A hold begins from the hold before it. That is kept until the records have caught up with it. It is saved in the journal's `holds` before the equipment moves, and counts after a boot if no record has come since. It is also cut at each gate that the journal has since. The judge no longer accepts a return to the last fresh setpoint. The tester's case now gives -600, and then 0 throughout.
 
-**Test.** `test_n170_*` in `tests/findings/test_n170_n171_a_hold_goes_on.py`.
+**Test.** `test_n170_*` in `tests/services/host/test_holding.py`.
 
 **Failed attempts.** At first a hold in the interval of a fresh setpoint made it one interval too old. And a device that had not yet reported, just after a restart, lost its hold.
 And holds were not saved, so a boot undid a cut that was made between two gates, from 5 kW back to 14. All three are mended and tested.

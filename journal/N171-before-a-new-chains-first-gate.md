@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A host that starts before the first gate, and whose equipment says that it has setpoints, holds them in each period. Their age counts from when they were written. They are cut to the limits of interval 0's bids, and expire as usual. The tester's case now ends with expired rows.
 
-**Test.** `test_n171_*` in `tests/findings/test_n170_n171_a_hold_goes_on.py`.
+**Test.** `test_n171_*` in `tests/services/host/test_holding.py`.
 
 **Not chosen.** To expire them at once would stop every generator, however soon the first gate is.
 

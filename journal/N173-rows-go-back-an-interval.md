@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** If their gate had closed when the host started, it holds for their own interval.
 
-**Test.** `test_n173_*` in `tests/findings/test_n14_what_devices_were_last_told.py`, which failed before.
+**Test.** `test_n173_*` in `tests/services/host/test_last_told.py`, which failed before.
 
 **Cost.** None.
 

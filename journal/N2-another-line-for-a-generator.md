@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A host compares them, within 1 W. If they differ it refuses the record as `wrong_generator`: its devices hold, and the console shows `record_refused`.
 
-**Test.** `tests/findings/test_w16_old_and_lost_disks.py`: `another_line`.
+**Test.** `tests/services/host/test_old_and_lost_disks.py`: `another_line`.
 
 **Cost.** Protocol: one more reason in `Acted.contradiction`, which an older coordinator can't read.

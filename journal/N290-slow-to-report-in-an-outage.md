@@ -10,7 +10,7 @@ Three were then restarted, after a deadline. One inverter reported at once, and 
 **Fix.** Until the first gate after a start, a home refuses its own bid while any device has a problem. A host keeps every setpoint of an agent whose bid is refused, so the hold has a row for the slow device.
 That takes it up when it reports. The same goes for a record that leaves the home out. If that came before the meter's first reading, it used to free every device until the next fresh interval.
 
-**Test.** `tests/findings/test_n290_n291_a_restart_while_no_records_come.py`: the case that reports after the hold, and `before_the_meter_has_reported`. Both failed before. In the tester's case, each inverter now holds 2 kW from its first report.
+**Test.** `tests/services/host/test_taking_up.py`: the case that reports after the hold, and `before_the_meter_has_reported`. Both failed before. In the tester's case, each inverter now holds 2 kW from its first report.
 
 **Not chosen.** Holding again when a device first reports. A record that came in between would still have freed it.
 

@@ -10,7 +10,7 @@ Its inverter reported at once, but had no setpoint until that gate's deadline. O
 **Fix.** As it starts, a home asks its host what the devices hold: `Store.to_take_up`. That goes by the rules of a hold. The note outranks the journal, cuts stay, setpoints expire, and a journal that may be an old copy gives none.
 Devices take that up, marked stale, as they report. It replaces the home's own reading of the journal and of the note.
 
-**Test.** `tests/findings/test_n290_n291_a_restart_while_no_records_come.py`, from `takes_up_what_its_host_holds` on. The tester's case now stays at 2 kW.
+**Test.** `tests/services/host/test_taking_up.py`, from `takes_up_what_its_host_holds` on. The tester's case now stays at 2 kW.
 
 **Cost.** A setpoint that is taken up expires at the 13th gate, and not at that gate's deadline. A home that was down across a gate and has booted still holds nothing: that is [N9](N9-no-hold-after-a-restart.md).
 

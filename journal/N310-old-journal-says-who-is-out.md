@@ -9,7 +9,7 @@ A generator that had been taken out since the copy was told its least output, wh
 
 **Fix.** While the note is newer than the journal, the list comes from the note too.
 
-**Test.** `test_n310_*` in `tests/findings/test_n290_n291_a_restart_while_no_records_come.py`. Both cases failed before.
+**Test.** `test_n310_*` in `tests/services/host/test_taking_up.py`. Both cases failed before.
 
 **Cost.** None seen.
 

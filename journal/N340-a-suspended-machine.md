@@ -18,7 +18,7 @@ A suspension looks just like such a jump. And the `Commit` that waited in the so
 
 The auditor goes by its wall clock alone, and needed nothing. No safety rests on the ledger's lease, and a grant that stands for longer only delays a rival.
 
-**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`, in the simulator, which can now suspend a node. On real processes, each of a host, `hushgrid home`, the leader, the auditor,
+**Test.** `tests/services/host/test_suspension.py`, in the simulator, which can now suspend a node. On real processes, each of a host, `hushgrid home`, the leader, the auditor,
 and all at once was suspended for 35 s, with a period of 12 s. Nothing old was fresh, and the next gate was fresh with everyone.
 The forced case no longer breaks `never_late`. It still breaks `stale_on_time`, since that check asks for marks at times when the machine did not run.
 

@@ -13,7 +13,7 @@ In the simulator, a host read its bids 7 s after the gate, and they were used.
 - If no leader explains a jump within 2 s, the wall clock may end setpoints. The host holds for one more interval at most, so a wrong clock expires nothing.
 - Bids that are read before a jump is explained stay off the disk, and are forgotten if the host has slept. The last moment to read them is by both clocks.
 
-**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `bids_that_were_read`, `just_after_the_gate`, `no_leader_to_ask`, `a_homes_setpoints_and_readings_age`. The real cases were run again.
+**Test.** `tests/services/host/test_suspension.py`: `bids_that_were_read`, `just_after_the_gate`, `no_leader_to_ask`, `a_homes_setpoints_and_readings_age`. The real cases were run again.
 
 **Cost.** If a clock is set forward while no leader is in reach, setpoints turn stale early. A home's devices may then run on their defaults until they report again and a setpoint comes.
 The same goes for a home that started with its clock behind, once that is set.

@@ -9,7 +9,7 @@ So the host's wall clock seemed to be that far ahead. The error shrank by only a
 
 **Fix.** The reading of a host starts again when its wall clock moves against its monotonic one. A concentrator that sees such a jump begins a new life, which has the same effect ([N340](N340-a-suspended-machine.md)).
 
-**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `the_next_gate_has_everyone`, `with_cells`, `set_right_at_the_resume`.
+**Test.** `tests/services/host/test_suspension.py`: `the_next_gate_has_everyone`, `with_cells`, `set_right_at_the_resume`.
 
 **Cost.** None beyond N340's.
 

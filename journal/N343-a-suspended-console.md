@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** No record comes early. So one that is dated over 10 s ahead of that time ends it, and the console goes by its wall clock. After a suspension the leader writes the missed records at once.
 If it has missed none, the console is behind until the next record, which is within the same interval or just after it.
 
-**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `a_console_has_the_time_again`.
+**Test.** `tests/services/host/test_suspension.py`: `a_console_has_the_time_again`.
 
 **Cost.** None.
 

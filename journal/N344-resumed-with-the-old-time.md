@@ -17,4 +17,4 @@ One replica of the auditor is enough for that ([N643](N643-a-replica-that-is-beh
 **A leader that sleeps between the countersignature and the append** was tried in the simulator, just after the countersignature and as it asked for grants, for 7, 13 and 35 s. No device took an old record as fresh.
 With its wall clock set, it wrote a stale record once the deadline had passed. With that clock behind, it wrote the fresh one late, and devices held, as when an append is slow on its way.
 
-**Test.** `tests/findings/test_n340_to_n344_a_suspended_machine.py`: `if_the_wall_clock_stood_still_too`, which is expected to fail. So is `both_behind`, in `test_n503_a_server_that_slept_too.py`, and one case each of N641's and N643's tests.
+**Test.** `tests/services/host/test_suspension.py`: `if_the_wall_clock_stood_still_too`, which is expected to fail. So is `both_behind`, in `test_n503_a_server_that_slept_too.py`, and one case each of N641's and N643's tests.

@@ -12,7 +12,7 @@ The market keeps the bid that was frozen at the gate. But the home shows the new
 
 **Failed attempt.** At first that went for all equipment, and `test_blackout.py` failed: a file of bids has rows for each interval, and a late hold must keep to its own.
 
-**Test.** `tests/findings/test_n38_late_hold.py`, which failed before.
+**Test.** `tests/services/host/test_holding.py`, which failed before.
 
 **Cost.** Such a hold goes by limits from that gate, and not from the moment itself.
 

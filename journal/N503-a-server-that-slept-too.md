@@ -10,7 +10,7 @@ A host is suspended together with its leader, or its concentrator. The host's wa
 **Fix.** A host whose clock has jumped ahead of the market's time is answered only once the auditor, asked after that jump, is not ahead too.
 A concentrator asks its leader, which asks the auditor in turn. No message has a new field. If the auditor is ahead, the host waits until the market's time has caught up.
 
-**Test.** `tests/findings/test_n503_a_server_that_slept_too.py`. Twelve of the sixteen cases of its first test failed before.
+**Test.** `tests/services/host/test_suspension.py`. Twelve of the sixteen cases of its first test failed before.
 
 **Cost.** Such a host waits for one more round trip, or two with a concentrator. It sits out for as long as the auditor is away, when no interval is fresh anyway, or while the auditor's clock is ahead too.
 If the leader's clock and the auditor's are both behind, N344 remains.

@@ -10,7 +10,7 @@ The campaign has no excuse for that, and has been left so.
 **Fix.** A saved record that is too old by the wall clock alone is not acted on yet. The host asks for the time, as after any jump, and judges the record's age again by the answer.
 With no answer in 2 s, or if a hold or a later record comes first, it is too late, as before. A crash in that wait is like any between the save and the act.
 
-**Test.** `tests/findings/test_n542_a_jump_before_the_act.py`, whose first test was expected to fail. Others have a real suspension, no leader and a crash. Seeds 9430159, 9100048 and 9110102 (with cells) now pass.
+**Test.** `tests/services/host/test_clock_jumps.py`, whose first test was expected to fail. Others have a real suspension, no leader and a crash. Seeds 9430159, 9100048 and 9110102 (with cells) now pass.
 N340's test of a sleep in the save let no time pass, so it asked for this very bug. It was [replaced](tests-replaced.md#changed-for-n445-and-n542).
 On real processes, a host's clock was set an hour forward as each of ten records appeared in its journal. Seven were stale before, and none now. Suspended at that moment four times, it marked all four stale.
 

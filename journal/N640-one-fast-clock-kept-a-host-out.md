@@ -10,7 +10,7 @@ A leader whose clock had jumped twice and was ahead did the same, in the simulat
 
 **Fix.** It waits for the auditor only if its wall clock is outside the slack that every host's clock has.
 
-**Test.** `tests/findings/test_n640_to_n643_asking_the_auditor_for_the_time.py`: `one_fast_clock`. All six cases failed before.
+**Test.** `tests/services/host/test_suspension.py`: `one_fast_clock`. All six cases failed before.
 
 **Cost.** A host whose clock is behind, but within the slack, is told the time at once after a sleep of up to twice the slack. The auditor's clock already had that tolerance.
 

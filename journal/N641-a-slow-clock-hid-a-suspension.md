@@ -9,7 +9,7 @@ A host's wall clock is set back an hour, and it goes on by the time that it had.
 
 **Fix.** The auditor is asked for a host whose clock has jumped and disagrees with the market's, on either side.
 
-**Test.** `tests/findings/test_n640_to_n643_asking_the_auditor_for_the_time.py`: `far_behind`. Its three cases with a wrong clock failed before.
+**Test.** `tests/services/host/test_suspension.py`: `far_behind`. Its three cases with a wrong clock failed before.
 
 **Cost.** A host whose clock jumps back now also waits for the auditor, and sits out while the auditor's clock is ahead.
 If the host's clock is behind by as much as it slept, it agrees with the leader's. That is [N344](N344-resumed-with-the-old-time.md), and that case is expected to fail.

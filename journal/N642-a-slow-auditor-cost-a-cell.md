@@ -9,7 +9,7 @@ The auditor's answers took 0.6 s, and a concentrator's clock jumped in each pass
 
 **Fix.** The leader answers that question at once, and asks the auditor only for a host. Nothing is lost by that: a concentrator that starts over takes its time from the same leader.
 
-**Test.** `tests/findings/test_n640_to_n643_asking_the_auditor_for_the_time.py`: `a_slow_auditor`. Both cases with a delay failed before.
+**Test.** `tests/services/host/test_suspension.py`: `a_slow_auditor`. Both cases with a delay failed before.
 
 **Cost.** `AskTime` and `Time` each have one more field.
 

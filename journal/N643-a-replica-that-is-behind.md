@@ -9,7 +9,7 @@ One of three replicas was an hour behind. The leader and a host were suspended, 
 
 **Fix.** Where there are replicas, an answer that is over 10 s behind the market's time does not count.
 
-**Test.** `tests/findings/test_n640_to_n643_asking_the_auditor_for_the_time.py`: `one_replica`. The case of an hour failed before.
+**Test.** `tests/services/host/test_suspension.py`: `one_replica`. The case of an hour failed before.
 
 **What is left.** A replica that is behind by about as much as the leader slept still counts: [N344](N344-resumed-with-the-old-time.md). That case is expected to fail.
 

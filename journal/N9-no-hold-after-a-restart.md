@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** Unless the machine has booted, [a note in memory](N14-fresh-setpoints-taken-away.md) says what the devices have, and they hold that. A host whose clock is unconfirmed saves an empty list of passes for each gate.
 
-**Test.** `tests/findings/test_n14_what_devices_were_last_told.py`: `n9_a_host_that_restarts`. `test_w16_old_and_lost_disks.py`: `restarts_in_an_outage_holds_on`, of which two cases are expected to fail.
+**Test.** `tests/services/host/test_last_told.py`: `n9_a_host_that_restarts`. `test_w16_old_and_lost_disks.py`: `restarts_in_an_outage_holds_on`, of which two cases are expected to fail.
 
 **What remains.** A machine that was down across a gate, or after a pass, and has booted. Its disk is byte for byte a copy from that moment of one that went on to act.
 

@@ -7,6 +7,6 @@ deletes the user's files there when it stops. That was not tried under systemd i
 
 **Fix.** The unit has a folder of its own, as a home's has. A note names its boot, and counts for no other. The tests keep their notes in their own folder: about 900 had piled up in `/dev/shm`.
 
-**Test.** `test_n92_*` in `tests/findings/test_n14_what_devices_were_last_told.py`.
+**Test.** `test_n92_*` in `tests/services/host/test_last_told.py`.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** With no note and no setpoints in the journal, the equipment's word is dropped if it is for an interval that is still to come, unless the host starts [before the first gate](N171-before-a-new-chains-first-gate.md). Rows that a host marked stale as it stopped are fresh again only if its journal
 has their record, or the leader calls that the newest.
 
-**Test.** `test_n93_*` in `tests/findings/test_n14_what_devices_were_last_told.py`.
+**Test.** `test_n93_*` in `tests/services/host/test_last_told.py`.
 
 **Failed attempt.** At first such a host, while it waited for the leader, gave those rows the interval before. They now stand as they are.
 

@@ -9,7 +9,7 @@ Status: partly fixed
 **Fix.** Until the leader has brought it up to date, a host holds its journal's setpoints only if that shows every gate up to its start, and no pass without a record. Otherwise devices have none.
 A generator whose pass the journal lacks takes its line in the newest fresh record, shared among its devices by their present bids. It is marked stale if its limits keep it from the line.
 
-**Test.** `tests/findings/test_w16_old_and_lost_disks.py`. Three older tests asserted that such a generator gets nothing, and now assert its line.
+**Test.** `tests/services/host/test_old_and_lost_disks.py`. Three older tests asserted that such a generator gets nothing, and now assert its line.
 
 [What the devices were last told](N14-fresh-setpoints-taken-away.md) now outranks the journal. That mends both cases below, unless the machine has booted and its equipment can't say, or the gateway's folder was put back too.
 `test_n14_what_devices_were_last_told.py` has them. The boot id alone would not do: a disk can be put back without a boot, and most boots are on the right disk.

@@ -11,8 +11,8 @@ import psutil
 import pytest
 
 from hushgrid.fleet.identity import read_certificate
+from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.home.config import load_home
-from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.sunspec import SimulatedBattery
 from tests.cli.joining import HOSTS, PERIOD_S, running

@@ -49,7 +49,6 @@ class Agent:
 
     def take_up(self, setpoints, when):
         if when == "acted on before":
-            self.home._fresh_until.note(0, 290)
             self.home.resume_saved(setpoints)
         else:
             self.home.act(setpoints)

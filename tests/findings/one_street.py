@@ -28,6 +28,9 @@ BASE, CAR, BATTERY = (
     Row(HOME, "battery", 0, -5, 1, 2),
 )
 FULL_CAR, EMPTY_BATTERY = CAR._replace(p_max_kw=0), BATTERY._replace(p_min_kw=0)
+AS_AT_FIRST = [UNIT, BASE, CAR, BATTERY]
+CUT = [UNIT._replace(p_min_kw=-5), BASE, BATTERY]
+"""The generator can give only 5 kW, and the car has left."""
 
 
 def gate_s(interval: int) -> float:
@@ -41,6 +44,7 @@ class Street:
         """Without a `note` of what it last told its devices, each start of host 0 is as after a boot."""
         self.ask_the_equipment: Callable[[], Setpoints | None] = lambda: None
         self.asks_the_devices = False
+        self.note = note
         self.rows = [UNIT, BASE, CAR, BATTERY]
         self.load_kw = 1.0
         """Of each of the other homes."""
@@ -85,6 +89,10 @@ class Street:
     def lose_the_ledger(self) -> None:
         self.cluster.ledger.down_until = math.inf
 
+    def run_short(self) -> None:
+        """The homes want more than there is, so the records are stale from then on."""
+        self.load_kw = 50.0
+
     @property
     def acts(self) -> list[Setpoints]:
         return [act.setpoints for act in self.cluster.acts if act.host == 0]
@@ -106,3 +114,14 @@ def failing(error: BaseException) -> Callable[[], None]:
         raise error
 
     return fail
+
+
+def output_kw(street: Street) -> float:
+    return -sum(street.told_kw(GENERATOR).values())
+
+
+def restart_with(street: Street, entries: dict) -> int:
+    """Returns how many acts came before."""
+    street.cluster.kill(street.host, down_s=0.1)
+    street.disk.become(entries)
+    return len(street.acts)

@@ -13,8 +13,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.unsealing import Unsealing
+from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.host import store
-from hushgrid.services.host.frozen import Frozen
 from hushgrid_testbed.simulator.stores import VirtualEquipment
 from tests.findings.simulated import sending_through
 from tests.findings.test_h12_damaged_columns import (

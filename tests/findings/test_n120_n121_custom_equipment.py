@@ -10,8 +10,8 @@ import pytest
 from hushgrid.cli import host as command
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.host import timed_equipment
-from hushgrid.services.host.frozen import Frozen
 from hushgrid.transport.membership import FileMembership
 
 BIDS = Bids.from_rows(Row(agent, "car", 5, 0, 100, 200) for agent in range(3))

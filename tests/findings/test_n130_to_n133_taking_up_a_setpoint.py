@@ -90,7 +90,7 @@ def test_so_do_panels_that_have_less_sun_by_now(tmp_path, when):
 
 def test_but_one_that_is_only_held_keeps_to_what_the_car_needs(tmp_path):
     agent = Agent(tmp_path, CAR)
-    agent.home.resume_saved(fresh(car=4))
+    agent.home.resume_saved(replace(fresh(car=4), stale_for=np.ones(1, np.int32)))
     agent.report("car", **PLUGGED_IN | {"needed_kwh": 0})
     assert agent.ports["car"].command[:2] == (0, True)
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from hushgrid.market.terms import NO_TERMS
-from hushgrid.services.host.store import Store
+from hushgrid.services.host.bidding import Bidding
 from tests.findings.simulated import outcomes, steady
 from tests.protocol.simulated.support import cluster_for
 
@@ -19,15 +19,15 @@ def assert_every_participant_follows(cluster):
 
 
 def test_terms_that_come_between_the_gate_and_a_pass_cost_no_home_its_setpoint(monkeypatch):
-    freeze = Store.freeze
+    freeze = Bidding.freeze
 
-    def freeze_and_then_hear_of_them(store, *arguments):
-        bids = freeze(store, *arguments)
+    def freeze_and_then_hear_of_them(bidding, *arguments):
+        bids = freeze(bidding, *arguments)
         terms = NO_TERMS, replace(NO_TERMS, version=2, fee=15.0)
-        object.__setattr__(store._membership, "fleet", replace(cluster.setup.fleet, version=2, terms=terms))
+        object.__setattr__(bidding._membership, "fleet", replace(cluster.setup.fleet, version=2, terms=terms))
         return bids
 
-    monkeypatch.setattr(Store, "freeze", freeze_and_then_hear_of_them)
+    monkeypatch.setattr(Bidding, "freeze", freeze_and_then_hear_of_them)
     cluster = cluster_for(steady(120, 1))
     cluster.run()
     assert outcomes(cluster) == [("fresh", set())]
@@ -35,13 +35,13 @@ def test_terms_that_come_between_the_gate_and_a_pass_cost_no_home_its_setpoint(m
 
 
 def test_a_host_that_has_not_saved_a_pass_is_left_out_whatever_the_reason(monkeypatch):
-    note, stores = Store.note, []
+    note, seen = Bidding.note, []
 
-    def fail_at_one_host(store, *arguments):
-        stores.append(store)
-        return store is not stores[0] and note(store, *arguments)
+    def fail_at_one_host(bidding, *arguments):
+        seen.append(bidding)
+        return bidding is not seen[0] and note(bidding, *arguments)
 
-    monkeypatch.setattr(Store, "note", fail_at_one_host)
+    monkeypatch.setattr(Bidding, "note", fail_at_one_host)
     cluster = cluster_for(steady(120, 1), hosts=12)
     cluster.run()
     ((outcome, left_out),) = outcomes(cluster)

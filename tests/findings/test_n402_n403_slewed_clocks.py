@@ -8,7 +8,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH, Process
 from tests.findings.simulated import LEADER, outcomes, play_until, steady
-from tests.findings.test_n340_to_n344_a_suspended_machine import in_cells
+from tests.findings.suspended import in_cells
 from tests.protocol.simulated.support import cluster_for
 
 HOST, CONCENTRATOR = Peer("host", 3), Peer("concentrator", 0)

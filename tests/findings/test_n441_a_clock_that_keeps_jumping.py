@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 
 from tests.findings.simulated import LEADER, once_at, outcomes
-from tests.findings.test_n340_to_n344_a_suspended_machine import (
+from tests.findings.suspended import (
     EVERYONE,
     HOST,
     Machines,

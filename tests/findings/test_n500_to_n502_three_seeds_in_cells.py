@@ -10,7 +10,7 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.cluster import Cluster
 from tests.findings.simulated import LEADER, outcomes, sending_through
-from tests.findings.test_n340_to_n344_a_suspended_machine import EVERYONE, Machines, in_cells
+from tests.findings.suspended import EVERYONE, Machines, in_cells
 from tests.findings.wrong_clocks import gate_s
 
 CONCENTRATOR = Peer("concentrator", 0)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
 from tests.findings.simulated import LEADER, outcomes, sending_through
-from tests.findings.test_n340_to_n344_a_suspended_machine import EVERYONE, HOST, Machines, in_cells
+from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells
 from tests.findings.wrong_clocks import gate_s
 
 

@@ -9,12 +9,10 @@ from hushgrid.console import board as boards
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import parse_record
-from hushgrid.protocol.signing import sign_record
-from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.console.support import Site
 from tests.findings.one_street import GENERATOR, Street
 from tests.findings.simulated import LEADER, health, sending_through
-from tests.protocol.device.test_records import countersigned
+from tests.signed import committed
 
 
 def test_n568_a_pass_that_knew_nothing_of_a_hosts_generator_raises_no_alarm(monkeypatch):
@@ -22,11 +20,11 @@ def test_n568_a_pass_that_knew_nothing_of_a_hosts_generator_raises_no_alarm(monk
 
     def send(world, peer, message):
         if isinstance(message, m.Commit) and peer.number == 0 and street.cluster.interval == 2:
-            record = parse_record(message.records[-1].body)
+            record = parse_record(message.records[-1])
             homes_kw = record.homes_kw + record.generators[GENERATOR]
             other = replace(record, generators={}, homes_kw=homes_kw, pass_id=record.pass_id + 1)
-            signed = sign_record(countersigned(other), 0, FixedMembership(street.cluster.setup.fleet, 0))
-            message = replace(message, records=[signed])
+            forged = committed(other)
+            message = replace(message, records=[forged.body])
         world.send([peer], message)
 
     street = Street(monkeypatch, wrap=sending_through(LEADER, send))

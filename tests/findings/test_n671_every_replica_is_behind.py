@@ -3,7 +3,7 @@
 import pytest
 
 from tests.findings.simulated import LEADER, once_at, outcomes
-from tests.findings.test_n340_to_n344_a_suspended_machine import EVERYONE, HOST, Machines
+from tests.findings.suspended import EVERYONE, HOST, Machines
 from tests.findings.wrong_clocks import gate_s
 
 

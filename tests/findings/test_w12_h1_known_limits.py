@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from hushgrid.market.terms import HomeTerms
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import parse_record
-from hushgrid.protocol.signing import sign_record
 from hushgrid.services.host.file_gateway import FileGateway
-from hushgrid_testbed.simulator.stores import FixedMembership, VirtualEquipment
+from hushgrid_testbed.simulator.stores import VirtualEquipment
 from tests.findings.enrolled import BID_HEADER
 from tests.findings.one_street import (
     BASE,
@@ -27,8 +26,8 @@ from tests.findings.one_street import (
     gate_s,
 )
 from tests.findings.simulated import LEADER, sending_through
-from tests.protocol.device.test_records import countersigned
 from tests.records import with_lists
+from tests.signed import committed
 
 CHARGING, IDLE = {"base": 1, "car": 7, "battery": -5}, {"base": 1, "car": 0, "battery": 0}
 BAD_METER = BASE._replace(p_max_kw=math.nan, p_min_kw=math.nan)
@@ -120,12 +119,11 @@ def test_a_gateway_that_has_moved_on_to_the_next_interval_still_limits_a_hold(
 def test_a_home_with_no_sound_bid_takes_no_fresh_setpoint_although_the_record_counts_it_in(monkeypatch):
     def send(world, peer, message):
         if isinstance(message, m.Commit) and peer.number == 0 and message.records:
-            record = parse_record(message.records[-1].body)
+            record = parse_record(message.records[-1])
             if record.interval == 1:
                 assert record.left_out.tolist() == [HOME]
-                forged = countersigned(with_lists(record, left_out=[]))
-                signed = sign_record(forged, 0, FixedMembership(street.cluster.setup.fleet, 0))
-                message = replace(message, records=[signed])
+                forged = committed(with_lists(record, left_out=[]))
+                message = replace(message, records=[forged.body])
         world.send([peer], message)
 
     street = Street(monkeypatch, wrap=sending_through(LEADER, send))

@@ -4,15 +4,16 @@ import struct
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.store import Store
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import health, once_at, outcomes, play_until, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.services.host.support import worker_of
 
 
 def flipped(data: bytes, at: int, bit: int = 0) -> bytes:
@@ -74,6 +75,7 @@ def test_devices_whose_newest_setpoints_are_lost_do_not_go_back_to_older_ones():
     cluster = cluster_for(steady(10, 4), timetable=Timetable(20.0, EPOCH + 1, 10.0, 4))
     play_until(cluster, 25)
     cluster.ledger.down_until = 100
+    cluster.kill(cluster.coordinators[0], down_s=0.1)  # and with it the cell's copy
     for kind in ("bids", "setpoints"):
         damage(cluster, (kind, 1), lambda entry: entry[:9])
     play_until(cluster, 60)
@@ -92,8 +94,7 @@ def test_a_damaged_pass_is_reported_although_a_newer_one_comes_back_from_its_dra
     assert journal.intervals("passes") == [4]
     (tmp_path / "passes/4").write_bytes(flipped((tmp_path / "passes/4").read_bytes(), 30))
 
-    Store(
-        FileJournal(tmp_path, None), mock.Mock(), mock.Mock(now=float, wall=float), mock.Mock(), 12
-    ).recover()
+    _, store = worker_of(FileJournal(tmp_path, None), mock.Mock(), mock.Mock())
+    store.recover(np.empty(0, np.int32), Timetable())
     assert "passes/4 is damaged" in caplog.text
     assert journal.intervals("passes") == [5]

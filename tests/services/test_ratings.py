@@ -5,8 +5,9 @@ import pytest
 
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import NO_TERMS
+from hushgrid.protocol.clocks import NO_DEADLINE
 from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.store import Store
+from tests.services.host.support import worker_of
 
 
 def bids_of(*rows_kw):
@@ -34,7 +35,7 @@ def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_k
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
     membership = mock.Mock(**{"fleet.limits": (-10, 100), "fleet.terms_at.return_value": NO_TERMS})
     membership.fleet.active, membership.fleet.agent_numbers = np.ones(2, bool), np.arange(2)
-    store = Store(FileJournal(tmp_path, None), equipment, mock.Mock(now=float, wall=float), membership, 12)
+    bidding, _ = worker_of(FileJournal(tmp_path, None), equipment, membership.fleet)
     for rating_kw in (first_kw, later_kw):
         membership.fleet.rating_of = np.full(2, rating_kw).take
-        assert store.freeze(0, np.array([1], np.int32))[1].tolist() == unsound
+        assert bidding.freeze(0, np.array([1], np.int32), NO_DEADLINE, None).unsound.tolist() == unsound

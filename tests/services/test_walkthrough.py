@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from hushgrid.market.bids import Bids
-from hushgrid.services.host.frozen import Frozen
+from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
 from tests.support import free_port
 

@@ -45,7 +45,7 @@ _COMPLAINTS = {
     "silent": "did not answer in time; check its link, its load and its disk",
     "isolated": "can't reach its neighbours",
     "refused": "refused to take part; its log says why",
-    "missed_the_gate": "started after the gate had closed, and joins the next interval",
+    "missed_the_gate": "started, or had its clock set, after the gate, and joins the next interval",
     "gate_not_closed": "says that the gate has not closed yet; check its clock and its timetable",
     "other_outlook": "had not got this hour's outlook by the gate, and joins the next interval",
     "wrong_clock": "sits out, because its clock is wrong; have it set",

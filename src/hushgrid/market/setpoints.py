@@ -77,6 +77,10 @@ class Setpoints:
             switched_off=tuple(map(int, self.switched_off)),
         )
 
+    @property
+    def has_fresh_rows(self) -> bool:
+        return not self.stale_for.all()
+
     def select(self, rows: Flags) -> "Setpoints":
         return self._with_rows(self.names, (column[rows] for column in self._columns))
 

@@ -57,8 +57,6 @@ class SleepCheck:
         """For a node that carries no time forward from before now."""
         self._wall = WallClock(self._context)
         self.is_waiting = False
-        self.relies_on_another = False
-        """It has not started over after a jump. If the other node slept too, its own wall clock is right."""
         self._offsets_s: list[float] = []
         """Of the answers, from the monotonic clock. A slow link can only make them seem later."""
 
@@ -75,7 +73,7 @@ class SleepCheck:
         if self._wall.has_jumped(self._slack_s):
             now = self._context.now()
             keeps_jumping = now < self._jumped_at + timeouts.JUMPS_REPEAT_S
-            self.is_waiting = self.relies_on_another = bool(ask) and (keeps_jumping or would_lose_a_cell)
+            self.is_waiting = bool(ask) and (keeps_jumping or would_lose_a_cell)
             self._jumped_at, self._asked_at, self._offsets_s = now, -np.inf, []
             if not self.is_waiting:
                 return True
@@ -88,7 +86,7 @@ class SleepCheck:
         self.is_waiting = now < self._jumped_at + timeouts.TIME_AFTER_A_JUMP_S
         if self.is_waiting and now >= self._asked_at + timeouts.ASK_AGAIN_AFTER_A_JUMP_S:
             self._asked_at = now
-            self._context.send(ask, m.AskTime(now, for_itself=True))
+            self._context.send(ask, m.AskTime(now))
         return not self.is_waiting
 
 

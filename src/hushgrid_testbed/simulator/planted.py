@@ -17,6 +17,7 @@ from hushgrid.protocol.coordinator.jobs import Work
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.messages import Deliver
 from hushgrid.protocol.record import Record
+from hushgrid.services.host.bidding import Bidding
 from hushgrid.services.host.store import Store
 
 
@@ -31,23 +32,22 @@ def _deliver_before_appending() -> AbstractContextManager[object]:
     return patch.object(Leader, "_append", hasty)
 
 
-def _answer_before_saving() -> AbstractContextManager[object]:
+@contextmanager
+def _answer_before_saving() -> Iterator[None]:
     """A host answers the roll call at once, and saves its bids only when it needs them again."""
-    note = Store.note
-    unsaved: WeakKeyDictionary[Store, tuple[Any, ...]] = WeakKeyDictionary()
+    note, follow = Bidding.note, Store.follow
+    unsaved: WeakKeyDictionary[Bidding, tuple[Any, ...]] = WeakKeyDictionary()
 
-    def put_off(store: Store, *arguments: Any) -> None:
-        unsaved[store] = arguments
+    def put_off(bidding: Bidding, *arguments: Any) -> None:
+        unsaved[bidding] = arguments
 
-    def saving_first(job: Callable[..., Any]) -> Callable[..., Any]:
-        def run(store: Store, *arguments: Any) -> Any:
-            if store in unsaved:
-                note(store, *unsaved.pop(store))
-            return job(store, *arguments)
+    def saving_first(store: Store, *arguments: Any, **more: Any) -> None:
+        if store._bidding in unsaved:
+            note(store._bidding, *unsaved.pop(store._bidding))
+        follow(store, *arguments, **more)
 
-        return run
-
-    return patch.multiple(Store, note=put_off, follow=saving_first(Store.follow))
+    with patch.object(Bidding, "note", put_off), patch.object(Store, "follow", saving_first):
+        yield
 
 
 def without_facts(*dropped: Fact) -> AbstractContextManager[object]:

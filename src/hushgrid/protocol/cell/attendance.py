@@ -7,9 +7,12 @@ import math
 from collections.abc import Iterable, Set
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.copies import Copies
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
@@ -30,6 +33,7 @@ class Attendance:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.connected: set[int] = set()
+        self.copies = Copies()
         self._unanswered: dict[int, _Summons] = {}
         self._answered: set[int] = set()
         """Since all were last summoned."""
@@ -95,6 +99,7 @@ class Attendance:
 
     def left(self, host: int) -> None:
         self.connected.discard(host)
+        self.copies.note_link(host)
         self._unanswered.pop(host, None)
         self._left_at[host] = self._context.now()
 
@@ -133,4 +138,5 @@ class Attendance:
             summons = self._unanswered[host]
             if self._context.now() >= summons.resend.due_at:
                 summons.resend.sent(self._context.now())
-                self._context.send([Peer("host", host)], summons.message)
+                message = replace(summons.message, copy=self.copies.to_return(host))
+                self._context.send([Peer("host", host)], message)

@@ -166,6 +166,7 @@ class Cell:
     # The hosts' side.
 
     def connected(self, host: int) -> None:
+        self._attendance.copies.note_link(host)
         self._attendance.summon([host], self.delivery.orders.next_interval)
 
     def disconnected(self, host: int) -> None:
@@ -203,6 +204,12 @@ class Cell:
             self.delivery.forked.add(host)
             raise Rejected("other_chain")
         self.delivery.greet(host, hello, next(self._greetings))
+        self._keep_its_copy(host, hello.standing)
+
+    def _keep_its_copy(self, host: int, said: m.Acted) -> None:
+        cell = self._fleets[-1]
+        if host in cell.own_host and self.delivery.hosts[host].said is said:  # and not overtaken
+            self._attendance.copies.keep(host, said.copy, int(cell.ever_on_host[cell.own_host[host]]))
 
     def _ask_for_its_directory(self, host: int, is_ahead: bool) -> None:
         """It may list other witnesses, or the key of lost records. A host answers an older with its own."""
@@ -218,6 +225,7 @@ class Cell:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
+            self._keep_its_copy(host, acted)
         elif not self._attendance.awaits(host):
             self.connected(host)
 

@@ -17,6 +17,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
 from hushgrid.protocol.cell.cell_summing import Graphs
+from hushgrid.protocol.cell.head_relay import HeadRelay
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
@@ -34,7 +35,7 @@ class Concentrator:
         """By cell."""
         self._strays: set[int] = set()
         """Connected, but of a cell that is not served here. They may not know it."""
-        self._strays_told_at = self._time_asked_at = -math.inf
+        self._strays_told_at = -math.inf
         self.served: list[int] = []
         """The cells whose hosts link up with this node."""
         self._graphs: defaultdict[int, Graphs] = defaultdict(lambda: lru_cache(maxsize=3)(_graph))
@@ -69,18 +70,6 @@ class Concentrator:
     def is_superseded(self, orders: m.Orders) -> bool:
         """Whether it is obeying the leader of a later term."""
         return self._orders is not None and orders.term < self._orders.term
-
-    def ask_the_time(self, peers: list[Peer]) -> None:
-        """If a cell needs it, to answer a host whose clock has jumped."""
-        now = self._context.now()
-        is_wanted = any(cell.delivery.wants_the_time for cell in self.cells.values())
-        if is_wanted and now >= self._time_asked_at + timeouts.ASK_AGAIN_AFTER_A_JUMP_S:
-            self._time_asked_at = now
-            self._context.send(peers, m.AskTime(now))
-
-    def hear_time(self, time: m.Time) -> None:
-        for cell in self.cells.values():
-            cell.delivery.hear_time(time)
 
     def stand_down(self) -> None:
         self.cells, self._orders = {}, None
@@ -180,6 +169,7 @@ class ConcentratorMachine:
         self._context = Context(senses)
         self._membership = membership
         self.concentrator = Concentrator(self._context, membership)
+        self._heads = HeadRelay(self._context, "coordinator")
         self._sleep = SleepCheck(self._context, timeouts.LEAST_CLOCK_SLACK_S)
         self._offset_s = -math.inf
         """Of the market's time, by the last orders that it obeyed."""
@@ -187,6 +177,8 @@ class ConcentratorMachine:
         self._ordered_at = self._reported_at = self._directory_at = -math.inf
 
     def step(self, event: Event) -> Step:
+        if self._heads.takes(event):
+            return self._context.end_step()
         is_clearing = any(cell.is_clearing for cell in self.concentrator.cells.values())
         if self._sleep.may_have_slept([self._leader] if self._leader else [], self._offset_s, is_clearing):
             # It may have been suspended, and then the time in its orders is behind. So it is as if restarted.
@@ -194,10 +186,8 @@ class ConcentratorMachine:
             self.concentrator.stand_down()
         try:
             match event:
-                case Received(Peer("coordinator"), m.Time(for_itself=True) as time):
-                    self._sleep.hear(time)
                 case Received(Peer("coordinator"), m.Time() as time):
-                    self.concentrator.hear_time(time)
+                    self._sleep.hear(time)
                 case Tick() | Received(Peer("coordinator"), m.Orders()) if self._sleep.is_waiting:
                     pass  # orders are sent again
                 case Received(Peer("coordinator") as peer, m.Orders() as orders):
@@ -240,8 +230,6 @@ class ConcentratorMachine:
             self._leader = None
             self.concentrator.stand_down()
         has_replied = self.concentrator.tick()
-        if self._leader:
-            self.concentrator.ask_the_time([self._leader])
         if self._leader and (has_replied or now - self._reported_at >= timeouts.ORDERS_EVERY_S):
             self._reported_at = now
             self._context.send([self._leader], self.concentrator.states(with_health=True))

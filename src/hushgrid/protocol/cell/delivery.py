@@ -8,7 +8,6 @@ setpoint, even by a leader that has been deposed without knowing.
 All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
 """
 
-import math
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -55,8 +54,6 @@ class Standing:
     heard_at: float = 0.0
     markets_offset_s: float = 0.0
     """Of the market's time, when it was heard."""
-    jump_heard_at: float = math.inf
-    """Of the one that `said` numbers."""
 
     def is_due(self, interval: int) -> bool:
         """A host with no chain starts from any record, so it gets none ahead of one that it may lack."""
@@ -80,10 +77,6 @@ class Delivery:
         """Also of hosts that have gone since."""
         self._hellos_spent_until: dict[int, float] = {}
         self._may_lack_the_time: set[int] = set()
-        self.wants_the_time = False
-        """From the auditor, for one of those."""
-        self._checked_at = -math.inf
-        """When it last asked for the time, and no clock in the answer was ahead of the market's."""
         self._wait: Wait | None = None
         """For the hosts that the newest record was broadcast to. Only those that are late get it again."""
         self.acted_at = context.now()
@@ -183,34 +176,15 @@ class Delivery:
 
     def tell_the_time(self) -> None:
         """To hosts that ask, and newcomers whose clocks are wrong. Others mostly hear it with a record."""
-        may_be_right = set()
         while self._may_lack_the_time and self._is_sure_of_the_time():
             standing = self.hosts.get(host := self._may_lack_the_time.pop())
-            if standing and self._may_be_right(standing):
-                may_be_right.add(host)
-            elif standing and (standing.said.jump or self.has_wrong_clock(host)):
+            if standing and (standing.said.jump or self.has_wrong_clock(host)):
                 self._send_commit(host, [], False)
-        self._may_lack_the_time |= may_be_right
-        self.wants_the_time = bool(may_be_right)
         now = self._context.now()
         if now >= self._readings_checked_at + timeouts.CHECK_READINGS_EVERY_S and self._is_sure_of_the_time():
             self._readings_checked_at = now
             for host in filter(self._needs_a_new_reading, self.hosts):
                 self._send_commit(host, [], False)
-
-    def hear_time(self, time: m.Time) -> None:
-        """A slow answer can only make that clock seem later."""
-        ahead_s = time.clock - time.asked_at - self.orders.offset_s
-        if ahead_s <= timeouts.clock_slack_s(self._period_s):
-            self._checked_at = max(self._checked_at, min(time.asked_at, self._context.now()))
-
-    def _may_be_right(self, standing: Standing) -> bool:
-        """Its clock has jumped, and is not the market's. This node may have slept too, and not know it.
-
-        All that it has read of other clocks is then behind too. So it needs a reading from after that jump.
-        """
-        is_unchecked = self._checked_at <= standing.jump_heard_at
-        return standing.said.jump > 0 and is_unchecked and self._disagrees(standing.offset_s)
 
     def _needs_a_new_reading(self, host: int) -> bool:
         """Of its clocks, which its answer gives. If the market's time has moved, ours may be slewing."""
@@ -357,8 +331,6 @@ class Delivery:
             standing.clock = RemoteClock()  # its monotonic clock may have stood still
         if said.jump:
             self._may_lack_the_time.add(host)
-            if said.jump != standing.said.jump or standing.jump_heard_at == math.inf:
-                standing.jump_heard_at = self._context.now()
         standing.said = self._last_words[host] = said
         standing.version = max(standing.version, said.version)
         said_at = standing.clock.hear(said.uptime_s, self._context.now(), said.is_behind)
@@ -383,7 +355,7 @@ class Delivery:
             self.time(),
             standing.clock.at(self._context.now()),
             after_damage,
-            standing.said.jump if self._is_sure_of_the_time() and not self._may_be_right(standing) else 0,
+            standing.said.jump if self._is_sure_of_the_time() else 0,
         )
         self._context.send(recipients(self._membership.fleet, [host]), commit)
 

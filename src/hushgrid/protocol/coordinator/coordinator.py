@@ -12,6 +12,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.concentrator import Concentrator
+from hushgrid.protocol.cell.head_relay import HeadRelay
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
@@ -46,6 +47,7 @@ class CoordinatorMachine:
         self.concentrator = Concentrator(context, membership)
         self._auditor = AuditorLink(context, membership)
         self._auditor_for_terms = AuditorLink(context, membership)
+        self._heads = HeadRelay(context, "auditor")
         self._election = Election(context, number, membership)
         self._resources = Resources(
             context,
@@ -72,6 +74,8 @@ class CoordinatorMachine:
         self._stand_by()
 
     def step(self, event: Event) -> Step:
+        if self._heads.takes(event):
+            return self._context.end_step()
         try:
             match event:
                 case Received(peer, message):

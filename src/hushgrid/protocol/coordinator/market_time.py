@@ -43,8 +43,6 @@ class MarketTime:
         self._ask_at = -math.inf
         self._replicas: dict[int, tuple[float, float]] = {}
         """When each was asked, and its offset."""
-        self._only_behind = -math.inf, -math.inf
-        """The first and the last of a run of answers from replicas that are behind."""
         self._offset_s = self._context.wall() - self._context.now()
         self.is_known = False
         """There are at least two clocks. While there are not, the time runs on from when there were."""
@@ -66,16 +64,6 @@ class MarketTime:
 
     def hear_auditor(self, replica: int, time: m.Time) -> None:
         self._replicas[replica] = time.asked_at, time.clock - self._context.now()
-
-    def awaits_another_replica(self, offset_s: float) -> bool:
-        """For each answer. One that is behind counts only once no other has come for a while."""
-        now, (first_at, last_at) = self._context.now(), self._only_behind
-        if len(self.auditors) == 1 or offset_s >= self._offset_s - timeouts.CLOCK_SLACK_S:
-            self._only_behind = -math.inf, -math.inf
-            return False
-        first_at = now if now > last_at + timeouts.TIME_STANDS_S else first_at
-        self._only_behind = first_at, now
-        return now < first_at + timeouts.TIME_STANDS_S
 
     def hear_hosts(self, offsets_s: Iterable[float]) -> None:
         self._latest_offset_s = max([self._latest_offset_s, *offsets_s])

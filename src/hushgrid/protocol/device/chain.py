@@ -2,24 +2,23 @@
 
 It follows a record only if that is genuine, its gate has closed, and it extends this chain. It
 acts only on one that the leader says is the ledger's newest, and it judges the record's age itself.
+If its wall clock has jumped since it joined the pass, the record is too old, whatever anybody says.
 """
 
-import logging
 import math
 
-from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
+from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.device.jobs import FollowRecord, Hold, JudgeAge
+from hushgrid.protocol.clocks import Deadline
+from hushgrid.protocol.device.jobs import ConfirmHead, FollowRecord, Hold, Recovered
 from hushgrid.protocol.device.market_clock import MarketClock
-from hushgrid.protocol.messages import Commit
+from hushgrid.protocol.messages import Commit, SignedHead
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import open_records
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
-
-log = logging.getLogger(__name__)
 
 
 class Chain:
@@ -29,29 +28,28 @@ class Chain:
         membership: Membership,
         timetable: Timetable,
         clock: MarketClock,
-        holds_an_old_chains: bool = False,
+        recovered: Recovered,
     ) -> None:
         self._context = context
         self._membership = membership
         self._timetable = timetable
         self._clock = clock
-        self.head: Record | None = None
-        self._holds_early = holds_an_old_chains and (timetable.interval_at(clock.own()) or 0) < 0
-        self._held_through: tuple[int, bool] | None = None
-        """And whether that was only by a wall clock that had jumped."""
-        self._told_through = -1
-        """The interval of the newest record that was given to the devices. One that is only saved is not."""
-        self._jumps_judged = 0
+        self.head: Record | None = recovered.head
+        self._held_through: int | None = None
+        self._told_through: int | None = self.head.interval if self.head else None
+        """The interval of the newest record that was given to the devices. None if any hold is due."""
+        self._acted_through = recovered.acted_through
+        self._jumps_at_the_pass = 0
         self._started_at = self._waiting_since = context.now()
 
     @property
     def next_interval(self) -> int:
         return self.head.interval + 1 if self.head else 0
 
-    def start_from(self, head: Record | None, acted_through: int = -1) -> None:
-        """The head may go back, but what the devices were given stays given."""
-        self.head = head
-        self._told_through = max(self._told_through, self.next_interval - 1, acted_through)
+    @property
+    def has_jumped_since_the_pass(self) -> bool:
+        """Whether the wall clock has, since the host last joined an interval."""
+        return self._clock.jumps != self._jumps_at_the_pass
 
     def follow(self, commit: Commit, agents: Index, down: Index) -> list[Record]:
         """Returns those that are new."""
@@ -72,8 +70,9 @@ class Chain:
             newest = commit.newest and record is records[-1]
             overdue = self._overdue(self._clock.read())
             superseded = self._timetable.period_s is not None and overdue > record.interval
-            fresh_until, offset_s = self._fresh_until(record), self._clock.wall_offset_s
-            self._context.do(FollowRecord(record, newest, fresh_until, superseded, agents, down, offset_s))
+            superseded |= record.interval < self._acted_through
+            fresh_until = self._fresh_until(record.interval, record.gate_closed_at, self._clock.latest())
+            self._context.do(FollowRecord(record, newest, fresh_until, superseded, agents, down))
             self.head = record
             if newest and not superseded:
                 self._told_through = record.interval
@@ -83,39 +82,40 @@ class Chain:
             new.append(record)
         return new
 
-    def judge_age_after_a_jump(self) -> None:
-        """Once it has been explained."""
-        if self.head and not self._clock.jump and self._jumps_judged < self._clock.jumps:
-            self._jumps_judged = self._clock.jumps
-            self._context.do(JudgeAge(self._fresh_until(self.head), self._clock.wall_offset_s))
+    def confirm(self, head: SignedHead, asked_at: float, agents: Index) -> None:
+        """Has the store hold the journal against the auditor's head."""
+        closed_at = self.head.gate_closed_at if self.head and self.head.hash == head.hash else -math.inf
+        latest = head.at + self._context.now() - asked_at
+        fresh_until = self._fresh_until(head.next_interval - 1, closed_at, latest)
+        self._context.do(ConfirmHead(head.hash, fresh_until, agents))
+
+    def resume_holding(self) -> None:
+        """The host has been silent until now, so its devices may lack what they are to hold."""
+        self._told_through = self._held_through = None
 
     def gate_closed(self) -> None:
-        """With no period, that is when the wait for a record begins."""
-        self._waiting_since = self._context.now()
+        """The host joins an interval's first pass. With no period, the wait for a record begins then."""
+        self._waiting_since, self._jumps_at_the_pass = self._context.now(), self._clock.jumps
 
     def hold_if_overdue(self, agents: Index) -> None:
         if self._context.now() - self._waiting_since <= timeouts.RECORD_SLACK_S:
             return  # just after a start, give the leader a moment to bring us up to date
         overdue = self._overdue(self._clock.read())
-        is_early = self._clock.may_have_slept and overdue <= self._told_through
-        if is_early:  # a wall clock may make setpoints stale, but must not expire them
-            overdue = min(self._overdue(self._clock.latest_own()), self._told_through + 1)
-        is_due = overdue > self._told_through or (self._holds_early and self.head is None)
-        if is_due and (overdue, is_early) != self._held_through:
-            self._held_through = overdue, is_early
-            log.warning("no record for interval %d: holding the last setpoints, marked stale", overdue)
+        is_due = self._told_through is None or overdue > self._told_through
+        if is_due and overdue != self._held_through:
+            self._held_through = overdue
             running_s = self._context.now() - self._started_at
             started_in = self._timetable.interval_at(self._clock.read() - running_s)
-            period_s = self._timetable.period_s or NOMINAL_PERIOD_S
-            self._context.do(Hold(overdue, agents, math.inf if started_in is None else started_in, period_s))
+            self._context.do(Hold(overdue, agents, started_in))
 
-    def _fresh_until(self, record: Record) -> float:
-        gate_at = self._timetable.gate_at(record.interval)
-        if gate_at is None:
-            age_s = self._clock.latest() - record.gate_closed_at
-        else:  # its own clock has let it join, so the operator can't talk that back
-            age_s = max(self._clock.latest(), self._clock.own()) - gate_at
-        return self._context.now() + self._timetable.fresh_for_s - age_s
+    def _fresh_until(self, interval: int, gate_closed_at: float, latest: float) -> Deadline:
+        """`latest` is what the market's time may have reached by now."""
+        if self.has_jumped_since_the_pass:
+            return Deadline(-math.inf)
+        gate_at = self._timetable.gate_at(interval)
+        # Its own clock has let it join, so the operator can't talk that back.
+        age_s = latest - gate_closed_at if gate_at is None else max(latest, self._clock.own()) - gate_at
+        return Deadline(self._context.now() + self._timetable.fresh_for_s - age_s, self._clock.wall_offset_s)
 
     def _overdue(self, at: float) -> int:
         """The newest interval whose record should have come by that time."""
@@ -123,7 +123,7 @@ class Chain:
         overdue = self._timetable.interval_at(at - allowed_s)
         if overdue is None:
             waits = int((self._context.now() - self._waiting_since) // allowed_s)
-            overdue = max(self.next_interval - 1, self._told_through) + waits
+            overdue = max(self.next_interval - 1, self._acted_through) + waits
         if self._timetable.intervals is not None:
             overdue = min(overdue, self._timetable.intervals - 1)
         return overdue

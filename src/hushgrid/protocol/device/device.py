@@ -22,13 +22,25 @@ from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.gates import Gates
-from hushgrid.protocol.device.jobs import Account, GiveAccount, Recovered, Retry
+from hushgrid.protocol.device.head_request import HeadRequest
+from hushgrid.protocol.device.jobs import (
+    Account,
+    ConfirmHead,
+    EndFreshness,
+    GiveAccount,
+    RecallCopy,
+    Recovered,
+    Retry,
+)
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.price_checks import PriceChecks
+from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
-from hushgrid.protocol.step import Context, Disconnected, Done, Event, Received, Senses, Step, Tick
+from hushgrid.protocol.step import Connected, Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
+
+_MOST_AGENTS_FOR_A_SMALL_COPY = 64
 
 
 class Device:
@@ -48,8 +60,13 @@ class Device:
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
         self._gates = Gates(self._context, timetable, self.clock)
-        self._chain = Chain(self._context, membership, timetable, self.clock, recovered.holds_an_old_chains)
-        self._chain.start_from(recovered.head, recovered.acted_through)
+        self._chain = Chain(self._context, membership, timetable, self.clock, recovered)
+        self._has_a_period = timetable.period_s is not None
+        self._head_request = HeadRequest(self._context, membership) if recovered.is_silent else None
+        self._copy = SetpointsCopy(self._context, membership, timetable)
+        self._copy_to_send: tuple[float, Peer] | None = None
+        """When a large one is due, and to whom."""
+        self._jumps_minded = 0
         self._last_commit: tuple[Peer, int, int, bool, list[bytes]] | None = None
         self._commit_at = -math.inf
         self._is_behind = False
@@ -97,8 +114,16 @@ class Device:
                     self._give_account(job, result)
                 elif isinstance(job, Retry) and result and self._last_commit:
                     self._acknowledge()
-            case Disconnected(peer) if self.current and self.current.leader == peer:
-                self.current = None
+                elif isinstance(job, ConfirmHead) and result:
+                    self._chain.resume_holding()
+                    self._mind_the_clocks()
+            case Connected(peer) if self._head_request:
+                self._head_request.connected(peer)
+            case Disconnected(peer):
+                if self._head_request:
+                    self._head_request.disconnected(peer)
+                if self.current and self.current.leader == peer:
+                    self.current = None
         return self._context.end_step()
 
     def _tick(self) -> float:
@@ -110,11 +135,18 @@ class Device:
             wake_in_s = min(wake_in_s, self.current.tick())
             self._checks.ratio = self.current.ratio or self._checks.ratio
         self._checks.tick()
+        if self._head_request:
+            wake_in_s = min(wake_in_s, self._head_request.tick())
+        if self._copy_to_send and not self.current:
+            wake_in_s = min(wake_in_s, self._send_a_large_copy(*self._copy_to_send))
         return wake_in_s
 
     def _mind_the_clocks(self) -> float:
         has_jumped = self.clock.tick()
-        self._chain.judge_age_after_a_jump()
+        if self._jumps_minded != self.clock.jumps:
+            self._jumps_minded = self.clock.jumps
+            self._context.do(EndFreshness())
+            self.current = None  # it would be counted in, and then hold
         if has_jumped and self._last_commit:
             self._acknowledge()
         self._chain.hold_if_overdue(self.agents)
@@ -143,7 +175,11 @@ class Device:
                 self._from_leader(peer, request, hurry=True)
             case "leader", m.Commit():
                 self._follow(peer, message)
+            case "leader", m.SignedHead():
+                self._hear_the_head(message)
             case "leader", m.Summon():
+                if message.copy and (copy := self._copy.opened(message.copy)):
+                    self._context.do(RecallCopy(copy))
                 self._context.do(GiveAccount(peer, self.next_interval, message))
             case "leader", m.Ping():
                 self._context.send([peer], message)
@@ -178,6 +214,8 @@ class Device:
             else "other_directory"
         )
         reason = reason or self._gates.objection(announce.interval)
+        if not reason and earlier and self._chain.has_jumped_since_the_pass:
+            reason = "missed_the_gate"
         if reason:
             newest_number = earlier[-1].number if earlier else 0
             self._context.send([leader], m.Refusal(announce.pass_id, reason, newest_number))
@@ -239,10 +277,28 @@ class Device:
                 self._mind_the_clocks()
             for record in self._chain.follow(commit, self.agents, self._down):
                 self._checks.begin(record)
+                if commit.newest:
+                    self._head_request = None
         finally:
             if self.current and self.current.announce.interval < self.next_interval:
                 self.current = None
             self._acknowledge()
+
+    def _hear_the_head(self, head: m.SignedHead) -> None:
+        """If the journal is behind it, only a leader's records can help, so the host asks no more."""
+        asked_at = self._head_request.asked_at(head) if self._head_request else None
+        if asked_at is not None and (not self._has_a_period or self.clock.is_borne_out(head.at, asked_at)):
+            self._head_request = None
+            self._awaits_the_time()
+            self._chain.confirm(head, asked_at, self.agents)
+
+    def _send_a_large_copy(self, due_at: float, leader: Peer) -> float:
+        """Returns the seconds until it is due."""
+        if self._context.now() < due_at:
+            return due_at - self._context.now()
+        self._copy_to_send = None
+        self._context.do(GiveAccount(leader, self.next_interval, is_for_the_copy=True))
+        return math.inf
 
     def _acknowledge(self) -> None:
         """To whoever sent the last `Commit`."""
@@ -250,15 +306,15 @@ class Device:
         self._context.do(GiveAccount(self._last_commit[0], self.next_interval))
 
     def _give_account(self, job: GiveAccount, account: Account) -> None:
+        copy = self._copy_for(job, account)
         if job.summons is None:
-            self._context.send(
-                [job.leader], self._standing(min(job.next_interval, self.next_interval), account)
-            )
+            next_interval = min(job.next_interval, self.next_interval)
+            self._context.send([job.leader], self._standing(next_interval, account, copy))
             return
         last = self._passes[-1] if self._passes else None
         hello = m.Hello(
             nonce=job.summons.nonce,
-            standing=self._standing(self.next_interval, account),
+            standing=self._standing(self.next_interval, account, copy),
             head_hash=self._chain.head.hash if self._chain.head else None,
             records=account.records,
             pass_interval=last.interval if last else 0,
@@ -270,7 +326,17 @@ class Device:
             hello = replace(hello, signed=sign_as_host(statement, self._membership))
         self._context.send([job.leader], hello)
 
-    def _standing(self, next_interval: int, account: Account) -> m.Acted:
+    def _copy_for(self, job: GiveAccount, account: Account) -> bytes:
+        """A large one follows in a message of its own, once the other hosts have had the time to act."""
+        agents = len(self.wiring.ever_agent_numbers)
+        if account.told is None:
+            return b""
+        if agents <= _MOST_AGENTS_FOR_A_SMALL_COPY or job.is_for_the_copy:
+            return self._copy.sealed(account.told, agents)
+        self._copy_to_send = self._context.now() + timeouts.LARGE_COPY_AFTER_S, job.leader
+        return b""
+
+    def _standing(self, next_interval: int, account: Account, copy: bytes) -> m.Acted:
         agents = self.wiring.ever_agent_numbers
         return m.Acted(
             life=self._life,
@@ -285,4 +351,5 @@ class Device:
             price_check=self._checks.to_tell,
             jump=self.clock.jump,
             is_behind=self._is_behind,
+            copy=copy,
         )

@@ -1,4 +1,4 @@
-"""What a device asks of its disk and its equipment. `services.host.store` carries these out."""
+"""What a device asks of its disk and its equipment. `services.host` carries these out."""
 
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -7,7 +7,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
-from hushgrid.market.timetable import NOMINAL_PERIOD_S
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.messages import Announce, Contradiction, Summon
@@ -20,10 +20,10 @@ class Recovered(NamedTuple):
     """The newest record that has been dealt with."""
     passes: list[Announce]
     """Those of the newest interval."""
-    holds_an_old_chains: bool = False
-    """Its devices have setpoints that must be held even before the first gate."""
     acted_through: int = -1
-    """The newest interval whose record its devices acted on. That record may have been set aside since."""
+    """The newest interval that the journal has setpoints for. Their record may have been damaged since."""
+    is_silent: bool = False
+    """The journal may be an old copy, so the devices are told nothing yet."""
 
 
 class FrozenBids(NamedTuple):
@@ -57,6 +57,8 @@ class Account(NamedTuple):
     """How many entries of the journal were set aside in the last day."""
     records: list[bytes]
     """As in a `Hello`."""
+    told: Setpoints | None
+    """What the devices were last told, if that was on a record."""
 
 
 # To save.
@@ -115,23 +117,38 @@ class FollowRecord(Job[None]):
     record: Record
     newest: bool
     """The leader says that it is the ledger's head."""
-    fresh_until: float
-    """On the monotonic clock: when both its deadline and its period are over."""
+    fresh_until: Deadline
+    """When both its deadline and its period are over."""
     superseded: bool
-    """A later interval is overdue already, so the devices have moved on."""
+    """A later interval is overdue already, or has had its setpoints, so the devices have moved on."""
     agents: Index
     down: Index
     """Agents that have crashed, and can't act."""
-    wall_offset_s: float
-    """From the monotonic clock. If that grows, the machine may have been suspended for as long."""
+
+    @property
+    def is_for_devices(self) -> bool:
+        return self.newest and not self.superseded
 
 
 @dataclass(eq=False)
-class JudgeAge(Job[None]):
-    """Of the newest record, again, since the host knows the time after a jump of its wall clock."""
+class RecallCopy(Job[None]):
+    """The cell has returned the host's copy of its setpoints, which may be newer than the journal."""
 
-    fresh_until: float
-    wall_offset_s: float
+    setpoints: Setpoints
+
+
+@dataclass(eq=False)
+class ConfirmHead(Job[bool]):
+    """The auditor has just said which record is the newest. True if that has ended its silence."""
+
+    hash: str | None
+    fresh_until: Deadline
+    agents: Index
+
+
+@dataclass(eq=False)
+class EndFreshness(Job[None]):
+    """The wall clock has jumped, so the devices hold what they have."""
 
 
 @dataclass(eq=False)
@@ -141,9 +158,8 @@ class Hold(Job[None]):
     interval: int
     """Negative before the first gate."""
     agents: Index
-    started_in: float
-    """The interval that was under way when the host started. Infinite with no period: it may be any."""
-    period_s: float = NOMINAL_PERIOD_S
+    started_in: int | None
+    """The interval that was under way when the host started. None with no period."""
 
 
 @dataclass(eq=False)
@@ -153,7 +169,7 @@ class MarkStale(Job[None]):
 
 @dataclass(eq=False)
 class Retry(Job[bool]):
-    """Offer again what the disk or the equipment refused. True if a record has now been acted on."""
+    """Offer again what the disk or the equipment refused. True if the equipment has now taken it."""
 
 
 @dataclass(eq=False)
@@ -163,3 +179,5 @@ class GiveAccount(Job[Account]):
     leader: Peer
     next_interval: int
     summons: Summon | None = None
+    is_for_the_copy: bool = False
+    """It is only to send the copy of the setpoints, which was too large to go with the last."""

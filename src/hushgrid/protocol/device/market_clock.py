@@ -59,6 +59,14 @@ class MarketClock:
         self._least_offset_s = commit.clock - now
         self._most_offset_s = commit.clock - min(now, commit.uptime_s)
 
+    def is_borne_out(self, auditors_time: float, asked_at: float) -> bool:
+        """Whether the wall clock agrees with a time that the auditor gave since then. If so, it counts."""
+        now = self._context.now()
+        least_s, most_s = auditors_time - now, auditors_time - asked_at
+        if agrees := least_s - self._slack_s <= self._context.wall() - now <= most_s + self._slack_s:
+            self.own_offset_s = self._context.wall() - now
+        return agrees
+
     def tick(self) -> bool:
         """Returns whether the wall clock has jumped, which the leader should hear of."""
         has_jumped = self.notice_a_jump()

@@ -17,12 +17,12 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
+from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.timeouts import RECORD_SLACK_S
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.config import HomeConfig
 from hushgrid.services.home.costs import Costs
-from hushgrid.services.home.fresh_until import FreshUntil
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import (
     STATUS_FILE,
@@ -33,7 +33,6 @@ from hushgrid.services.home.status import (
     sitting_out,
 )
 from hushgrid.services.home.traffic import CountingWorld
-from hushgrid.services.host.frozen import Frozen
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.journal_entry import Damaged
@@ -102,7 +101,6 @@ class _Home:
         self._reach = runtime.reach
         self._choices = Choices(config.devices, config.host.data_dir / "choices.json")
         self._costs = Costs(config.host.data_dir / "costs.json")
-        self._fresh_until = FreshUntil(config.host.data_dir / "fresh-until.json")
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
         self._page = Site(config.page, self._choices, ports, lambda: self._status) if config.page else None
         period_s, limits = config.host.timetable.period_s or _USUAL_PERIOD_S, membership.fleet.limits
@@ -169,8 +167,6 @@ class _Home:
             self._household.act(setpoints, left_s)
         else:  # it bid in an earlier life, and its devices may not have reported yet
             self._household.resume(setpoints, lasts_s)
-        if left_s is not None:
-            self._fresh_until.note(setpoints.interval, left_s)
         with contextlib.suppress(OSError):  # it is tried again with the next setpoints
             if not self._household.awaits_fresh:
                 self._let_go.unlink(missing_ok=True)
@@ -178,9 +174,8 @@ class _Home:
                 replace_file(self._let_go, b"", private=True)
 
     def resume_saved(self, setpoints: Setpoints) -> None:
-        """After a restart. As stale, unless more than the wall clock says that their interval goes on."""
-        left_s = self._left_s(setpoints.interval)
-        if left_s is None or not self._fresh_until.vouches_for(setpoints.interval):
+        """After a restart. The host says whether they are fresh, and none is once its interval is over."""
+        if self._left_s(setpoints.interval) is None:
             setpoints = replace(setpoints, stale_for=setpoints.stale_for.clip(1))
         if self._is_paused and setpoints.hash is None:  # the pause may be from before the gate
             setpoints = replace(setpoints, expired=np.ones_like(setpoints.expired))

@@ -8,11 +8,14 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.device import jobs
 from hushgrid.protocol.device.device import Device
+from hushgrid.protocol.device.steering import Offering
 from hushgrid.protocol.messages import Contradiction
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
+from hushgrid.services.host.bidding import Bidding
+from hushgrid.services.host.entries import Entries
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.journal import Journal
 from hushgrid.services.host.last_told import LastTold
@@ -38,12 +41,15 @@ class Host(Driver):
     ) -> None:
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
-        self._store = Store(journal, equipment, world, membership, expire_after, take_outlook, last_told)
+        self._entries = entries = Entries(journal, world)
+        self._bidding = Bidding(entries, equipment, world, membership, take_outlook)
+        last_told = last_told or LastTold()
+        self._store = Store(entries, self._bidding, equipment, last_told, world, membership, expire_after)
         self._last_record: jobs.FollowRecord | None = None
         """Of the jobs that have been queued. The worker reads it, to spare a slow disk after an outage."""
-        recovered = self._store.recover()
-        self._store.recall(timetable)
-        recovered = recovered._replace(holds_an_old_chains=self._store.holds_an_old_chains)
+        fleet = membership.fleet
+        agents = fleet.agents_of(fleet.own_host[number])
+        recovered = self._store.recover(fleet.agent_numbers[agents[fleet.generator[agents]]], timetable)
         self.device = Device(world, number, membership, timetable, recovered)
         super().__init__(world, membership, self.device, self._run_and_log)
         self._started_in = timetable.interval_at(self.device.clock.own())
@@ -53,7 +59,7 @@ class Host(Driver):
 
     @property
     def outlook_problem(self) -> str | None:
-        return self._store.outlook_problem
+        return self._bidding.outlook_problem
 
     @property
     def missed_records(self) -> int:
@@ -62,14 +68,16 @@ class Host(Driver):
     @property
     def newest_record(self) -> tuple[Record | None, Contradiction | None]:
         """And why it was refused, if it was."""
-        return self._store.newest
+        memory = self._store.state.memory
+        return memory.head, memory.fault
 
     def poll(self) -> float:
         wake_in_s = super().poll()
         if self._wiring is not self.device.wiring:
             self._wiring = self.device.wiring
             self._prepare_links()
-        if (retry_in_s := self._store.retry_in_s) > 0:
+        was_refused = self._entries.has_unsaved or isinstance(self._store.state, Offering)
+        if not was_refused and (retry_in_s := self._bidding.save_at - self._world.now()) > 0:
             return min(wake_in_s, retry_in_s)
         if not self._jobs and self._world.now() - self._retried_at >= _RETRY_S:
             self._retried_at = self._world.now()
@@ -77,7 +85,10 @@ class Host(Driver):
         return min(wake_in_s, _RETRY_S)
 
     def to_take_up(self) -> Setpoints | None:
-        """For equipment that forgot its setpoints when the host stopped. Ask before the first `poll`."""
+        """For equipment that forgot its setpoints when the host stopped. Ask before the first `poll`.
+
+        After a boot there are none. They come through `act`, once a live source has borne the journal out.
+        """
         return self._store.to_take_up(self.device.agents, self._started_in)
 
     def mark_stale(self) -> None:
@@ -101,28 +112,35 @@ class Host(Driver):
             raise
 
     def _run_job(self, job: Job[Any]) -> Any:
+        store, bidding, head = self._store, self._bidding, self._store.state.memory.head
         match job:
-            case jobs.CloseGate(interval, agents, read_by, confirmed):
-                return self._store.close_gate(interval, agents, read_by, confirmed)
+            case jobs.CloseGate():
+                return bidding.close_gate(job, head)
             case jobs.ForgetBids(first_to_come):
-                return self._store.forget_bids(first_to_come)
+                return bidding.forget(first_to_come)
             case jobs.FreezeBids(interval, agents, read_by):
-                return self._store.freeze(interval, agents, read_by)
+                return bidding.freeze(interval, agents, read_by, head)
             case jobs.NotePass(announce, agents, fleet):
-                return self._store.note(announce, agents, fleet)
+                return bidding.note(announce, agents, fleet)
             case jobs.FollowRecord():
-                return self._store.follow(job, is_last_queued=job is self._last_record)
-            case jobs.JudgeAge(fresh_until, wall_offset_s):
-                return self._store.judge_age(fresh_until, wall_offset_s)
+                return store.follow(job, is_last_queued=job is self._last_record)
             case jobs.Hold():
-                return self._store.hold(job)
+                return store.hold(job)
+            case jobs.RecallCopy(setpoints):
+                return store.recall(setpoints)
+            case jobs.ConfirmHead():
+                return store.confirm(job)
+            case jobs.EndFreshness():
+                return store.end_freshness()
+            case jobs.MarkStale():
+                return store.mark_stale()
+            case jobs.GiveAccount(summons=summons):
+                return store.account(summons)
             case jobs.SaveOwnPrices(prices):
                 self.own_prices = prices
-                return self._store.save_prices(prices)
-            case jobs.GiveAccount(summons=summons):
-                return self._store.account(summons)
-            case jobs.MarkStale():
-                return self._store.mark_stale()
+                return self._entries.save("prices", prices.interval, prices.to_bytes())
             case jobs.Retry():
-                return self._store.retry()
+                self._entries.retry()
+                bidding.save_what_is_due()
+                return store.offer()
         raise AssertionError(f"{job} is not a host's job")

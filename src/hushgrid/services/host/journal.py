@@ -209,9 +209,10 @@ def _read(path: Path) -> dict[tuple[Kind, int], bytes]:
         if error.errno not in _UNREADABLE:
             raise
         raise Damaged(f"the file can't be read ({error.strerror})") from error
-    held = msgspec.msgpack.decode(data, type=tuple[int, dict[Kind, bytes]] | dict[int, dict[Kind, bytes]])
+    held = msgspec.msgpack.decode(data, type=tuple[int, dict[str, bytes]] | dict[int, dict[str, bytes]])
     run = [held] if isinstance(held, tuple) else held.items()
-    return {(kind, interval): entry for interval, entries in run for kind, entry in entries.items()}
+    kinds: tuple[Kind, ...] = get_args(Kind)  # an earlier release saved grants too, which are ignored
+    return {(kind, interval): entries[kind] for interval, entries in run for kind in kinds if kind in entries}
 
 
 def _numbers_in(folder: Path) -> list[int]:

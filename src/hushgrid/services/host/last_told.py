@@ -6,34 +6,19 @@ disk has it. The other is the equipment, if it can say. A gateway's file may be 
 
 import hashlib
 import logging
-import math
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, NamedTuple
 
 import msgspec
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.device.steering import Progress, Told
 from hushgrid.system.boot import boot_id, memory_folder
 from hushgrid.system.files import replace_file
 
 log = logging.getLogger(__name__)
-
-Progress = Literal["offered", "taken", "marked stale"]
-"""Only once they are taken does the equipment have them as they are. A host that stops marks them stale."""
-
-
-class Told(NamedTuple):
-    setpoints: Setpoints
-    fresh_until: float = math.inf
-    """On the monotonic clock. Only the note has it."""
-    progress: Progress = "taken"
-    is_newest: bool = False
-    """For certain: their source can't have been put back with the disk."""
-    is_noted: bool = False
-    """They are from the note, so they are of this chain, and say which generators are out."""
 
 
 class LastTold:
@@ -67,7 +52,7 @@ class LastTold:
             return noted
         if answer is None or (noted and noted.setpoints.interval >= answer.interval):
             return noted
-        return Told(answer, is_newest=self._asks_the_devices)
+        return Told(answer, "equipment" if self._asks_the_devices else "file")
 
     def _noted(self) -> Told | None:
         try:
@@ -76,7 +61,7 @@ class LastTold:
             boot, setpoints, fresh_until, progress = noted
             if boot != boot_id():  # so it is on a disk, and may be an old copy
                 return None
-            return Told(Setpoints.from_bytes(setpoints), fresh_until, progress, is_newest=True, is_noted=True)
+            return Told(Setpoints.from_bytes(setpoints), "note", fresh_until, progress)
         except (OSError, ValueError, msgspec.DecodeError):
             return None
 

@@ -12,7 +12,7 @@ from hushgrid.market.device_names import shared_names
 from hushgrid.market.rewriting import clipped
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import MAX_AGENT_KW, Floats, Index, Ints, among
-from hushgrid.services.host.frozen import Frozen
+from hushgrid.protocol.device.frozen import Frozen
 
 _CODES = 1 << 31
 

@@ -1,4 +1,4 @@
-"""W16: an old disk sent a generator back to an older setpoint, and a lost one took its setpoint away."""
+"""A disk that is old or lost sends no device back to an older setpoint."""
 
 import math
 
@@ -8,11 +8,9 @@ from msgspec.structs import replace
 from hushgrid.market.bids import Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import parse_record
-from hushgrid.protocol.signing import sign_record
-from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.one_street import BASE, GENERATOR, HOME, UNIT, Street, gate_s
+from tests.findings.one_street import BASE, GENERATOR, HOME, UNIT, Street, gate_s, output_kw, restart_with
 from tests.findings.simulated import LEADER, health, once_at, sending_through
-from tests.protocol.device.test_records import countersigned
+from tests.signed import committed
 
 
 @pytest.fixture
@@ -23,17 +21,6 @@ def street(monkeypatch) -> Street:
     street.load_kw = 3.0
     assert output_kw(street) == pytest.approx(14)
     return street
-
-
-def output_kw(street: Street) -> float:
-    return -sum(street.told_kw(GENERATOR).values())
-
-
-def restart_with(street: Street, entries: dict) -> int:
-    """Returns how many acts came before."""
-    street.cluster.kill(street.host, down_s=0.1)
-    street.disk.become(entries)
-    return len(street.acts)
 
 
 @pytest.mark.parametrize("restored_in", [1, 2])
@@ -47,24 +34,25 @@ def test_an_old_disk_with_no_leader_in_reach_gives_no_older_setpoint(street, cop
     street.cluster.kill(LEADER, down_s=gate_s(5) - street.cluster.network.now - 5)
     before = restart_with(street, copy)
     street.play_through(4)
-    assert street.acts[-1].interval == 4
-    assert all(each.expired.all() for each in street.acts[before:])
+    assert len(street.acts) == before
     street.play_through(6)
+    assert all(
+        each.expired.all() or street.told_kw(GENERATOR, each) == {"unit": -36}
+        for each in street.acts[before:]
+    )
     assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(36), {0})
 
 
-@pytest.mark.xfail(strict=True, reason="W16: after a boot, it is the very disk of a host in an outage")
 def test_nor_does_one_that_was_copied_between_this_intervals_gate_and_its_pass(street):
     street.cluster.kill(LEADER, down_s=gate_s(1) + 2 - street.cluster.network.now)
     street.play_to(gate_s(1) + 1.5)
     copy = dict(street.disk.entries)
     street.play_to(gate_s(1) + 9)
-    if output_kw(street) != pytest.approx(36):
-        return  # which a strict mark reports: the interval was to be fresh
+    assert output_kw(street) == pytest.approx(36)
     street.cluster.kill(LEADER, down_s=1000)
     before = restart_with(street, copy)
     street.play_through(2)
-    assert all(each.expired.all() for each in street.acts[before:])
+    assert len(street.acts) == before
 
 
 def test_nor_does_a_host_that_is_killed_while_its_disk_is_full(street):
@@ -74,20 +62,20 @@ def test_nor_does_a_host_that_is_killed_while_its_disk_is_full(street):
     street.cluster.kill(LEADER, down_s=1000)
     before = restart_with(street, street.disk.entries)
     street.play_through(2)
-    assert street.acts[-1].interval == 2
-    assert all(each.expired.all() for each in street.acts[before:])
+    assert len(street.acts) == before
 
 
-def test_a_disk_that_was_not_old_is_held_again_once_the_leader_says_so(street):
+def test_a_disk_that_was_not_old_is_held_without_a_break(street):
     street.cluster.ledger.down_until = gate_s(1) + 14
     street.rows = [*street.rows, Row(HOME, "boiler", 2, 0, 0, 9)]
     street.cluster.kill(street.host, down_s=gate_s(1) + 1 - street.cluster.network.now)
     street.play_to(gate_s(2) - 0.5)
-    assert [street.told_kw(HOME, each).get("car") for each in street.acts] == [7, None, 7]
+    assert {street.told_kw(HOME, each)["car"] for each in street.acts} == {7}
+    assert (street.acts[-1].interval, street.stale_for(HOME)) == (1, {1})
 
 
-def test_a_host_whose_journal_shows_every_gate_holds_on_after_a_restart(street):
-    street.cluster.kill(LEADER, down_s=1000)
+def test_a_host_whose_journal_has_the_newest_record_holds_on_after_a_boot_with_the_ledger_down(street):
+    street.lose_the_ledger()
     street.play_through(2)
     restart_with(street, street.disk.entries)
     street.play_through(4)
@@ -107,6 +95,7 @@ def test_a_host_whose_journal_shows_every_gate_holds_on_after_a_restart(street):
 def test_a_generator_whose_host_lost_its_disk_follows_its_line(street, units, expected_kw, stale_for):
     street.play_to(gate_s(1) + 5)
     street.rows = [*units, BASE]
+    street.cluster.kill(LEADER, down_s=0.1)  # and with it the cell's copy
     before = restart_with(street, {})
     street.play_through(1)
     assert len(street.acts) > before and street.acts[-1].hash == street.cluster.ledger.records[1].hash
@@ -116,9 +105,9 @@ def test_a_generator_whose_host_lost_its_disk_follows_its_line(street, units, ex
 
 def test_it_holds_that_line_if_the_records_since_are_stale(street):
     street.play_through(1)
-    for auditor in street.cluster.auditors:
-        street.cluster.kill(auditor, down_s=1000)
+    street.run_short()
     street.play_through(3)
+    street.cluster.kill(LEADER, down_s=0.1)  # and with it the cell's copy
     restart_with(street, {})
     street.play_through(4)
     assert [record.status for record in street.cluster.ledger.records] == ["fresh"] * 2 + ["stale"] * 3
@@ -129,12 +118,11 @@ def test_it_holds_that_line_if_the_records_since_are_stale(street):
 def test_a_record_with_another_line_than_the_generators_bid_gives_is_refused(monkeypatch, line_kw):
     def send(world, peer, message):
         if isinstance(message, m.Commit) and peer.number == 0 and street.cluster.interval == 2:
-            record = parse_record(message.records[-1].body)
+            record = parse_record(message.records[-1])
             lines = {} if line_kw is None else {GENERATOR: line_kw}
             homes_kw = record.homes_kw + record.generators[GENERATOR] - (line_kw or 0.0)
-            forged = countersigned(replace(record, generators=lines, homes_kw=homes_kw))
-            signed = sign_record(forged, 0, FixedMembership(street.cluster.setup.fleet, 0))
-            message = replace(message, records=[signed])
+            forged = committed(replace(record, generators=lines, homes_kw=homes_kw))
+            message = replace(message, records=[forged.body])
         world.send([peer], message)
 
     street = Street(monkeypatch, wrap=sending_through(LEADER, send))
@@ -145,35 +133,42 @@ def test_a_record_with_another_line_than_the_generators_bid_gives_is_refused(mon
     assert health(street.cluster).price_checks.holding == {0: "wrong_generator"}
 
 
-@pytest.mark.xfail(strict=True, reason="W16: after a boot, nothing shows that a gate has been missed")
-def test_an_old_disk_with_a_clock_as_old_gives_no_older_setpoint(street):
+@pytest.mark.parametrize("away", ["the leader", "the ledger"])
+def test_an_old_disk_with_a_clock_as_old_gives_no_older_setpoint(street, away):
     copy = dict(street.disk.entries)
     street.play_through(2)
-    street.cluster.kill(LEADER, down_s=1000)
+    street.cluster.kill(LEADER, down_s=1000) if away == "the leader" else street.lose_the_ledger()
     before = restart_with(street, copy)
     street.cluster.clock_offsets_s[street.host] = gate_s(0) - gate_s(2)
     street.play_through(4)
-    assert all(each.expired.all() for each in street.acts[before:])
-
-
-LOOKS_OLD = pytest.mark.xfail(strict=True, reason="N9: after a boot, it is the very disk of an old copy")
+    assert len(street.acts) == before
 
 
 @pytest.mark.parametrize(
-    "case",
-    [
-        pytest.param("across a gate", marks=LOOKS_OLD),
-        pytest.param("across a gate, with the leader in reach", marks=LOOKS_OLD),
-        "twice",
-    ],
+    "downs_at_s", [[gate_s(1) - 1], [gate_s(1) + 5, gate_s(2) + 5]], ids=["across a gate", "twice"]
 )
-def test_a_host_that_restarts_in_an_outage_holds_on(street, case):
-    if "leader" in case:
-        street.lose_the_ledger()
-    else:
-        street.cluster.kill(LEADER, down_s=1000)
-    for down_at_s in (gate_s(1) + 5, gate_s(2) + 5) if case == "twice" else (gate_s(1) - 1,):
+@pytest.mark.parametrize("back_in", [0, 3])
+def test_a_host_that_boots_in_an_outage_says_nothing_until_a_coordinator_is_in_reach_and_then_holds_on(
+    street, downs_at_s, back_in
+):
+    street.lose_the_ledger()
+    if back_in:
+        street.cluster.kill(LEADER, down_s=gate_s(back_in) - street.cluster.network.now)
+    for down_at_s in downs_at_s:
         street.play_to(down_at_s)
         street.cluster.kill(street.host, down_s=2)
+    street.play_to(gate_s(3) - 0.1)
+    assert (len(street.acts) == 1) == bool(back_in)
     street.play_through(3)
     assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {3})
+
+
+def test_a_copy_from_the_midst_of_a_pass_holds_what_that_record_gave_although_it_comes_late(street):
+    copy = {}
+    once_at(street.cluster, "before appending", 1, lambda: copy.update(street.disk.entries))
+    street.play_through(1)
+    street.cluster.kill(LEADER, down_s=gate_s(3) - 5 - street.cluster.network.now)
+    before = restart_with(street, copy)
+    street.play_to(gate_s(3) - 0.1)
+    assert (street.acts[before].interval, street.stale_for(GENERATOR)) == (2, {1})
+    assert {street.told_kw(GENERATOR, each)["unit"] for each in street.acts[before:]} == {-36}

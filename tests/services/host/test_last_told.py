@@ -1,4 +1,4 @@
-"""N14: a host whose disk was put back took away the fresh setpoints that it had given. Also W16 and N9."""
+"""What devices were last told outranks a journal that is old or lost."""
 
 import csv
 import shutil
@@ -22,13 +22,13 @@ from tests.findings.one_street import (
     Street,
     failing,
     gate_s,
+    output_kw,
+    restart_with,
 )
 from tests.findings.simulated import LEADER, once_at
 from tests.findings.test_w13_old_setpoints_called_fresh import setpoints_of
-from tests.findings.test_w16_old_and_lost_disks import output_kw, restart_with
+from tests.services.host.support import switch_the_generator_off
 from tests.support import eventually
-
-NEITHER = pytest.mark.xfail(strict=True, reason="N14: after a boot, nothing has the homes' setpoints or bids")
 
 
 @pytest.fixture(params=["the note", "the gateway's file"])
@@ -47,12 +47,16 @@ def street(request, monkeypatch, tmp_path) -> Street:
     return street
 
 
+def has_booted(street) -> bool:
+    return street.note is None
+
+
 def rows_of(setpoints) -> set[tuple]:
     columns = setpoints.agent, setpoints.device, setpoints.setpoint_kw.round(6), setpoints.stale_for
     return {(agent, setpoints.names[device], *rest) for agent, device, *rest in zip(*columns, strict=True)}
 
 
-@pytest.mark.parametrize("street", [pytest.param("neither", marks=NEITHER)], indirect=True)
+@pytest.mark.parametrize("street", ["neither"], indirect=True)
 def test_a_host_that_has_booted_on_a_new_disk_takes_no_fresh_setpoint_away(street):
     test_devices_keep_their_fresh_setpoints_and_then_hold_them(street, "lost", leader_is_away=False)
 
@@ -74,6 +78,9 @@ def test_devices_keep_their_fresh_setpoints_and_then_hold_them(street, disk, lea
 
     street.lose_the_ledger()
     street.play_through(2)
+    if leader_is_away and has_booted(street):
+        assert len(street.acts) == before  # so the gateway goes on with the file as it is
+        return
     assert (output_kw(street), street.told_kw(HOME)) == (pytest.approx(36), street.told_kw(HOME, fresh))
     assert street.stale_for(GENERATOR) == street.stale_for(HOME) == {1}
     street.rows = [UNIT, BASE, FULL_CAR, EMPTY_BATTERY]
@@ -113,19 +120,21 @@ def test_setpoints_that_the_equipment_had_yet_to_take_reach_it(monkeypatch, tmp_
     assert (output_kw(street), street.stale_for(HOME)) == (pytest.approx(36), {0})
 
 
-def test_those_of_another_chain_are_never_fresh_and_keep_no_record_out(monkeypatch):
+@pytest.mark.parametrize("asks_the_devices", [False, True])
+def test_those_of_another_chain_are_never_fresh_and_keep_no_record_out(monkeypatch, asks_the_devices):
     street = Street(monkeypatch)
+    street.asks_the_devices = asks_the_devices
     street.play_to(gate_s(0) + 3)
     street.ask_the_equipment = lambda: replace(street.acts[0], interval=5000, hash="ab")
     street.cluster.kill(LEADER, down_s=gate_s(2) - 5 - street.cluster.network.now)
     before = restart_with(street, {})
     street.play_through(1)
-    assert street.acts[before:] and all(each.stale_for.all() for each in street.acts[before:])
+    assert len(street.acts) == before
     street.play_through(3)
     assert (street.acts[-1].interval, street.stale_for(HOME)) == (3, {0})
 
 
-def test_w16_a_disk_that_was_copied_between_a_gate_and_its_pass_sends_no_device_back(street):
+def test_a_disk_that_was_copied_between_a_gate_and_its_pass_sends_no_device_back(street):
     street.cluster.kill(LEADER, down_s=gate_s(1) + 2 - street.cluster.network.now)
     street.play_to(gate_s(1) + 1.5)
     copy = dict(street.disk.entries)
@@ -133,11 +142,12 @@ def test_w16_a_disk_that_was_copied_between_a_gate_and_its_pass_sends_no_device_
     street.cluster.kill(LEADER, down_s=1000)
     before = restart_with(street, copy)
     street.play_through(2)
-    assert [street.told_kw(GENERATOR, each) for each in street.acts[before - 1 :]] == [{"unit": -36}] * 2
+    told = [street.told_kw(GENERATOR, each) for each in street.acts[before - 1 :]]
+    assert told == [{"unit": -36}] * (1 if has_booted(street) else 2)
 
 
 @pytest.mark.parametrize("starts", [1, 2])
-def test_w16_nor_does_an_old_disk_with_a_clock_as_old(street, starts):
+def test_nor_does_an_old_disk_with_a_clock_as_old(street, starts):
     copy = dict(street.disk.entries)
     street.play_through(2)
     street.cluster.kill(LEADER, down_s=1000)
@@ -148,13 +158,14 @@ def test_w16_nor_does_an_old_disk_with_a_clock_as_old(street, starts):
     if starts == 2:
         restart_with(street, street.disk.entries)
     street.play_through(5)
-    assert {kw for each in street.acts[before:] for kw in street.told_kw(GENERATOR, each).values()} == {-36}
+    told_kw = {kw for each in street.acts[before:] for kw in street.told_kw(GENERATOR, each).values()}
+    assert told_kw == (set() if has_booted(street) else {-36})
     assert all(each.stale_for.all() for each in street.acts[before:])
 
 
 @pytest.mark.parametrize("street", ["the note"], indirect=True)
 @pytest.mark.parametrize("case", ["across a gate", "with the leader in reach", "twice", "after a pass"])
-def test_n9_a_host_that_restarts_in_an_outage_holds_on_for_twelve_intervals(street, case):
+def test_a_host_that_restarts_in_an_outage_holds_on_for_twelve_intervals(street, case):
     if case == "after a pass":
         once_at(street.cluster, "before appending", 1, street.lose_the_ledger)
     elif "leader" in case:
@@ -173,7 +184,7 @@ def test_n9_a_host_that_restarts_in_an_outage_holds_on_for_twelve_intervals(stre
 
 
 @pytest.mark.parametrize("disk", ["its own", "old", "lost"])
-def test_n9_after_a_boot_across_a_gate_devices_hold_what_they_say_that_they_have(monkeypatch, disk):
+def test_after_a_boot_across_a_gate_devices_hold_what_they_say_that_they_have(monkeypatch, disk):
     street = Street(monkeypatch)
     street.ask_the_equipment, street.asks_the_devices = lambda: street.acts[-1], True
     street.play_through(0)
@@ -230,18 +241,18 @@ def test_a_real_host_marks_its_rows_as_it_stops_and_holds_them_without_its_journ
         assert rows().keys() == at_the_stop.keys()
 
 
-def test_n93_a_new_chain_that_begins_in_an_outage_revives_no_setpoint_of_the_old_one(monkeypatch):
+def test_a_new_chain_that_begins_in_an_outage_revives_no_setpoint_of_the_old_one(monkeypatch):
     street = Street(monkeypatch)
     street.play_to(gate_s(0) + 3)
     street.ask_the_equipment = lambda: replace(street.acts[0], interval=5000, hash="ab")
     street.cluster.kill(LEADER, down_s=1000)
     before = restart_with(street, {})
     street.play_through(2)
-    assert street.acts[before:] and all(each.expired.all() for each in street.acts[before:])
+    assert len(street.acts) == before
 
 
 @pytest.mark.parametrize("record_stands", [False, True])
-def test_n93_a_stopped_host_whose_journal_is_moved_away_needs_the_leader_to_call_its_rows_fresh(
+def test_a_stopped_host_whose_journal_is_moved_away_needs_the_leader_to_call_its_rows_fresh(
     monkeypatch, tmp_path, record_stands
 ):
     """That is how the runbook takes a host off a fork."""
@@ -252,7 +263,7 @@ def test_n93_a_stopped_host_whose_journal_is_moved_away_needs_the_leader_to_call
     if not record_stands:
         last_told = LastTold(tmp_path / "note")
         noted = last_told.recall()
-        last_told.keep(replace(noted.setpoints, hash="ab" * 32), *noted[1:3])
+        last_told.keep(replace(noted.setpoints, hash="ab" * 32), noted.fresh_until, noted.progress)
     street.cluster.kill(LEADER, down_s=3)
     before = restart_with(street, {})
     street.play_to(gate_s(1) - 1)
@@ -261,22 +272,22 @@ def test_n93_a_stopped_host_whose_journal_is_moved_away_needs_the_leader_to_call
     assert street.stale_for(HOME) == ({0} if record_stands else set())
 
 
-def test_n92_a_note_from_another_boot_is_not_believed(tmp_path, monkeypatch):
+def test_a_note_from_another_boot_is_not_believed(tmp_path, monkeypatch):
     LastTold(tmp_path / "note").keep(setpoints_of(4), 1e9, "taken")
-    assert LastTold(tmp_path / "note").recall().is_newest
+    assert LastTold(tmp_path / "note").recall().source == "note"
     monkeypatch.setattr("hushgrid.services.host.last_told.boot_id", lambda: "another", raising=False)
     assert LastTold(tmp_path / "note").recall() is None
 
 
 @pytest.mark.parametrize("name", ["home", "host@"])
-def test_n92_each_unit_keeps_its_note_through_a_restart(name):
+def test_each_unit_keeps_its_note_through_a_restart(name):
     """Its `RemoveIPC` would delete one in `/dev/shm`."""
-    unit = (Path(__file__).parents[2] / f"deploy/systemd/hushgrid-{name}.service").read_text()
+    unit = (Path(__file__).parents[3] / f"deploy/systemd/hushgrid-{name}.service").read_text()
     own = f"RuntimeDirectory=hushgrid-{name.replace('@', '-%i')}"
     assert {own, "RuntimeDirectoryMode=0700", "RuntimeDirectoryPreserve=yes"} <= set(unit.splitlines())
 
 
-def test_n93_nor_do_those_rows_go_back_an_interval_while_it_waits_for_the_leader(monkeypatch, tmp_path):
+def test_nor_do_those_rows_go_back_an_interval_while_it_waits_for_the_leader(monkeypatch, tmp_path):
     street = Street(monkeypatch, note=tmp_path / "note")
     street.play_to(gate_s(1) + 3)
     fresh = street.acts[-1]
@@ -288,20 +299,28 @@ def test_n93_nor_do_those_rows_go_back_an_interval_while_it_waits_for_the_leader
     assert [(each.interval, rows_of(each)) for each in street.acts[before:]] == [(1, rows_of(fresh))]
 
 
-@pytest.mark.xfail(strict=True, reason="W16: its disk and its note are those of a host that was only down")
-def test_w16_a_machine_that_another_stood_in_for_sends_no_device_back(monkeypatch, tmp_path):
+@pytest.mark.parametrize("source", ["the cell's copy", "the equipment"])
+def test_a_machine_that_another_stood_in_for_sends_no_device_back_if_anything_live_says_so(
+    monkeypatch, tmp_path, source
+):
+    """Its own disk and note are those of a host that was only down."""
     street = Street(monkeypatch, note=tmp_path / "note")
     street.play_through(0)
     copy, note, street.load_kw = dict(street.disk.entries), (tmp_path / "note").read_bytes(), 3.0
     street.play_through(1)
-    street.cluster.kill(LEADER, down_s=1000)
-    restart_with(street, copy)
+    if source == "the equipment":
+        street.ask_the_equipment, street.asks_the_devices = lambda: street.acts[-1], True
+        street.cluster.kill(LEADER, down_s=1000)
+    else:
+        street.lose_the_ledger()
+    before = restart_with(street, copy)
     (tmp_path / "note").write_bytes(note)
     street.play_through(2)
-    assert output_kw(street) != pytest.approx(14)
+    assert {street.told_kw(GENERATOR, each)["unit"] for each in street.acts[before:]} == {-36}
+    assert street.stale_for(GENERATOR) == {1}
 
 
-def test_n173_nor_do_a_wiped_hosts_when_the_deadline_is_close_to_the_next_gate(monkeypatch, tmp_path):
+def test_nor_do_a_wiped_hosts_when_the_deadline_is_close_to_the_next_gate(monkeypatch, tmp_path):
     monkeypatch.setattr("tests.findings.one_street.DEADLINE_S", 19.5)
     street = Street(monkeypatch, note=tmp_path / "note")
     street.play_to(gate_s(2) - 1.9)
@@ -310,3 +329,47 @@ def test_n173_nor_do_a_wiped_hosts_when_the_deadline_is_close_to_the_next_gate(m
     street.play_to(gate_s(3) + 3)
     ages = {(each.interval, *set(each.stale_for.tolist())) for each in street.acts[before:]}
     assert ages == {(1, 1), (2, 1)}
+
+
+@pytest.mark.parametrize(
+    ("is_out", "disk", "says_so"),
+    [
+        (True, "old", True),
+        (True, "lost", True),
+        (False, "old", True),
+        (False, "old", False),
+        (True, "old", False),
+        (True, "old", "by its file"),
+        (True, "lost", "by its file"),
+        (False, "old", "by its file"),
+    ],
+)
+def test_equipment_outranks_an_old_journal_on_who_is_out(monkeypatch, tmp_path, is_out, disk, says_so):
+    """It was taken out, or put back, in interval 1."""
+
+    switch_the_generator_off(monkeypatch, lambda record: (record.interval == 1) == is_out)
+    street = Street(monkeypatch)
+    street.play_through(0)
+    copy = dict(street.disk.entries) if disk == "old" else {}
+    street.play_through(1)
+    told = street.acts[-1] if says_so else replace(street.acts[-1], switched_off=())
+    street.ask_the_equipment, street.asks_the_devices = lambda: told, True
+    if says_so == "by its file":
+        FileGateway(tmp_path).act(told)
+        street.ask_the_equipment, street.asks_the_devices = FileGateway(tmp_path).told, False
+        street.lose_the_ledger()  # a file needs the auditor's head, which a coordinator passes on
+    else:
+        street.cluster.kill(LEADER, down_s=1000)
+    street.rows = [UNIT._replace(p_max_kw=-3), *street.rows[1:]]
+    restart_with(street, copy)
+    street.play_through(2)
+    assert street.acts[-1].interval == 2
+    assert street.told_kw(GENERATOR) == {"unit": 0 if is_out else -14}
+
+
+def test_a_file_from_before_that_column_is_still_read(tmp_path):
+    FileGateway(tmp_path).act(replace(setpoints_of(4), switched_off=(0,)))
+    assert FileGateway(tmp_path).told().switched_off == (0,)
+    path = tmp_path / "setpoints.csv"
+    path.write_text("".join(line.rpartition(",")[0] + "\n" for line in path.read_text().splitlines()))
+    assert FileGateway(tmp_path).told().switched_off == ()

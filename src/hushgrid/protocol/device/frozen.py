@@ -15,6 +15,11 @@ log = logging.getLogger(__name__)
 _Saved = tuple[int, bytes, SignedOutlook | None, int]
 
 
+def past(agents: Index) -> int:
+    """Returns the least number that an agent can have if it is enrolled after these."""
+    return int(agents.max(initial=-1)) + 1
+
+
 @dataclass(frozen=True, eq=False)
 class Frozen:
     interval: int

@@ -13,6 +13,14 @@ from hushgrid.protocol.record import Record
 _TOLERANCE_KW = 1e-3
 
 
+def switched_off_by(record: Record, generators: Index) -> tuple[int, ...]:
+    """Returns the generators that are out, once a schedule lacks them. No record can do that to a home."""
+    if record.controls is None:
+        return ()
+    out = [agent for agent in record.controls.generators_out if agent not in record.generators]
+    return tuple(generators[np.isin(generators, out)].tolist())
+
+
 def on_their_lines(setpoints: Setpoints, record: Record, generators: Index) -> Index:
     """Those of the generators whose setpoints add up to their line."""
 

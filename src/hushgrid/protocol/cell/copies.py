@@ -1,0 +1,30 @@
+"""The encrypted copies of their setpoints that hosts leave with their cell, and get back after a restart."""
+
+_BYTES_A_HOST = 352
+_BYTES_AN_AGENT = 160
+_SIZES = 5
+
+
+def copy_sizes(agents: int) -> list[int]:
+    """Returns the sizes that a host's copy may have. The least holds a home of eight devices."""
+    return [(_BYTES_A_HOST + _BYTES_AN_AGENT * agents) << doubled for doubled in range(_SIZES)]
+
+
+class Copies:
+    """They are kept in memory alone, and outlast a leader's spell."""
+
+    def __init__(self) -> None:
+        self._copies: dict[int, bytes] = {}
+        self._may_have_restarted: set[int] = set()
+
+    def keep(self, host: int, copy: bytes, agents: int) -> None:
+        if 0 < len(copy) <= copy_sizes(agents)[-1]:
+            self._copies[host] = copy
+            self._may_have_restarted.discard(host)
+
+    def note_link(self, host: int) -> None:
+        self._may_have_restarted.add(host)
+
+    def to_return(self, host: int) -> bytes:
+        """Returns a host's copy, unless it has had the same link since it sent that."""
+        return self._copies.get(host, b"") if host in self._may_have_restarted else b""

@@ -1,0 +1,73 @@
+"""A record, held against what this host's journal says of its pass."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.bids import Bids
+from hushgrid.market.units import Index, among
+from hushgrid.protocol.contradiction import contradiction
+from hushgrid.protocol.device.frozen import Frozen, past
+from hushgrid.protocol.device.generator_lines import at_its_prices, on_their_lines
+from hushgrid.protocol.messages import Announce, Contradiction
+from hushgrid.protocol.record import Record
+
+
+class NotedPass(NamedTuple):
+    """A pass that the host has joined, as its journal holds it."""
+
+    announce: Announce
+    retired: list[int]
+    """Agents whose bids are frozen, but which are no longer in this pass's directory."""
+    enrolled_below: int
+    """Agents from this number on were not yet in it."""
+
+    def without_outsiders(self, bids: Bids) -> Bids:
+        if not self.retired and past(bids.agent) <= self.enrolled_below:
+            return bids
+        return bids.select(~np.isin(bids.agent, self.retired) & (bids.agent < self.enrolled_below))
+
+
+class Judged(NamedTuple):
+    record: Record
+    frozen: Frozen | None
+    """The bids of its interval, if the host has them."""
+    joined: NotedPass | None
+    """The pass of a fresh record, if the journal holds it and the bids that went into it."""
+    fault: Contradiction | None
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether it is fresh, and the host can't work out the setpoints of any home that took part."""
+        return self.record.status == "fresh" and self.joined is None
+
+    def able_to_follow(self, agents: Index) -> Index:
+        """Returns those of the agents that had a sound bid in its pass, which may have named no device."""
+        if not (self.joined and self.frozen) or self.fault:
+            return agents[:0]
+        return agents[(agents < self.frozen.enrolled_below) & ~among(agents, self.frozen.unsound)]
+
+
+def judge(record: Record, frozen: Frozen | None, passes: list[NotedPass], fleet: Fleet) -> Judged:
+    if record.status != "fresh" or frozen is None:
+        return Judged(record, frozen, None, None)
+    joined = next((noted for noted in passes if noted.announce.pass_id == record.pass_id), None)
+    fault = contradiction(record, joined.announce, fleet.limits) if joined else None
+    if not fault and not _lines_are_true(record, frozen, joined, fleet):
+        fault = "wrong_generator"
+    return Judged(record, frozen, joined, fault)
+
+
+def _lines_are_true(record: Record, frozen: Frozen, joined: NotedPass | None, fleet: Fleet) -> bool:
+    """Whether each of this host's generators that took part has the line that its own bid gives."""
+    bids = joined.without_outsiders(frozen.sound) if joined else frozen.sound
+    generators = fleet.generator_numbers
+    own = generators[among(generators, bids.agent) & ~among(generators, record.left_out)]
+    if not joined:  # the pass's directory may have lacked one, or retired it
+        own = own[np.isin(own, list(record.generators))]
+    if not len(own):
+        return True
+    if record.bracket is None:
+        return False
+    return len(on_their_lines(at_its_prices(bids, record, own, fleet.limits), record, own)) == len(own)

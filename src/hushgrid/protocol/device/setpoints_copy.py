@@ -1,0 +1,57 @@
+"""The copy of a host's newest setpoints that its cell keeps, in case the host's disk is lost.
+
+It is encrypted under a key that only the host can derive, and padded to a size that follows from how many
+agents the host has. So the cell learns nothing from it, and can do no more than withhold it or return an
+older one.
+"""
+
+import msgspec
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from hushgrid.fleet.exchange import derive_key
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.cell.copies import copy_sizes
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.world import Membership
+
+_PURPOSE = b"hushgrid copy of the setpoints"
+_NONCE_BYTES = 12
+_TAG_BYTES = 16
+_LENGTH_BYTES = 4
+
+
+class SetpointsCopy:
+    def __init__(self, context: Context, membership: Membership, timetable: Timetable) -> None:
+        self._context = context
+        self._membership = membership
+        self._chain = msgspec.msgpack.encode([timetable.first_gate_at, timetable.period_s])
+        self._key: tuple[bytes, bytes] | None = None
+        """The certificate under which it was derived, and the key."""
+
+    def sealed(self, setpoints: Setpoints, agents: int) -> bytes:
+        """Returns the copy for a host of so many agents. It is empty if no cell would keep so much."""
+        data = setpoints.to_bytes()
+        spare = _NONCE_BYTES + _TAG_BYTES + _LENGTH_BYTES
+        size = next((size for size in copy_sizes(agents) if size >= spare + len(data)), None)
+        if size is None:
+            return b""
+        nonce = self._context.entropy(_NONCE_BYTES)
+        padded = len(data).to_bytes(_LENGTH_BYTES) + data.ljust(size - spare, b"\0")
+        return nonce + self._cipher().encrypt(nonce, padded, self._chain)
+
+    def opened(self, copy: bytes) -> Setpoints | None:
+        """Returns None unless this host sealed it, on this chain and under its present key."""
+        try:
+            padded = self._cipher().decrypt(copy[:_NONCE_BYTES], copy[_NONCE_BYTES:], self._chain)
+        except (InvalidTag, ValueError):
+            return None
+        return Setpoints.from_bytes(padded[_LENGTH_BYTES:][: int.from_bytes(padded[:_LENGTH_BYTES])])
+
+    def _cipher(self) -> AESGCM:
+        """An Ed25519 signature is the same each time, so one that is never sent is a secret of the key's."""
+        certificate = self._membership.certificate
+        if self._key is None or self._key[0] != certificate:
+            self._key = certificate, derive_key(self._membership.sign(_PURPOSE), _PURPOSE)
+        return AESGCM(self._key[1])

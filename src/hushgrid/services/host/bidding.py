@@ -1,0 +1,217 @@
+"""Freezes a host's bids at each gate, and notes the passes that they go into.
+
+- Bids and the note of a pass are on disk before the host answers that pass's roll call. They go in one save.
+- If no pass soon follows a gate, the bids go on disk alone, but only if the market has confirmed their clock.
+- An agent that the host's directory lacked at the gate has its bid frozen with the first pass that it is in.
+- Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
+- Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
+- A full disk keeps a host out of new passes.
+"""
+
+import logging
+import math
+from collections import deque
+from dataclasses import replace
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.rewriting import under_terms
+from hushgrid.market.units import Index, among
+from hushgrid.protocol.clocks import Deadline
+from hushgrid.protocol.device.frozen import Frozen, past
+from hushgrid.protocol.device.jobs import CloseGate, FrozenBids
+from hushgrid.protocol.device.judged import NotedPass
+from hushgrid.protocol.messages import Announce
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import outlook_for
+from hushgrid.protocol.step import Senses
+from hushgrid.protocol.world import Membership
+from hushgrid.services.host.entries import Entries, reporting_a_full_disk
+from hushgrid.services.host.equipment import Equipment, TakeOutlook
+
+log = logging.getLogger(__name__)
+
+_PASS_COMES_WITHIN_S = 0.75  # of the gate. A save that began sooner would hold it up
+_MAX_UNCONFIRMED = 16
+_OTHER_OUTLOOK = (
+    "its bid came from another outlook, fee or envelope than the one announced. That happens once if it has "
+    "had no record for an hour; if it goes on, tell the board"
+)
+
+
+class Bidding:
+    """Where a method takes `head`, that is the host's newest record, which carries the outlooks."""
+
+    def __init__(
+        self,
+        entries: Entries,
+        equipment: Equipment,
+        senses: Senses,
+        membership: Membership,
+        take_outlook: TakeOutlook | None,
+    ) -> None:
+        self.outlook_problem: str | None = None
+        """Why it sat out the newest pass. Any thread may read this."""
+        self.newest_gate: Frozen | None = None
+        """Where the deadline is longer than the period, a pass may come for an earlier one."""
+        self._entries = entries
+        self._equipment = equipment
+        self._senses = senses
+        self._membership = membership
+        self._take_outlook = take_outlook
+        self._frozen: Frozen | None = None
+        self._on_disk: Frozen | None = None
+        self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
+        """Read by a clock that the market had not confirmed."""
+        self._awaiting_pass: tuple[Frozen, float] | None = None
+        """The newest gate's bids, and when to save them if no pass has."""
+
+    @property
+    def save_at(self) -> float:
+        """When `save_what_is_due` next has work. Any thread may read this."""
+        awaiting = self._awaiting_pass
+        return awaiting[1] if awaiting else math.inf
+
+    def close_gate(self, job: CloseGate, head: Record | None) -> None:
+        self._stop_awaiting_pass()
+        if self.freeze(job.interval, job.agents, job.read_by, head) is None:
+            return
+        assert self._frozen
+        self.newest_gate = self._frozen
+        if not job.confirmed:
+            self._unconfirmed.append(self._frozen)
+        elif self._on_disk is not self._frozen:
+            self._awaiting_pass = self._frozen, self._senses.now() + _PASS_COMES_WITHIN_S
+
+    def forget(self, first_to_come: int) -> None:
+        self._stop_awaiting_pass()
+        self._frozen = None
+        self._unconfirmed.clear()
+        saved = self._entries.intervals("bids")
+        for interval in saved:
+            if interval >= first_to_come and not self.passes(interval):
+                log.warning("the bids of interval %d were read before its gate; setting them aside", interval)
+                self._entries.journal.set_aside("bids", interval)
+        self.newest_gate = self.saved(first_to_come - 1) if first_to_come - 1 in saved else None
+
+    def freeze(
+        self, interval: int, agents: Index, read_by: Deadline, head: Record | None
+    ) -> FrozenBids | None:
+        frozen = self.saved(interval)
+        if frozen is None:
+            if read_by.has_passed(self._senses):
+                return None
+            if self.passes(interval):
+                raise OSError("the bids that went into an earlier pass are lost")
+            frozen = self._read(interval, agents, self._outlook_for(interval, head))
+        elif len(newcomers := self._not_read(agents, frozen)):
+            bids = frozen.whole.joined(self._read(interval, newcomers, frozen.outlook).whole)
+            enrolled_below = max(frozen.enrolled_below, past(agents))
+            frozen = Frozen.of(interval, bids, enrolled_below, frozen.outlook, frozen.terms)
+        self._frozen = frozen
+        if not self.newest_gate or self.newest_gate.interval <= interval:
+            self.newest_gate = frozen
+        enrolled = among(frozen.sound.agent, agents)
+        sound = frozen.sound if enrolled.all() else frozen.sound.select(enrolled)
+        return frozen.for_a_pass(sound)
+
+    def note(self, announce: Announce, agents: Index, fleet: Fleet) -> bool:
+        interval = announce.interval
+        if (frozen := self.saved(interval)) is None:
+            return False
+        if not frozen.for_a_pass(frozen.sound).came_from(announce, fleet):
+            self.outlook_problem = _OTHER_OUTLOOK
+            log.warning("this host sits out interval %d: %s", interval, _OTHER_OUTLOOK)
+            return False
+        self.outlook_problem = None
+        if frozen is not self._frozen:
+            raise OSError("the bids could not be read")
+        bidders = frozen.whole.agent
+        earlier = self.passes(interval)
+        if any(noted.announce.token != announce.token for noted in earlier):
+            raise OSError("these bids have gone into a pass under another token")
+        retired = sorted(set(bidders[~among(bidders, agents)].tolist()))
+        passes = msgspec.msgpack.encode([*earlier, NotedPass(announce, retired, past(agents))])
+        # Bids that were loaded are saved again, since whoever wrote them may have died before the sync.
+        bids = None if self._on_disk is frozen else frozen.to_bytes()
+        self._entries.save_now("passes", interval, passes, bids)
+        self._on_disk = frozen
+        if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
+            self._awaiting_pass = None
+        return True
+
+    def save_what_is_due(self) -> None:
+        if self._senses.now() >= self.save_at:
+            self._stop_awaiting_pass()
+
+    def saved(self, interval: int) -> Frozen | None:
+        """Returns the bids that were frozen for an interval, although they may not be on disk."""
+        if self._frozen and self._frozen.interval == interval:
+            return self._frozen
+        if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
+            return self._awaiting_pass[0]
+        unconfirmed = next((each for each in self._unconfirmed if each.interval == interval), None)
+        return self._entries.load("bids", interval, partial(Frozen.from_bytes, interval)) or unconfirmed
+
+    def passes(self, interval: int) -> list[NotedPass]:
+        parse = partial(msgspec.msgpack.decode, type=list[NotedPass])
+        return self._entries.load("passes", interval, parse) or []
+
+    def read_for_holding(self, interval: int, agents: Index, head: Record | None) -> Frozen:
+        """Returns the bids as they stand, unfrozen. If they can't be read, every agent's is unsound.
+
+        Equipment that plans by the outlook must not be sent back to an earlier one, so a later gate's serve.
+        """
+        if self._take_outlook and self.newest_gate and self.newest_gate.interval > interval:
+            return self.newest_gate
+        gate = max(0, interval)
+        try:
+            return replace(self._read(gate, agents, self._outlook_for(gate, head)), interval=interval)
+        except Exception as error:  # equipment can be anyone's code
+            log.error("the bids can't be read, so setpoints are held within the last known limits: %r", error)
+            return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, past(agents))
+
+    def _not_read(self, agents: Index, frozen: Frozen) -> Index:
+        """Those that the directory lacked at the gate: they are newer, or this host had seen them retired."""
+        fleet = self._membership.fleet
+        is_new = agents >= frozen.enrolled_below
+        retired = agents[~is_new & ~among(agents, fleet.agent_numbers[fleet.active])]
+        return np.concatenate([retired[~among(retired, frozen.whole.agent)], agents[is_new]])
+
+    def _stop_awaiting_pass(self) -> None:
+        if self._awaiting_pass is None:
+            return
+        (frozen, _), self._awaiting_pass = self._awaiting_pass, None
+        with reporting_a_full_disk():
+            self._entries.save_now("bids", frozen.interval, frozen.to_bytes())
+            self._on_disk = frozen
+
+    def _outlook_for(self, interval: int, head: Record | None) -> SignedOutlook | None:
+        return outlook_for(interval, head, self._membership) if self._take_outlook else None
+
+    def _read(self, interval: int, agents: Index, outlook: SignedOutlook | None) -> Frozen:
+        """They are worked out twice, since until they are frozen nothing else shows a fault in memory."""
+        fleet = self._membership.fleet
+        terms = fleet.terms_at(interval)
+        if outlook and self._take_outlook:
+            self._take_outlook(outlook, terms)
+        read = self._equipment.bids(interval, agents)
+        checksum = read.checksum()
+
+        def rewritten() -> Bids:
+            """A bid that is too long or beyond its rating is made nonsense, so that it stays refused."""
+            bids = read.refusing(read.agents_with_too_many_rows())
+            if fleet.rating_kw is not None:
+                bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
+            return under_terms(bids, terms, fleet.generator_numbers, fleet.limits)
+
+        frozen, again = Frozen.of(interval, rewritten(), past(agents), outlook, terms.version), rewritten()
+        sound = again.select(~among(again.agent, frozen.unsound))
+        if (read.checksum(), sound.checksum()) != (checksum, frozen.checksum):
+            raise OSError("two workings of the same bids differ; test this machine's memory")
+        return frozen

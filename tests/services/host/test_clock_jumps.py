@@ -1,0 +1,174 @@
+"""A jump of a host's wall clock ends that interval's freshness, whatever anybody then says of the time."""
+
+import pytest
+
+from hushgrid.services.host.store import Store
+from tests.findings.one_street import Street
+from tests.findings.simulated import LEADER, once_at, outcomes
+from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells
+from tests.findings.wrong_clocks import gate_s
+
+
+def fresh_intervals(machines, host=HOST):
+    acts = (act.setpoints for act in machines.cluster.acts if act.host == host.number)
+    return sorted({each.interval for each in acts if each.has_fresh_rows})
+
+
+def set_forward_at(machines, who, moment):
+    """In interval 1."""
+    peers = machines.named(who)
+    once_at(machines.cluster, moment, 1 + (moment == "sending Commit"), lambda: machines.step(peers, 3600))
+    assert machines.finish() == []
+
+
+@pytest.mark.parametrize(
+    ("who", "moment"),
+    [
+        *((who, "sending Announce") for who in ("a host", "hosts", "the leader and a host")),
+        *(
+            (who, f"sending {message}")
+            for who in ("the leader", "concentrators")
+            for message in ("Announce", "RollCall", "Commit")
+        ),
+    ],
+)
+def test_a_servers_clock_or_one_that_is_set_before_its_host_joins_costs_no_setpoint(monkeypatch, who, moment):
+    machines = Machines(monkeypatch, 3, **in_cells() if who == "concentrators" else {})
+    set_forward_at(machines, who, moment)
+    assert outcomes(machines.cluster) == [EVERYONE] * 3
+    assert all(fresh_intervals(machines, host) == [0, 1, 2] for host in machines.cluster.hosts)
+
+
+@pytest.mark.parametrize("moment", ["sending RollCall", "sending Commit"])
+@pytest.mark.parametrize("who", ["a host", "hosts", "the leader and a host"])
+def test_a_hosts_clock_that_is_set_in_mid_clearing_costs_it_that_interval_alone(monkeypatch, who, moment):
+    machines = Machines(monkeypatch, 3)
+    set_forward_at(machines, who, moment)
+    assert fresh_intervals(machines) == [0, 2]
+    assert outcomes(machines.cluster)[2] == EVERYONE
+    first, second, third = machines.cluster.ledger.records
+    agents = set(machines.cluster.setup.fleet.agents_of(HOST.number).tolist())
+    assert second.status == "stale" or agents <= {*second.left_out.tolist(), *third.not_acted.tolist()}
+    held = [
+        act.setpoints
+        for act in machines.cluster.acts
+        if act.host == HOST.number and act.setpoints.interval < 2
+    ]
+    assert len({each.setpoint_kw.tobytes() for each in held}) == 1 and held[0].hash == first.hash
+
+
+def test_a_host_that_sees_the_jump_in_time_leaves_the_pass_so_that_the_others_balance(monkeypatch):
+    machines = Machines(monkeypatch, 3)
+
+    def strike():
+        machines.step([HOST], 3600)
+        machines.network.processes[HOST].pause(0.6)  # so that it looks at its clock
+
+    once_at(machines.cluster, "sending RollCall", 1, strike)
+    assert machines.finish() == []
+    assert outcomes(machines.cluster) == [EVERYONE, ("fresh", {HOST.number}), EVERYONE]
+
+
+@pytest.mark.parametrize("by_s", [30.0, -30.0])
+def test_setpoints_that_were_fresh_stay_stale_although_the_clock_is_set_right_and_the_host_restarts(
+    monkeypatch, tmp_path, by_s
+):
+    street = Street(monkeypatch, note=tmp_path / "note")
+    street.play_to(4)
+    for at_s, ahead_s in (6, by_s), (8, 0.0):
+        street.cluster.clock_offsets_s[street.host] = ahead_s
+        street.play_to(at_s)
+    street.cluster.kill(street.host, down_s=0.1)
+    street.play_to(20)
+    assert [each.has_fresh_rows for each in street.acts[:2]] == [True, False]
+    assert not any(each.has_fresh_rows for each in street.acts[1:])
+    assert len({each.setpoint_kw.tobytes() for each in street.acts}) == 1
+
+
+def in_the_save(machines, strike):
+    """Of interval 1's record. Returns what the host's devices are told from then on."""
+    cluster, before = machines.cluster, []
+
+    def watch(peer, moment):
+        if (peer, moment, cluster.interval) == (HOST, "after saving record", 2) and not before:
+            before.append(len(cluster.acts))
+            strike()
+
+    cluster.on_moment = watch
+    return lambda: [
+        (act.setpoints.interval, "stale" if act.setpoints.stale_for.all() else "fresh")
+        for act in cluster.acts[before[0] :]
+        if act.host == HOST.number
+    ]
+
+
+@pytest.mark.parametrize("setup", [dict, in_cells])
+@pytest.mark.parametrize(("from_s", "to_s"), [(0.0, 30.0), (-3600.0, 0.0)])
+def test_so_it_does_if_the_clock_is_set_while_the_record_is_saved(monkeypatch, setup, from_s, to_s):
+    machines = Machines(monkeypatch, 3, **setup())
+    machines.play_to(gate_s(0.2))
+    machines.step([HOST], from_s)
+    told = in_the_save(machines, lambda: machines.step([HOST], to_s))
+    assert machines.finish() == []
+    assert {state for interval, state in told() if interval == 1} == {"stale"} and told()[-1] == (2, "fresh")
+    assert outcomes(machines.cluster) == [EVERYONE] * 3
+
+
+def test_its_devices_hold_at_once_with_nobody_to_ask(monkeypatch):
+    machines = Machines(monkeypatch, 3)
+
+    def strike():
+        machines.step([HOST], 30.0)
+        machines.network.after(0, lambda: machines.restart([LEADER], down_s=1000))
+
+    told = in_the_save(machines, strike)
+    machines.play_to(gate_s(1) + 4)
+    assert told() == [(1, "stale")]
+
+
+@pytest.mark.parametrize("leader_slept_too", [False, True])
+def test_after_a_real_suspension_the_record_is_not_fresh(monkeypatch, leader_slept_too):
+    """That leader resumes with its wall clock where it stopped."""
+    machines = Machines(monkeypatch, 6)
+
+    def strike():
+        machines.suspend_in_a_job(HOST, 35.0)
+        if leader_slept_too:
+            machines.suspend([LEADER], 35.0)
+            machines.step([LEADER], -35.0)
+
+    told = in_the_save(machines, strike)
+    machines.play_to(gate_s(5.9))
+    assert machines.taken_too_late == []
+    assert told()[0][1] == "stale" and told()[-1] == (5, "fresh")
+
+
+@pytest.mark.parametrize("slept_s", [0.0, 35.0])
+def test_a_crash_just_after_the_jump_breaks_no_promise(monkeypatch, slept_s):
+    machines = Machines(monkeypatch, 5)
+
+    def strike():
+        machines.step([HOST], 30.0)
+        machines.network.after(0, lambda: machines.restart([HOST], down_s=slept_s + 0.1))
+
+    told = in_the_save(machines, strike)
+    assert machines.finish() == []
+    assert machines.taken_too_late == [] and (1, "fresh") not in told()
+
+
+@pytest.mark.parametrize("has_slept", [False, True])
+def test_so_it_is_with_a_jump_after_the_setpoints_are_worked_out(monkeypatch, has_slept):
+    machines, offer = Machines(monkeypatch, 5), Store.offer
+    store, struck = machines.network.processes[HOST].node.host._store, []
+
+    def strike_first(self):
+        if self is store and self.state.memory.interval == 1 and not struck:
+            struck.append(True)
+            machines.suspend_in_a_job(HOST, 35.0) if has_slept else machines.step([HOST], 35.0)
+        return offer(self)
+
+    monkeypatch.setattr(Store, "offer", strike_first)
+    told = in_the_save(machines, lambda: None)
+    assert machines.finish() == []
+    assert told()[0] == (1, "stale")
+    assert machines.taken_too_late == []
