@@ -63,7 +63,8 @@ def test_setpoints_that_the_equipment_refused_are_offered_again_while_they_are_f
     assert street.told_kw(GENERATOR)["unit"] == pytest.approx(street.cluster.ledger.records[1].generators[0])
     street.play_through(2)
     assert not len(street.cluster.ledger.records[2].not_acted)
-    assert [each.interval for each in street.acts] == [0, 1, 2]
+    # After a restart they are told on the auditor's head, and the same again when their record is sent.
+    assert [each.interval for each in street.acts] == [0, *[1] * (1 + restart), 2]
 
 
 def test_once_their_time_is_over_they_are_offered_as_stale(street):
