@@ -20,6 +20,7 @@ LIMIT_S = 1500 + float(os.environ.get("STORM_S", 0))
 
 def play(repo, out, name, seed):
     """One lane, inside its own network, mount and pid namespaces."""
+    import boot_lanes  # noqa: F401
     import check
     import lanes
     import open_lanes  # noqa: F401 (it, and the files that it imports, add theirs to lanes.LANES)

@@ -4,10 +4,10 @@ import json
 import time
 
 import faults
+from boot_lanes import told
 from faults import case, kill, start, strike
 from lanes import SMALL, lane, new_key, newest_record
 from misuse_lanes import export
-from open_lanes import told
 from rig import now
 
 CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60, "wholesale_price": 70}
