@@ -41,6 +41,7 @@ A test that is not listed is unchanged, but for its xfail mark.
 | `test_a_host_whose_clock_is_only_wrong_is_still_told_so`, `test_nor_does_the_loss_of_the_leaders_answer` | A host is told the time after a jump | Unchanged. The second is now `test_a_clock_that_is_set_between_two_gates_costs_no_interval_although_an_answer_is_lost` |
 | `test_a_concentrator_cannot_flood_the_auditor_with_questions` | No member floods the auditor through the leader. That relay of the time is gone | `test_signed_head.py::test_hosts_cannot_flood_the_auditor_with_questions` |
 | The simulator's and the chaos campaign's jump of a host's clock excused no home | Promise 5 | Each jump excuses that host's agents from the one interval in which it comes |
+| The outside check's `clocks` and `storm_clocks`: a step excused no host | D5, D7, B1 | `Check.jumped` excuses a host only from a clearing in which the step comes. Its stale rows may then be that interval's own |
 
 ## The auditor's commit
 
