@@ -299,6 +299,17 @@ class Nemesis:
             self._excuse([], "clock_jump", seconds)
             offsets[peer], self._clock_set_at = jump_s, self._cluster.network.now + seconds
             self._cluster.network.after(seconds, offsets.clear)
+            if peer.role == "host":
+                self._excuse_a_jump(peer)
+                self._cluster.network.after(seconds, partial(self._excuse_a_jump, peer))
+
+    def _excuse_a_jump(self, host: Peer) -> None:
+        """A jump of its clock costs a host the interval in which it comes, and no other."""
+        cluster = self._cluster
+        by_the_clock = cluster.setup.timetable.interval_at(EPOCH + cluster.network.now)
+        interval = cluster.interval if by_the_clock is None else max(0, by_the_clock)
+        agents = cluster.setup.fleet.agents_of(host.number).tolist()
+        cluster.notes.append({"interval": interval, "kind": "clock_jump", "agents": agents})
 
     def _wipe(self, peer: Peer, seconds: float) -> None:
         self._excuse([peer], "disk_wipe", seconds)
