@@ -28,12 +28,14 @@ def note_of(config_file: Path) -> Path | None:
     return folder / f"hushgrid-auditor-{hashlib.sha256(bytes(config_file.resolve())).hexdigest()[:32]}"
 
 
-def recall_from(path: Path, senses: Senses) -> Recall:
-    since, seen = _read(path) or (time.monotonic(), {})
+def recall_from(path: Path, senses: Senses, chain: bytes = b"") -> Recall:
+    """A note counts only for its `chain`, since a new chain or deployment may use the same config file."""
+    stamp = boot_id() + chain.hex()
+    since, seen = _read(path, stamp) or (time.monotonic(), {})
 
     def keep(seen: Seen) -> None:
         try:
-            replace_file(path, msgspec.msgpack.encode((boot_id(), since, seen)), durable=False, private=True)
+            replace_file(path, msgspec.msgpack.encode((stamp, since, seen)), durable=False, private=True)
         except OSError as error:
             log.warning("%s can't be written, so a restart would cost the interval: %s", path, error)
             with suppress(OSError):
@@ -43,9 +45,9 @@ def recall_from(path: Path, senses: Senses) -> Recall:
     return Recall(senses, seen, time.monotonic() - since, keep)
 
 
-def _read(path: Path) -> tuple[float, Seen] | None:
+def _read(path: Path, stamp: str) -> tuple[float, Seen] | None:
     try:
-        boot, since, seen = msgspec.msgpack.decode(path.read_bytes(), type=tuple[str, float, Seen])
+        written_for, since, seen = msgspec.msgpack.decode(path.read_bytes(), type=tuple[str, float, Seen])
     except (OSError, msgspec.DecodeError):
         return None
-    return (since, seen) if boot == boot_id() else None
+    return (since, seen) if written_for == stamp else None

@@ -37,7 +37,8 @@ def serve(config: AuditorConfig) -> None:
             stack.enter_context(console_beside(runtime, config.source))
         day_ahead = DayAheadFile(config.day_ahead, config.timetable).prices
         note = note_of(config.source) if config.source else None
-        recall = recall_from(note, runtime) if note else None
+        chain = runtime.membership.fleet.seed + runtime.membership.directory.label
+        recall = recall_from(note, runtime, chain) if note else None
         membership, timetable = runtime.membership, config.timetable
         runtime.run(Auditor(runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall))
 
