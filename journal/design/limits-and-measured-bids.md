@@ -23,6 +23,7 @@ Everything is above the adapters, which only report power and pass on commands.
 - *Stay cut until the next gate* is simplest, but a kettle costs a late car five minutes. *Ease at once* rattles a charger with each cycle of a hob. The tightest room of the last minute does neither.
 - A first patch counted only duties against the room, and ignored the sun and a battery. We let a car lean on both, since the guard now covers a cloud.
 - Since no duty passes, a car plans on the room that the house leaves, and not only on 60% of the fuse. Otherwise it waited, and was late for nothing.
+- The first version let a car go when its hold expired or its home was paused, and it then ran flat out past the fuse. Commands to a charger and an inverter are ceilings, so those are now given one whenever their own default would not fit.
 - Amps were rounded up, so that no car was late. That passes a limit by up to 69 W, so they are rounded down where there is no room.
 
 **Following** (`following.py`). Two misses, and a device is bid anew.

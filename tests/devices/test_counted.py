@@ -107,7 +107,7 @@ def test_ocpp_with_a_late_car_behind_a_meter_and_a_fuse(site):
     for house_kw, car_kw in (9, 4.968), (12, 0):
         eventually(lambda car_kw=car_kw: charger.kw() == pytest.approx(car_kw))
         site.expect(house_kw + car_kw)
-        assert "NOTE: it will be late" in site.status() and "car: it will be late" in site.log()
+        assert "NOTE: as things stand it will be late" in site.status() and "it will be late" in site.log()
 
 
 class WeakBattery(SimulatedBattery):

@@ -89,6 +89,37 @@ def test_the_others_make_room_for_a_charger_that_ignores_its_limit():
     assert max(first.house_kw[35:]) <= 17 + NOISE_KW and peak_kw(later[1:]) <= 17 + NOISE_KW
 
 
+@pytest.mark.parametrize("why", ["its hold expires", "it is paused", "its adapter has a fault"])
+@pytest.mark.parametrize("behind_meter", [(), ("car",)])
+def test_a_car_that_is_left_to_itself_still_keeps_the_fuse(why, behind_meter):
+    home = SimulatedHome(
+        12, 17, behind_meter=behind_meter, includes=behind_meter, car=charger(reports_every_s=10)
+    )
+    home.run(DEAR)
+    port = home.ports["car"]
+    port.paused, port.fault = why == "it is paused", "broken" if "fault" in why else None
+    intervals = home.run(None, 14) if "expires" in why else home.run(DEAR, 3)
+    assert peak_kw(intervals) <= 17 and min(intervals[-1].devices_kw) == pytest.approx(5, abs=0.07)
+    home.load_kw = 1
+    home.run(None, 4)
+    assert port.command is None and home.devices["car"].power_kw == pytest.approx(11.04)
+
+
+def test_two_such_cars_share_it_and_are_let_go_when_the_agent_stops():
+    home = SimulatedHome(2, 17, away=charger(0), car=charger(), van=charger())
+    for port in home.ports.values():
+        port.paused = True
+    assert home.run(DEAR, 2)[1].house_kw == pytest.approx([2 + 11.04] * 60)
+    home.household.release()
+    home.household.tick()
+    assert not any(port.command for port in home.ports.values())
+
+
+def test_panels_that_are_left_to_themselves_keep_the_envelope():
+    home = SimulatedHome(terms=envelope(2.0), solar=inverter(5))
+    assert min(min(each.devices_kw) for each in home.run(CHEAP) + home.run(None, 14)) == pytest.approx(-2)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_any_mix_of_devices_keeps_both_limits_at_any_price(seed):
     draw = random.Random(seed)
@@ -138,7 +169,7 @@ def test_the_owner_is_told_as_the_car_plugs_in_that_it_will_be_late(limits, said
     plug_in = partial(home.devices["car"].readings.update, needed_kwh=20, leaves_in_h=2)
     home.run(DEAR, at={10: plug_in, 11: lambda: shown.append(home.shown("car"))})
     assert "it will be late" in shown[0] and said in shown[0]
-    assert caplog.text.count("car: it will be late") == 1
+    assert caplog.text.count("car: as things stand it will be late") == 1
 
 
 def test_so_is_one_whose_charger_is_too_slow_and_nobody_else():

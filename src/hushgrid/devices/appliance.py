@@ -74,6 +74,11 @@ class Appliance:
         return isinstance(self.port.model, BaseLoad)
 
     @property
+    def is_an_idle_car(self) -> bool:
+        is_a_car = isinstance(self.port.model, Car)
+        return is_a_car and self.port.latest("needed_kwh") == 0 and is_near(self.port.fixed_kw(), 0.0)
+
+    @property
     def is_let_go(self) -> bool:
         """It is left to its own default."""
         return self.paused or self.problem is not None
@@ -197,11 +202,7 @@ class Appliance:
     def judge(self, settle_s: float) -> None:
         """Call once an interval, with `own_bid` up to date."""
         before, model = self.response, self.port.model
-        if (
-            isinstance(model, Car)
-            and self.port.latest("needed_kwh") == 0
-            and is_near(self.port.fixed_kw(), 0)
-        ):
+        if self.is_an_idle_car:
             self.response = Response()  # the next car may be another
         else:
             self.response = judged(before, self._seen(settle_s), isinstance(model, Battery))
@@ -214,7 +215,7 @@ class Appliance:
         A device may stop short at its own limits, as a car does when it is full.
         """
         samples = self.port.powers.after(self.judged_through)
-        if not samples or self.is_let_go or self.is_meter:
+        if not samples or self.held_kw is None or self.is_let_go or self.is_meter:
             return None
         self.judged_through = samples[-1].at
         if (seen := self.expected(samples[-1], settle_s)) is None:

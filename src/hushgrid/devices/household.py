@@ -117,6 +117,8 @@ class Household:
         """Each commanded device's power, before the guard."""
         self._steerings: dict[Appliance, Steering] = {}
         self._late: dict[Appliance, str] = {}
+        self._warned: set[Appliance] = set()
+        self._is_released = False
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
         self.awaits_fresh = False
@@ -209,7 +211,7 @@ class Household:
     def release(self) -> None:
         """Hand every device back to its own default, until the next setpoint."""
         with self._lock:
-            self._acted_at = -math.inf
+            self._acted_at, self._is_released = -math.inf, True
             self._command()
 
     def status(self) -> HouseholdStatus:
@@ -255,8 +257,8 @@ class Household:
             self._command()
         elif self._resuming_kw:
             self._take_up(self._resuming_kw)
-        if self._guard.measure(self._wanted_kw, self._envelope(), self._now()) | self._probe_the_sun():
-            self._steer(renews=False)
+        self._probe_the_sun()
+        self._steer(renews=False)
         self._warn_of_late_cars()
 
     def _count_sleep(self, anew: bool) -> None:
@@ -280,7 +282,7 @@ class Household:
     def _accept(self, setpoints: Setpoints, left_s: float) -> None:
         if (latest := self._latest) and latest.interval != setpoints.interval:
             self._imbalance_before_kw = latest.imbalance_kw or 0.0
-        self._latest, self._acted_at = setpoints, self._now()
+        self._latest, self._acted_at, self._is_released = setpoints, self._now(), False
         self._period_ends_at, self._period_over_at = self._wall() + left_s, self._now() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
@@ -417,29 +419,29 @@ class Household:
         self._steer(renews=True)
 
     def _steer(self, renews: bool) -> None:
-        """Unless it `renews` them all, only a device whose command changes hears of it."""
-        stale, before = not self._is_fresh(), self._steerings
-        ends_at = (
-            self._wall() + self._bid_left_s() if stale else self._period_ends_at - self._set_back.seconds()
-        )
-        left_s = self._bid_left_s() if stale else self._period_over_at - self._now()
-        if self._is_switched_off():
-            self._steerings = dict.fromkeys(self._wanted_kw, Steering(0.0, 0.0, False))
+        """Unless it `renews` them all, a device hears only of a new cut, or of one that is eased markedly."""
+        now, stale, before = self._now(), not self._is_fresh(), self._steerings
+        left_s = self._bid_left_s() if stale else self._period_over_at - now
+        ends_at = self._wall() + left_s if stale else self._period_ends_at - self._set_back.seconds()
+        if self._is_released or self._is_switched_off():
+            self._steerings = dict.fromkeys(self._wanted_kw, Steering(0.0))
         else:
-            self._steerings = self._guard.steer(
-                self._wanted_kw, self._envelope(), self._now(), self._sun_room_kw
-            )
+            self._steerings = self._guard.steer(self._wanted_kw, self._envelope(), now, self._sun_room_kw)
         for device in self._devices:
-            if (steering := self._steerings.get(device)) is None:
-                device.let_go(self._now())
+            steering, last = self._steerings.get(device), before.get(device)
+            if steering is None:
+                if renews or last:
+                    device.let_go(now)
                 continue
             device.port.spare_kw = steering.spare_kw
-            if renews or device not in before or before[device].power_kw != steering.power_kw:
+            if not renews and last and steering.is_much_like(last):
+                self._steerings[device] = steering = steering._replace(power_kw=last.power_kw)
+            else:
                 is_stale = stale or steering.is_cut or self._was_cut_when_taken_up(device)
                 is_stale |= device.response.strays and not self._is_switched_off()
                 command = Command(device.to_tell_kw(steering.power_kw), is_stale, ends_at, ends_at + GRACE_S)
                 device.port.give(command, left_s)
-            device.note_command(steering.power_kw, self._now(), left_s + GRACE_S)
+            device.note_command(steering.power_kw, now, left_s + GRACE_S)
 
     def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
         """The most that the home may come to give as that device's sun grows, within its limits.
@@ -459,20 +461,21 @@ class Household:
             return math.inf
         return self._bidder.rest_kw() if price + self._fee() >= model.curtail_below_price else -math.inf
 
-    def _probe_the_sun(self) -> bool:
-        """Returns whether a probe has begun or ended."""
-        now, left_s, is_on = self._now(), self._bid_left_s(), not self._is_switched_off()
-        suns = [(sun, is_on and each in self._steerings) for each in self._devices if (sun := each.port.sun)]
-        return sum(sun.tick(now, left_s, self._period_s, may_probe) for sun, may_probe in suns) > 0
+    def _probe_the_sun(self) -> None:
+        for device in self._devices:
+            if device.port.sun:
+                may_probe = device in self._wanted_kw and not self._is_switched_off()
+                device.port.sun.tick(self._now(), self._bid_left_s(), self._period_s, may_probe)
 
     def _warn_of_late_cars(self) -> None:
+        """The log has it once in each stay, since the room comes and goes."""
         envelope = self._envelope()
         room_kw = self._bidder.present_room(envelope).import_kw
         limit = "the envelope" if room_kw == envelope.import_kw else "the main fuse"
-        late = late_cars(self._bidder.counted, room_kw, limit)
-        for device in late.keys() - self._late.keys():
-            log.warning("%s: %s", device.name, late[device])
-        self._late = late
+        self._late = late_cars(self._bidder.counted, room_kw, limit)
+        for device in self._late.keys() - self._warned:
+            log.warning("%s: %s", device.name, self._late[device])
+        self._warned = {device for device in self._warned | self._late.keys() if not device.is_an_idle_car}
 
     def _notes(self, device: Appliance) -> list[str | None]:
         steering, meter = self._steerings.get(device), self._bidder.meters.get(device)

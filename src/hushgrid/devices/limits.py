@@ -26,6 +26,10 @@ class Room(NamedTuple):
     import_kw: float = math.inf
     export_kw: float = math.inf
 
+    def less(self, power_kw: float) -> "Room":
+        """What is left beside a device that draws that."""
+        return Room(self.import_kw - power_kw, self.export_kw + power_kw)
+
 
 class Rank(IntEnum):
     """The order in which devices give way."""

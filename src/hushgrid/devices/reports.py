@@ -64,7 +64,7 @@ def late_cars(devices: Sequence[Appliance], room_kw: float, limit: str) -> dict[
                 cause = f"{limit} leaves {max(0.0, room_kw):.1f} kW for charging"
                 cause += "" if fits else ", which is less than its least current"
             warnings[device] = (
-                f"it will be late, about {needed_kwh - gets_kwh:.1f} kWh short: "
+                f"as things stand it will be late, about {needed_kwh - gets_kwh:.1f} kWh short: "
                 f"it needs {needed_kwh:.1f} kWh in {left_h:.1f} h, and {cause}"
             )
     return warnings

@@ -57,9 +57,8 @@ class Sunlight:
         """The inverter says that it has no sun."""
         self._measured_kw = 0.0
 
-    def tick(self, now: float, left_s: float, period_s: float, may_probe: bool) -> bool:
-        """Call often, with the time to the next gate. Returns whether a probe has begun or ended."""
-        was_probed = self.is_probed
+    def tick(self, now: float, left_s: float, period_s: float, may_probe: bool) -> None:
+        """Call often, with the time to the next gate."""
         if not may_probe:
             self._probe = self._probe_at = None
         elif probe := self._probe:
@@ -71,7 +70,6 @@ class Sunlight:
             self._probe = _Probe(now) if self._is_held else None
             rest_s = _LEAST_GAP_S if self._is_held else 0.0
             self._probe_at = max(now + rest_s, _moment_before(now + left_s + period_s, period_s))
-        return self.is_probed != was_probed
 
     def _binding_kw(self, at: float) -> float:
         """An inverter's output takes a while to rise after its limit."""
