@@ -34,8 +34,19 @@ Everything is above the adapters, which only report power and pass on commands.
 
 **A meter that includes devices** (`metering.py`).
 - *Subtract the latest readings* fails when a charger reports every 30 s: as it starts, the house seems to jump by 11 kW, and the guard stops the car. So the rest is held at its last steady value, as far as the devices' spans allow.
-- Finding out compares steady moments, and tries each set of the devices that moved. A first tolerance of 10% of the step could not tell a car's 11 kW from a battery's swing of 10, so only the best fits vote.
-- The guard at first stopped such a car within a second, before any steady moment, in every interval. A device with no vote now has the benefit of the doubt until the next steady moment.
+- Finding out compares steady moments, and tries each set of the devices that moved. It was tuned on 18 simulated houses of three hours each, like `busy_house` in `tests/devices/test_measured_bids.py`:
+
+  | rule | intervals with a wrong finding, of 648 | seconds over the fuse, of 194,400 |
+  |---|---:|---:|
+  | each set that fits within 10% votes | 76 | 4,913 |
+  | log-odds, with the rest of the house either quiet or switching | 31 | 1,007 |
+  | and a device that is cut gives no evidence against | 37 | 2,344 |
+  | **and instead such a device may be making up for the house** | **23** | **1,036** |
+
+  Votes took a cooker for a slow heat pump, and then hid that cooker from the guard. Plain odds lost a battery, which the guard turns down just as the house draws more, so that the meter stands still.
+  Ignoring only that evidence was worse, since a coincidence could then never be undone. The last rule's errors were all in the first six intervals. On 18 other houses it had 52, all in the first 14, and 1,979 seconds.
+  Even a house with the right finding throughout spends 5 to 160 s over the fuse: its meter reports every 1 or 10 s, and its devices ramp. No device was wrongly blamed for not following.
+- The guard at first stopped such a car within a second, before any steady moment, in every interval. A device that is in doubt now has the benefit of the doubt until the next steady moment.
 - A device that never moves gives no evidence. Nudging it would break a fresh setpoint, so it is *bid* at half its power for one interval, and the market stays balanced.
 - A meter above 1.2 times the fuse was "nonsense", which blinded the guard in just the overload that it is for. It is now believed up to twice.
 

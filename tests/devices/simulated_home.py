@@ -105,7 +105,7 @@ class SimulatedHome:
         models = {name: parse_device(name, table, "test").port.model for name, table in tables.items()}
         self.ports = {name: Port(model, 600, now=lambda: self.now) for name, model in models.items()}
         for name, device in devices.items():
-            self.ports[name].sun = Sunlight() if isinstance(device, Inverter) else None
+            self.ports[name].sun = Sunlight(seed=0) if isinstance(device, Inverter) else None
         self._includes, self._fuse_kw = {} if includes is None else {"base": includes}, fuse_kw
         self.restart()
         for _ in range(3):

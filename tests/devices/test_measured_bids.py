@@ -164,6 +164,58 @@ def test_one_that_the_file_leaves_out_is_counted_once_from_its_second_step():
     assert worst_kw(intervals[3:]) < 0.05 and 'includes = ["solar", "car"]' in home.shown("base")
 
 
+def test_a_battery_that_is_cut_as_the_house_draws_more_is_not_thought_to_have_left_the_meter():
+    home = SimulatedHome(1, 7, behind_meter=["battery"], battery=battery())
+    home.run(DEAR)
+    home.run(CHEAP)
+    for _ in range(6):
+        home.run(CHEAP, at={25: partial(setattr, home, "load_kw", home.load_kw + 0.9)})
+        assert 'includes = ["battery"]' in home.shown("base")
+
+
+def busy_house(seed):
+    """Loads of 0.1 to 3.7 kW come and go, clouds pass, and devices ramp and report at their own pace."""
+    draw, loads = random.Random(seed), []
+
+    def ramping(kw_per_s):
+        power_kw = 0.0
+
+        def does(told_kw):
+            nonlocal power_kw
+            power_kw += min(max(told_kw - power_kw, -3 * kw_per_s), kw_per_s)
+            return power_kw * draw.gauss(1, 0.003)
+
+        return does
+
+    def second():
+        if draw.random() < 1 / 240:
+            loads.append((draw.choice([0.1, 0.8, 2, 3, 3.7]), home.now + draw.expovariate(1 / 200)))
+        home.load_kw = draw.gauss(0.3, 0.02) + sum(kw for kw, ends_at in loads if ends_at > home.now)
+        cloud_kw = draw.uniform(-2, 2) if draw.random() < 1 / 300 else draw.gauss(0, 0.02)
+        devices["solar"].own_kw = min(max(devices["solar"].own_kw + cloud_kw, 0), 6)
+
+    devices = {
+        "car": charger(200, 40, does=ramping(1), reports_every_s=draw.choice([5, 30])),
+        "battery": battery(does=ramping(2), reports_every_s=draw.choice([1, 10])),
+        "pump": heat_pump(does=ramping(0.05), reports_every_s=draw.choice([10, 60])),
+        "solar": inverter(3),
+    }
+    home = SimulatedHome(fuse_kw=17, behind_meter=[[], ["car"], [*devices]][seed % 3], **devices)
+    home.meter_every_s = draw.choice([1, 10])
+    return home, dict.fromkeys(range(300), second)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_in_a_busy_house_the_meter_is_known_within_an_hour_and_no_device_is_blamed(seed, monkeypatch):
+    monkeypatch.setattr("tests.devices.simulated_home.PERIOD_S", 300)
+    home, at = busy_house(seed)
+    for interval, price in enumerate([CHEAP, 60, DEAR, NEGATIVE, 100, 140] * 3):
+        home.run(price, at=at)
+        assert not any("does not follow" in home.shown(name) for name in home.devices)
+        found = [name for name in home.devices if f'"{name}"' in home.shown("base")]
+        assert interval < 12 or found == home.behind_meter
+
+
 def test_a_house_that_only_looks_so_is_tried_once():
     home = SimulatedHome(5, it=charger(phases=1))
     intervals = home.run(CHEAP, 30)
@@ -211,7 +263,7 @@ def test_a_restart_frees_no_inverter_that_is_held_and_its_sun_is_measured_again(
     home = SimulatedHome(solar=inverter(5))
     home.run(NEGATIVE)
     home.devices["solar"].rise_kw = rise_kw
-    home.ports["solar"].sun = Sunlight()
+    home.ports["solar"].sun = Sunlight(seed=0)
     home.restart()
     (interval,) = home.run(NEGATIVE, at={10: home.restart_and_take_up})
     assert not any(interval.devices_kw[:30])

@@ -38,6 +38,7 @@ class Told(NamedTuple):
     kw: float
     low_kw: float
     high_kw: float
+    is_cut: bool
 
 
 @dataclass(eq=False)
@@ -168,7 +169,7 @@ class Appliance:
         if self.told and self.told[-1].until > now:
             self.told[-1] = self.told[-1]._replace(until=now)
 
-    def note_command(self, power_kw: float, now: float, lasts_s: float) -> None:
+    def note_command(self, power_kw: float, is_cut: bool, now: float, lasts_s: float) -> None:
         """Call with each command that its port is given, and the power that should come of it."""
         self._end_command(now)
         low_kw = high_kw = power_kw
@@ -176,7 +177,7 @@ class Appliance:
             low_kw, high_kw = 0.0, self.least_on_kw * isinstance(self.port.model, Car)
         elif isinstance(self.port.model, Solar):
             low_kw = max(power_kw - self.port.spare_kw, self.port.ranges["power_kw"][0])
-        told = Told(now, now + lasts_s, self.to_tell_kw(power_kw), low_kw, high_kw)
+        told = Told(now, now + lasts_s, self.to_tell_kw(power_kw), low_kw, high_kw, is_cut)
         if self.told and self.told[-1].until == now and self.told[-1][2:] == told[2:]:
             told = told._replace(at=self.told.pop().at)
         self.told.append(told)

@@ -441,7 +441,7 @@ class Household:
                 is_stale |= device.response.strays and not self._is_switched_off()
                 command = Command(device.to_tell_kw(steering.power_kw), is_stale, ends_at, ends_at + GRACE_S)
                 device.port.give(command, left_s)
-            device.note_command(steering.power_kw, now, left_s + GRACE_S)
+            device.note_command(steering.power_kw, steering.is_cut, now, left_s + GRACE_S)
 
     def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
         """The most that the home may come to give as that device's sun grows, within its limits.

@@ -4,31 +4,28 @@ The meter is bid at the *rest*: its reading, less those devices' powers. Their r
 than its own, so a device that has just moved may be anywhere in a span. The rest is then the value that fits
 that span and is nearest to the rest at the last *steady moment*, when no device was moving.
 
-The home's file need not say which devices the meter includes, since steady moments are compared. A device
-that has moved between two gains a vote if the meter has moved with it, and loses one if it has stood still.
+The home's file need not say which devices the meter includes: `meter_evidence` weighs that, from how the
+meter and the devices have moved between two steady moments.
 """
 
 import logging
 import math
 from collections.abc import Mapping, Sequence
-from itertools import combinations
+from itertools import compress
 from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.meter_evidence import MOST_EVIDENCE, SUREST, Step, weighed
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.trace import Sample
 
 _STEADY_KW = 0.2
-_LEAST_STEP_KW = 0.5
 _NOISE_KW = 0.15
-_USUAL_ERROR = 0.03
-_MOST_ERROR = 0.1
-"""Between two meters, as a share of a step."""
-_LONGEST_STEP_S = 600.0
-_MOST_MOVED = 8
-_SUREST = 3.0
-"""Votes are counted up to this, so that a finding outlasts a coincidence, and not a rewiring."""
-_VOTES = "on the meter"
+_LEAST_TRIED_KW = 1.0
+_ODDS = "on the meter"
+"""Kept by a device's port: the logarithm of the odds that the house's meter includes it."""
+_LIKELY = 2.0
+_LIKELY_AGAINST_THE_FILE = MOST_EVIDENCE + 1
 _FIRST_TRIAL = 3
 _TRIAL_EVERY = 24
 """In intervals."""
@@ -49,7 +46,6 @@ class Meter:
         """It includes the devices that its file has `listed`, and finds out which of the `others` it does."""
         self._own, self._listed, self._others, self._lag_s = own, listed or (), others, lag_s
         self._is_described = listed is not None
-        """The owner has said what it includes, so one step is not enough to show that there is more."""
         self._steady: _Moment | None = None
         self._watched_through = -math.inf
         self._intervals = 0
@@ -60,7 +56,8 @@ class Meter:
 
     @property
     def _found(self) -> list[Appliance]:
-        return [device for device in self._others if device.port.kept.get(_VOTES, 0) > self._is_described]
+        least = _LIKELY_AGAINST_THE_FILE if self._is_described else _LIKELY
+        return [device for device in self._others if _odds(device) > least]
 
     @property
     def finding(self) -> str | None:
@@ -74,7 +71,7 @@ class Meter:
         )
 
     def rest_kw(self) -> float:
-        """A device on which there is no vote yet may have moved the meter since the last steady moment."""
+        """A device that is in doubt may have moved the meter since the last steady moment."""
         port, included = self._own.port, self.included
         if (sample := port.powers.last) is None or not port.knows_power:
             return port.fixed_kw()
@@ -83,7 +80,7 @@ class Meter:
         if (steady := self._steady) and all(device in steady.devices_kw for device in included):
             likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
             for device, steady_kw in steady.devices_kw.items():
-                if device in self._others and not self._is_described and not device.port.kept.get(_VOTES):
+                if device in self._others and not self._is_described and _is_in_doubt(device):
                     low_kw, high_kw = self._span_kw(device, sample.at)
                     spans_kw.append((min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)))
         least_kw = sample.value - sum(high_kw for _, high_kw in spans_kw)
@@ -101,7 +98,7 @@ class Meter:
                 break
             self._watched_through = sample.at
             if moment := self._moment(sample, devices):
-                if self._steady and moment.at - self._steady.at < _LONGEST_STEP_S:
+                if self._steady:
                     self._compare(self._steady, moment)
                 self._steady = moment
 
@@ -139,15 +136,17 @@ class Meter:
         return _Moment(sample.at, sample.value, devices_kw)
 
     def _compare(self, before: _Moment, after: _Moment) -> None:
-        """A battery on its own may cover the house, and so hold still a meter that includes it."""
         finding = self.finding
         both = [device for device in after.devices_kw if device in before.devices_kw]
-        steps_kw = {device: after.devices_kw[device] - before.devices_kw[device] for device in both}
-        for device, is_included in _votes(after.meter_kw - before.meter_kw, steps_kw).items():
-            may_cover = isinstance(device.port.model, Battery) and not device.commands(before.at, after.at)
-            if device in self._others and (is_included or not may_cover):
-                votes = device.port.kept.get(_VOTES, 0.0) + (1 if is_included else -1)
-                device.port.kept[_VOTES] = min(max(votes, -_SUREST), _SUREST)
+        steps_kw = [after.devices_kw[device] - before.devices_kw[device] for device in both]
+        odds = [SUREST if device in self._listed else _odds(device) for device in both]
+        covers = [_may_cover(device, before.at, after.at) for device in both]
+        step = Step(
+            steps_kw, after.meter_kw - before.meter_kw, after.at - before.at, sum(compress(steps_kw, covers))
+        )
+        for device, old, new in zip(both, odds, weighed(odds, step), strict=True):
+            if device in self._others and new != old:
+                device.port.kept[_ODDS] = round(new, 1)
         if self.finding != finding:
             log.warning(
                 "%s: %s", self._own.name, self.finding or "this meter includes no listed device after all"
@@ -170,29 +169,23 @@ def meters_of(
     return meters
 
 
-def _votes(meter_step_kw: float, steps_kw: Mapping[Appliance, float]) -> dict[Appliance, bool]:
-    """Whether the meter has each device on which the sets of steps that best add up to its own agree."""
-    moved = sorted(steps_kw, key=lambda device: -abs(steps_kw[device]))[:_MOST_MOVED]
-    stepped = [device for device in moved if abs(steps_kw[device]) >= _LEAST_STEP_KW]
-    if not stepped:
-        return {}
-    largest_kw = abs(steps_kw[moved[0]])
-    sets = (chosen for size in range(len(moved) + 1) for chosen in combinations(moved, size))
-    errors_kw = {chosen: abs(meter_step_kw - sum(steps_kw[each] for each in chosen)) for chosen in sets}
-    most_kw = _NOISE_KW + min(_MOST_ERROR * largest_kw, min(errors_kw.values()) + _USUAL_ERROR * largest_kw)
-    fits = [chosen for chosen, error_kw in errors_kw.items() if error_kw <= most_kw]
-    answers = {device: {device in chosen for chosen in fits} for device in stepped}
-    return {device: answer.pop() for device, answer in answers.items() if len(answer) == 1}
+def _may_cover(device: Appliance, start: float, end: float) -> bool:
+    """A device that is cut, or a battery on its own, may move just because the rest of the house has."""
+    commands = device.commands(start, end)
+    return any(told.is_cut for told in commands) if commands else isinstance(device.port.model, Battery)
+
+
+def _odds(device: Appliance) -> float:
+    return device.port.kept.get(_ODDS, 0.0)
+
+
+def _is_in_doubt(device: Appliance) -> bool:
+    return abs(_odds(device)) <= _LIKELY
 
 
 def _may_be_hidden(device: Appliance, rest_kw: float) -> bool:
     """The rest of a house draws some power. So one that includes a car shows at least as much as the car."""
     power_kw = device.port.latest("power_kw") or 0.0
-    if (
-        device.port.kept.get(_VOTES)
-        or device.is_unsteered
-        or device.is_meter
-        or abs(power_kw) < 2 * _LEAST_STEP_KW
-    ):
+    if not _is_in_doubt(device) or device.is_unsteered or device.is_meter or abs(power_kw) < _LEAST_TRIED_KW:
         return False
     return rest_kw >= power_kw - _NOISE_KW and (power_kw > 0 or rest_kw < 0)

@@ -28,7 +28,8 @@ class _Probe(NamedTuple):
 class Sunlight:
     """Readings and ticks both come from the adapters' threads. Each field is replaced whole."""
 
-    def __init__(self) -> None:
+    def __init__(self, seed: int | None = None) -> None:
+        self._random = random.Random(seed)
         self._measured_kw = 0.0
         self._limit_kw = self._limit_before_kw = math.inf
         self._lifted_at = -math.inf
@@ -65,20 +66,19 @@ class Sunlight:
             if probe.has_levelled or now > probe.since + _LONGEST_PROBE_S:
                 self._probe, self._measured_kw, self._lifted_at = None, probe.most_kw, -math.inf
         elif self._probe_at is None:
-            self._probe_at = _moment_before(now + left_s, period_s)
+            self._probe_at = self._moment_before(now + left_s, period_s)
         elif now >= self._probe_at:
             self._probe = _Probe(now) if self._is_held else None
             rest_s = _LEAST_GAP_S if self._is_held else 0.0
-            self._probe_at = max(now + rest_s, _moment_before(now + left_s + period_s, period_s))
+            self._probe_at = max(now + rest_s, self._moment_before(now + left_s + period_s, period_s))
 
     def _binding_kw(self, at: float) -> float:
         """An inverter's output takes a while to rise after its limit."""
         is_rising = at < self._lifted_at + _RISES_WITHIN_S
         return min(self._limit_kw, self._limit_before_kw) if is_rising else self._limit_kw
 
-
-def _moment_before(gate_at: float, period_s: float) -> float:
-    return gate_at - random.uniform(0.1, 0.5) * period_s
+    def _moment_before(self, gate_at: float, period_s: float) -> float:
+        return gate_at - self._random.uniform(0.1, 0.5) * period_s
 
 
 def _is_at(output_kw: float, limit_kw: float) -> bool:
