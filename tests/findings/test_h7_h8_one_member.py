@@ -14,7 +14,6 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.device.device_pass import DevicePass
-from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import LEADER, health, outcomes, play_until, sending_through
@@ -79,10 +78,6 @@ def test_a_home_that_holds_up_only_its_neighbours_is_named():
     cluster = cluster_with(send, 120, 20)
     cluster.run()
     assert [*named(cluster)] == [BAD.number]
-
-
-def test_nor_does_a_wait_that_no_liar_caused():
-    assert campaign.play(701583)[2] == []
 
 
 def without_rows(report):

@@ -4,18 +4,29 @@ import numpy as np
 
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid_testbed.simulator.campaign import play
-from tests.findings.simulated import steady
+from tests.findings.simulated import once_at, steady
 from tests.protocol.simulated.support import cluster_for
 
 
-def without_its_neighbours(intervals):
+def without_its_neighbours(intervals, slow_in=None):
     cluster = cluster_for(steady(600, intervals), host=np.arange(603) % 150)
     fleet, home = cluster.setup.fleet, 50
     edges = draw_edges(fleet)
     neighbours = np.union1d(edges.src[edges.dst == home], edges.dst[edges.src == home])
     for host in fleet.host[neighbours[fleet.homes[neighbours]]]:
         cluster.kill(cluster.hosts[host], down_s=1000)
+    if slow_in is not None:  # half of the hosts stall through that interval's first pass
+        stalled = [
+            peer
+            for peer in cluster.hosts[::2]
+            if peer in cluster.network.processes and peer.number != fleet.host[home]
+        ]
+        once_at(
+            cluster,
+            "sending Announce",
+            slow_in,
+            lambda: [cluster.network.processes[peer].pause(6.0) for peer in stalled],
+        )
     cluster.network.run_until(lambda: cluster.interval == intervals, 600)
     return cluster, home
 
@@ -45,4 +56,6 @@ def test_homes_that_lack_cover_in_many_cells_cost_one_pass_between_them():
 
 
 def test_nor_if_the_pass_has_just_been_repeated_for_a_slow_host():
-    assert play(98, homes=1100)[2] == []
+    cluster, home = without_its_neighbours(2, slow_in=1)
+    later = [(record.status, home in record.left_out) for record in cluster.ledger.records[1:]]
+    assert later == [("fresh", False)] and cluster.ledger.records[1].passes > 2

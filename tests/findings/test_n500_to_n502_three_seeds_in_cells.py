@@ -1,14 +1,9 @@
-"""N500 to N502: what three of 600 new seeds found in cells, each with that one fault and as it was found."""
-
-import dataclasses
+"""N500 and N501: a concentrator's clock that jumps, and late orders of an earlier leader."""
 
 import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.simulator import campaign
-from hushgrid_testbed.simulator.cluster import Cluster
 from tests.findings.simulated import LEADER, outcomes, sending_through
 from tests.findings.suspended import EVERYONE, Machines, in_cells
 from tests.findings.wrong_clocks import gate_s
@@ -29,11 +24,6 @@ def in_its_second_pass(machines, strike):
     machines.cluster.on_moment = watch
     assert machines.finish() == []
     return outcomes(machines.cluster), machines.cluster.ledger.records[1].passes
-
-
-@pytest.mark.parametrize("seed", [8510274, 8510433, 8510550])
-def test_the_seeds(seed):
-    assert campaign.play(seed, cells=True)[2] == []
 
 
 @pytest.mark.parametrize("questions_lost", [0, 2])
@@ -64,12 +54,3 @@ def test_late_orders_of_an_earlier_leader_end_no_pass(monkeypatch):
     late, concentrator = orders[-1], machines.network.processes[CONCENTRATOR].node
     machines.restart([LEADER])
     assert in_its_second_pass(machines, lambda: concentrator.receive(LEADER, late)) == ([EVERYONE] * 3, 1)
-
-
-def test_the_last_two_homes_of_a_cell_get_backup_neighbours_in_the_third_pass():
-    setup = campaign.in_cells(8510274, campaign.draw_setup(8510274, homes=15))
-    cluster = Cluster(dataclasses.replace(setup, faults=Faults()), 0)
-    for host in 1, 10, 13:
-        cluster.network.processes[Peer("host", host)].node.device.lose(setup.fleet.agents_of(host))
-    cluster.network.run_until(lambda: cluster.interval > 0, 60)
-    assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 10, 13})], 3)

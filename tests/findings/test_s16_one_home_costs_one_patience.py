@@ -19,7 +19,6 @@ from hushgrid.protocol.cell.exchange import Exchange
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.timeouts import ONE_HOME_EXTRA_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import clearing_s, outcomes, play_until, sending_through, steady
@@ -366,7 +365,3 @@ def test_a_home_that_keeps_its_edges_to_generators_which_are_no_cover(home_links
         return [message]
 
     assert harm(play(alter, homes=homes), steps()) == []
-
-
-def test_a_healthy_home_is_not_taken_for_such_a_one_where_few_edges_are_left_to_compare_it_with():
-    assert campaign.play(3199)[2] == []

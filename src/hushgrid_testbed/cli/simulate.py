@@ -5,18 +5,16 @@ import logging
 import os
 import traceback
 from collections import Counter
-from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from functools import partial
 from multiprocessing import get_context
 
-from hushgrid_testbed.simulator.campaign import play
-from hushgrid_testbed.simulator.cluster import Cluster
+from hushgrid_testbed.simulator.campaign import Played, play
+from hushgrid_testbed.simulator.nemesis import Blow, at_once
 from hushgrid_testbed.simulator.planted import BUGS
 from hushgrid_testbed.simulator.restores import play_restores
-
-_Story = Callable[[int], tuple[Cluster, list[str], list[str]]]
+from hushgrid_testbed.simulator.stories import draw_story
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,13 +24,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--homes", type=int, help="instead of 2 to 60. From 1,000 on, the search uses blurred openings"
     )
-    # These three gain stories with cells, a grid connection and an inspection. They are off because they
-    # change the story that a seed tells. Turn them on after a change to that part. See journal/simulator.md.
+    # These two gain stories with cells, and with a grid connection. They are off because they change the
+    # story that a seed tells. Turn them on after a change to that part. See journal/simulator.md.
     parser.add_argument("--cells", action="store_true", help="divide each fleet into cells")
     parser.add_argument("--grid", action="store_true", help="add a grid connection, and use the controls")
-    parser.add_argument(
-        "--ratings", action="store_true", help="rate the agents, so that passes are inspected"
-    )
+    parser.add_argument("--ratings", action="store_true", help=argparse.SUPPRESS)  # every story has them
     parser.add_argument(
         "--restores",
         choices=("ledger", "log"),
@@ -42,24 +38,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    logging.disable()
+    logging.disable(logging.WARNING)  # a story reads the errors
     with BUGS[arguments.plant]() if arguments.plant else nullcontext():
         return _simulate(arguments)
 
 
 def _simulate(arguments: argparse.Namespace) -> int:
-    story: _Story = partial(
-        play, homes=arguments.homes, cells=arguments.cells, grid=arguments.grid, ratings=arguments.ratings
-    )
-    if arguments.restores:
-        story = partial(play_restores, harms_the_log=arguments.restores == "log")
     if arguments.seeds == 1:
-        return _tell(story, arguments.seed)
+        return _tell(_play(arguments, arguments.seed))
     seeds, failed, tally = range(arguments.seed, arguments.seed + arguments.seeds), 0, Counter[str]()
     with ProcessPoolExecutor(max(1, arguments.jobs), get_context("fork")) as pool:
-        for seed, (findings, counts) in zip(
-            seeds, pool.map(partial(_try, story), seeds, chunksize=4), strict=True
-        ):
+        for seed, (findings, counts) in zip(seeds, pool.map(partial(_try, arguments), seeds), strict=True):
             tally += counts
             failed += bool(findings)
             if findings:
@@ -69,23 +58,33 @@ def _simulate(arguments: argparse.Namespace) -> int:
     return int(failed > 0)
 
 
-def _try(story: _Story, seed: int) -> tuple[list[str], Counter[str]]:
+def _play(arguments: argparse.Namespace, seed: int) -> Played:
+    if not arguments.restores:
+        return play(draw_story(seed, arguments.homes, arguments.cells, arguments.grid))
+    cluster, told, findings = play_restores(seed, harms_the_log=arguments.restores == "log")
+    return Played(cluster, [Blow(line.split()[2], line, at_once) for line in told], findings)
+
+
+def _try(arguments: argparse.Namespace, seed: int) -> tuple[list[str], Counter[str]]:
     try:
-        cluster, struck, findings = story(seed)
+        cluster, faults, findings = _play(arguments, seed)
     except Exception:
         return [traceback.format_exc(limit=-2)], Counter()
     outcomes = (f"interval:{record.reason or 'fresh'}" for record in cluster.ledger.records)
     dropped = (f"dropped:{reason}" for reason in cluster.network.dropped.elements())
-    return findings, Counter([*outcomes, *dropped, *(f"fault:{line.split()[2]}" for line in struck)])
+    dealt = (f"{'struck' if fault.has_struck() else 'missed'}:{fault.kind}" for fault in faults)
+    return findings, Counter([*outcomes, *dropped, *dealt])
 
 
-def _tell(story: _Story, seed: int) -> int:
-    cluster, struck, findings = story(seed)
+def _tell(played: Played) -> int:
+    cluster, faults, findings = played
     setup = cluster.setup
     print(f"hosts of {setup.fleet.host_sizes.tolist()} agents, {setup.coordinators} coordinators")
     if setup.fleet.host_cell is not None:
         print(f"in cells {setup.fleet.host_cell.tolist()}, with {setup.concentrators} concentrators")
-    print(setup.timetable, setup.faults, setup.tuning, *struck, sep="\n")
+    print(setup.timetable, setup.faults, setup.tuning, sep="\n")
+    for fault in faults:
+        print(fault.told if fault.has_struck() else f"{fault.told}, but nothing met it")
     for record in cluster.ledger.records:
         took_s = record.committed_at - record.gate_closed_at
         outcome = f"{record.reason or 'fresh'}, price {record.price}, left out {record.left_out.tolist()}"

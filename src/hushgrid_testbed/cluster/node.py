@@ -132,7 +132,7 @@ def _recorded(run: RunFolder, plan: Plan, name: str, world: World, build: Callab
     )
 
 
-def _lying(plan: Plan) -> AbstractContextManager[None]:
+def _lying(plan: Plan) -> AbstractContextManager[object]:
     from hushgrid_testbed.faults.liars import lying
 
     return lying(plan.liars, plan.faults.lie_kw)

@@ -13,7 +13,7 @@ shares its host has nothing of its own to lose after the commit, so it is then s
 
 import heapq
 import itertools
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from typing import Literal, Protocol, TypeGuard, TypeVar
@@ -160,15 +160,32 @@ class _SlowWire(Relay):
         return max(1e-4, self._queue[0][0] - self.now()) if self._queue else np.inf
 
 
+class _Dice:
+    """Draws whether a message meets a fault, and counts those that do."""
+
+    def __init__(self, faults: Faults, draw: np.random.Generator, hits: Counter[str]) -> None:
+        self._faults, self._draw, self._hits = faults, draw, hits
+
+    def hits(self, fault: str) -> bool:
+        is_hit: bool = self._draw.random() < getattr(self._faults, fault)
+        self._hits[fault] += is_hit
+        return is_hit
+
+    def hits_each(self, fault: str, count: int) -> Flags:
+        are_hit: Flags = self._draw.random(count) < getattr(self._faults, fault)
+        self._hits[fault] += np.count_nonzero(are_hit)
+        return are_hit
+
+
 class _ControlWire(Relay):
     """Drops and duplicates messages between hosts and coordinators, and makes any message late.
 
     A late message outlives its link, as it would in a broker's queue.
     """
 
-    def __init__(self, world: World, faults: Faults, draw: np.random.Generator, role: str) -> None:
+    def __init__(self, world: World, faults: Faults, dice: _Dice, role: str) -> None:
         super().__init__(world)
-        self._faults, self._draw, self._role = faults, draw, role
+        self._faults, self._dice, self._role = faults, dice, role
         self._late: deque[tuple[float, Peer, m.Message]] = deque()
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
@@ -191,16 +208,16 @@ class _ControlWire(Relay):
         if peer.role == "auditor":
             return 1
         control = peer.role != self._role
-        if control and self._draw.random() < self._faults.control_loss:
+        if control and self._dice.hits("control_loss"):
             return 0
-        copies = 1 + (control and self._draw.random() < self._faults.control_duplicate)
-        if self._draw.random() < self._faults.late:
+        copies = 1 + (control and self._dice.hits("control_duplicate"))
+        if self._dice.hits("late"):
             self._hold(peer, message)
             return copies - 1
         return copies
 
     def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
-        late = self._draw.random(len(shares.edges) // 4) < self._faults.late
+        late = self._dice.hits_each("late", len(shares.edges) // 4)
         if not late.all():
             self.world.send([peer], _some(shares, ~late))
         if late.any():
@@ -211,9 +228,9 @@ class _ControlWire(Relay):
 
 
 class _LossyWire(Relay):
-    def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
+    def __init__(self, world: World, dice: _Dice) -> None:
         super().__init__(world)
-        self._faults, self._draw = faults, draw
+        self._dice = dice
         self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], m.Shares]]] = {}
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
@@ -221,9 +238,7 @@ class _LossyWire(Relay):
             for peer in peers:
                 self._send_shares(peer, message)
         else:
-            self.world.send(
-                [p for p in peers if p.role != "host" or not self._hit(self._faults.loss, 1)], message
-            )
+            self.world.send([p for p in peers if p.role != "host" or not self._dice.hits("loss")], message)
 
     def flush(self) -> float:
         """A message that nothing follows can't be overtaken, and is only late."""
@@ -233,10 +248,10 @@ class _LossyWire(Relay):
         return _OVERTAKE_WITHIN_S / 2 if any(self._held.values()) else np.inf
 
     def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
-        edges, faults = m.view(shares.edges, np.int32), self._faults
-        arriving = ~self._hit(faults.loss, len(edges))
+        edges = m.view(shares.edges, np.int32)
+        arriving = ~self._dice.hits_each("loss", len(edges))
         late, twice = (
-            arriving & self._hit(share, len(edges)) for share in (faults.reorder, faults.duplicate)
+            arriving & self._dice.hits_each(fault, len(edges)) for fault in ("reorder", "duplicate")
         )
         for chosen in (arriving & ~late, twice):
             if chosen.any():
@@ -248,9 +263,6 @@ class _LossyWire(Relay):
         if late.any():
             overtaken_by = shares.pass_id, shares.round + 1, int(edges[late][-1])
             held.append((self.now() + _OVERTAKE_WITHIN_S, overtaken_by, _some(shares, late)))
-
-    def _hit(self, share: float, count: int) -> Flags:
-        return self._draw.random(count) < share
 
 
 def _is_by_edge(message: m.Message) -> TypeGuard[m.Shares]:
@@ -305,7 +317,10 @@ class FaultyCoordinator:
 
     def __init__(self, world: World, faults: Faults, number: int, build: Callable[[World], Node]) -> None:
         self._slow_wire = _SlowWire(world, faults, faults.generator(3))
-        self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(6, number), "coordinator")
+        self.hits: Counter[str] = Counter()
+        """By key of `Faults`: how many messages it has met."""
+        dice = _Dice(faults, faults.generator(6, number), self.hits)
+        self._control_wire = _ControlWire(self._slow_wire, faults, dice, "coordinator")
         self.node = build(self._control_wire)
         self.receive, self.connected = self.node.receive, self.node.connected
 
@@ -335,8 +350,11 @@ class FaultyHost:
         self._world, self._stage, self._faults = world, stage, faults
         self._number, self._membership = number, membership
         self._slow_wire = _SlowWire(world, faults, faults.generator(4, number))
-        self._control_wire = _ControlWire(self._slow_wire, faults, faults.generator(7, number), "host")
-        self._lossy_wire = _LossyWire(self._control_wire, faults, faults.generator(5, number))
+        self.hits: Counter[str] = Counter()
+        """By key of `Faults`: how many messages it has met."""
+        control, lossy = (_Dice(faults, faults.generator(purpose, number), self.hits) for purpose in (7, 5))
+        self._control_wire = _ControlWire(self._slow_wire, faults, control, "host")
+        self._lossy_wire = _LossyWire(self._control_wire, lossy)
         self._meter = _Meter(self._lossy_wire, self._sent)
         self.host = Host(self._meter, number, membership, timetable, journal, equipment)
         self.device = self._meter.device = self.host.device

@@ -4,6 +4,7 @@ The host reads, checks and saves the true bid, and the lie is added where that b
 This is the testbed's only code that knows how a row and a proof are made.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -20,21 +21,26 @@ from hushgrid_testbed.faults.injection import lie_at
 
 
 @contextmanager
-def lying(liars: Collection[int], lie_kw: float) -> Iterator[None]:
-    """Makes these agents lie, if they run in this process. Any other agent here stays honest."""
+def lying(liars: Collection[int], lie_kw: float) -> Iterator[Counter[int]]:
+    """Makes these agents lie, if they run in this process. Any other agent here stays honest.
+
+    It yields a count, by liar, of the false rows made so far.
+    """
+    lies = Counter[int]()
     honest, numbers = inputs.responses, np.array([*liars], np.int32)
 
     def responses(bids: Bids, agents: Index, probes: Floats, *more: Any) -> Ints:
         rows = honest(bids, agents, probes, *more)
         lie = np.rint(lie_at(probes, lie_kw) * UNITS_PER_KW).astype(np.int64)
         rows[np.isin(agents, numbers), : len(probes)] += lie
+        lies.update(np.intersect1d(agents, numbers).tolist())
         return rows
 
     if not len(numbers):
-        yield
+        yield lies
         return
     with patch.object(inputs, "responses", responses), patch.object(proofs, "Prover", _Forger):
-        yield
+        yield lies
 
 
 class _Forger(Prover):

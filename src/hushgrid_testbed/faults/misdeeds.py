@@ -3,6 +3,7 @@
 None of them falsifies its power with a checksum to match, which only an inspection can catch.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Literal, get_args
 
@@ -44,8 +45,10 @@ SPOILERS = {*_SPOILED_PHASE, "false_answer", "false_report"}
 
 
 class Misbehaving(Relay):
-    def __init__(self, world: World, misdeed: Misdeed | None) -> None:
+    def __init__(self, world: World, misdeed: Misdeed | None, hits: Counter[str] | None = None) -> None:
+        """`hits` counts, by misdeed, the messages that it has altered or dropped."""
         super().__init__(world)
+        self._hits = Counter[str]() if hits is None else hits
         self.misdeed = misdeed
         """It may be changed while the host runs."""
         self._victim: tuple[int, Peer | None] = -1, None
@@ -53,7 +56,10 @@ class Misbehaving(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         for peer in peers:
-            if (altered := self._alter(peer, message)) is not None:
+            altered = self._alter(peer, message)
+            if self.misdeed and altered is not message:
+                self._hits[self.misdeed] += 1
+            if altered is not None:
                 self.world.send([peer], altered)
 
     def _alter(self, peer: Peer, message: m.Message) -> m.Message | None:

@@ -6,5 +6,5 @@
 
 `cluster.ledger.records` is the ledger, `cluster.setpoints(i)` what the journals hold, `cluster.notes` the
 faults injected, and `cluster.acts` every call to a device. `Setup.wrap` can put something around each
-node and its world. `campaign` draws a whole set-up, with every kind of fault, from one seed.
+node and its world. `stories` draws a whole set-up from one seed, and `campaign` plays it under a `nemesis`.
 """

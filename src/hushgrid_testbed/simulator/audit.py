@@ -1,9 +1,11 @@
 """Holds a simulated run against the promises: the usual judge, and what only an outside witness can see."""
 
+import dataclasses
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
 from itertools import combinations
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -19,22 +21,24 @@ from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.simulator.cluster import Cluster
 
 
-def audit(cluster: Cluster) -> list[str]:
+def audit(cluster: Cluster, **other_terms: Any) -> list[str]:
+    """`other_terms` replace those of the judge's `Terms` that follow from the cluster's set-up."""
     fleet, timetable = cluster.setup.fleet, cluster.setup.timetable
     market = fleet.price_floor, fleet.price_cap, fleet.min_homes
+    terms = Terms(
+        fleet.generator,
+        timetable.intervals or 0,
+        *market,
+        timetable.deadline_s,
+        period_s=timetable.period_s,
+        min_share=fleet.min_share,
+        grid=cluster.setup.grid,
+        lacks_cover=partial(lacks_cover, fleet),
+        enrolled=partial(_enrolled, cluster),
+        envelopes=Envelopes(*fleet.terms[0].envelopes_of(fleet.agent_numbers)) if fleet.terms else None,
+    )
     verdict = judge(
-        Terms(
-            fleet.generator,
-            timetable.intervals or 0,
-            *market,
-            timetable.deadline_s,
-            period_s=timetable.period_s,
-            min_share=fleet.min_share,
-            grid=cluster.setup.grid,
-            lacks_cover=partial(lacks_cover, fleet),
-            enrolled=partial(_enrolled, cluster),
-            envelopes=Envelopes(*fleet.terms[0].envelopes_of(fleet.agent_numbers)) if fleet.terms else None,
-        ),
+        dataclasses.replace(terms, **other_terms),
         records=[record.to_json() for record in cluster.ledger.records],
         bids_of=cluster.bids_of,
         acts_of=lambda interval: Acts.from_journals(
@@ -47,7 +51,7 @@ def audit(cluster: Cluster) -> list[str]:
         *_ledger_history(cluster),
         *_device_history(cluster),
         *_false_alarms(cluster),
-        *_audit_history(cluster),
+        *audit_history(cluster),
         *_countersignatures(cluster),
     ]
     return [*map(str, verdict.findings), *wrong, *witnessed]
@@ -68,7 +72,7 @@ def _false_alarms(cluster: Cluster) -> Iterator[str]:
             yield f"interval {record.interval}: {differing} devices raised the alarm"
 
 
-def _audit_history(cluster: Cluster) -> Iterator[str]:
+def audit_history(cluster: Cluster) -> Iterator[str]:
     """All that the auditor ever allowed. One that has lost its log must open no home's bid a second time."""
     fleet = cluster.setup.fleet
     logs: list[list[Entry]] = []

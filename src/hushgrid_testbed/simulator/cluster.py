@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
+from typing import Any
 
 import numpy as np
 
@@ -69,6 +70,7 @@ class Setup:
     auditors: int = 1
     concentrators: int = 0
     grid: Grid | None = None
+    membership: Callable[[Peer, FixedMembership], FixedMembership] = lambda _, fixed: fixed
 
 
 class Cluster:
@@ -156,6 +158,9 @@ class Cluster:
         if not process.alive:
             raise Killed
 
+    def _membership(self, process: Process, fleet: Fleet, **others: Any) -> FixedMembership:
+        return self.setup.membership(process.peer, FixedMembership(fleet, process.peer.number, **others))
+
     def _host(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)
         return FaultyHost(
@@ -163,7 +168,7 @@ class Cluster:
             _Stage(self, process),
             setup.faults,
             number,
-            FixedMembership(setup.fleet.cell(setup.fleet.cell_of(number)), number),
+            self._membership(process, setup.fleet.cell(setup.fleet.cell_of(number))),
             setup.timetable,
             VirtualJournal(self.disks[process.peer], process.true_now, moment),
             VirtualEquipment(number, self.bids_of, self.ledger, self.acts, moment),
@@ -177,8 +182,8 @@ class Cluster:
             store, process.true_now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
         grid = GridConfig.of(setup.grid.terms if setup.grid else None)
-        membership = FixedMembership(
-            setup.fleet, number, auditors=setup.auditors, concentrators=range(setup.concentrators)
+        membership = self._membership(
+            process, setup.fleet, auditors=setup.auditors, concentrators=range(setup.concentrators)
         )
         return FaultyCoordinator(
             _Momentous(world, moment),
@@ -191,7 +196,9 @@ class Cluster:
 
     def _concentrator(self, process: Process, world: World) -> Node:
         number = process.peer.number
-        membership = FixedMembership(self.setup.fleet, number, concentrators=range(self.setup.concentrators))
+        membership = self._membership(
+            process, self.setup.fleet, concentrators=range(self.setup.concentrators)
+        )
         return FaultyCoordinator(
             _Momentous(world, partial(self._moment, process)),
             self.setup.faults,
@@ -201,7 +208,7 @@ class Cluster:
 
     def _auditor(self, process: Process, world: World) -> Node:
         moment = partial(self._moment, process)
-        membership = FixedMembership(self.setup.fleet, process.peer.number, auditors=self.setup.auditors)
+        membership = self._membership(process, self.setup.fleet, auditors=self.setup.auditors)
         log = VirtualAuditLog(self.audit_log, moment)
         since, seen = self._notes_of.setdefault(process.peer, (self.network.now, {}))
         recall = Recall(world, seen, self.network.now - since, seen.update)

@@ -47,6 +47,8 @@ class Network:
         self.draw = random.Random(seed)
         self.processes: dict[Peer, Process] = {}
         self.dropped: Counter[str] = Counter()
+        self.blocked: Counter[tuple[Peer, Peer]] = Counter()
+        """By path: how often it was tried while it was cut."""
         self._cuts: Counter[tuple[Peer, Peer]] = Counter()
         self._links: dict[tuple[Peer, Peer], _Link] = {}
         self._events: list[tuple[float, int, Callable[[], object]]] = []
@@ -67,7 +69,9 @@ class Network:
         self.after(seconds, partial(self._heal, paths))
 
     def is_cut(self, source: Peer, target: Peer) -> bool:
-        return (source, target) in self._cuts
+        if is_cut := (source, target) in self._cuts:
+            self.blocked[source, target] += 1
+        return is_cut
 
     def send(self, source: "Process", target: Peer, frame: bytes) -> None:
         key = _key(source.peer, target)

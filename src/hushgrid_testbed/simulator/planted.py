@@ -4,6 +4,8 @@ Each patches the product, and only while in use. A bug in the simulator's own di
 nothing about the code that is shipped.
 """
 
+import inspect
+import textwrap
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any
@@ -12,9 +14,17 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from hushgrid.consensus.inspection import Inspection
+from hushgrid.consensus.masks import Masks
 from hushgrid.consensus.recovery import Fact, Recovery
+from hushgrid.consensus.running_sums import HeardSums
+from hushgrid.market import dispatch
+from hushgrid.protocol import signing
+from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.jobs import Work
 from hushgrid.protocol.coordinator.leader import Leader
+from hushgrid.protocol.device.chain import Chain
+from hushgrid.protocol.device.open_phase import OpenPhase
 from hushgrid.protocol.messages import Deliver
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.bidding import Bidding
@@ -70,8 +80,39 @@ def without_certificate() -> Iterator[None]:
         yield
 
 
+@contextmanager
+def _edited(function: Callable[..., Any], old: str, new: str) -> Iterator[None]:
+    """Changes one piece of a function's source, for all its callers. It fails if that piece has gone."""
+    source = textwrap.dedent(inspect.getsource(function))
+    if source.count(old) != 1:
+        raise LookupError(f"{function.__qualname__} no longer has {old!r}: plant this bug anew")
+    module = compile(source.replace(old, new), inspect.getfile(function), "exec")
+    code = next(each for each in module.co_consts if getattr(each, "co_name", "") == function.__name__)
+    honest, function.__code__ = function.__code__, code
+    try:
+        yield
+    finally:
+        function.__code__ = honest
+
+
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
     "deliver-before-appending": _deliver_before_appending,
     "answer-before-saving": _answer_before_saving,
     "drop-a-correction": lambda: without_facts(Fact.OPEN_SENT),
+    "no-masks": lambda: _edited(Masks._sized, ">>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number", "&= 0"),
+    "old-running-sum-wins": lambda: _edited(HeardSums.hear, "< round_number", "!= round_number"),
+    "any-proof-holds": lambda: _edited(
+        Inspection._holds, "return bool(in_range(", "return True or bool(in_range("
+    ),
+    "device-trusts-roll-call": lambda: _edited(OpenPhase.taking_part, " & is_covered", ""),
+    "follows-a-fork": lambda: _edited(
+        Chain.follow, "not (record.follows(self.head) or passes_over)", "False"
+    ),
+    "no-countersignature-needed": lambda: _edited(
+        signing._has_both_signatures, " and membership.verify_auditor(auditors_key_covers, *signed)", ""
+    ),
+    "sets-may-grow": lambda: patch.object(rules, "check_shrinks", lambda *_: None),
+    "wrong-fill": lambda: _edited(
+        dispatch.row_setpoints_kw, "at_low_kw + fill * (", "at_low_kw + (1 - fill) * ("
+    ),
 }

@@ -20,7 +20,6 @@ from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misbehaving
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.simulator.campaign import play
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.findings.simulated import LEADER, health, outcomes, play_until, sending_through, steady
@@ -270,12 +269,6 @@ def test_a_concentrator_that_fails_at_any_step_costs_at_most_its_own_cells_one_i
         (reason, left_out), second = outcomes(cluster)
         assert (reason, second, audit(cluster)) == ("fresh", FRESH, []), (place, name)
         assert left_out <= its_hosts
-
-
-@pytest.mark.parametrize("first", [0, 10])
-def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
-    for seed in range(first, first + 10):
-        assert play(seed, cells=True)[2] == [], f"hushgrid simulate --cells --seed {seed}"
 
 
 def test_a_concentrator_that_is_cut_off_from_its_hosts_loses_their_cell_after_one_interval():

@@ -4,15 +4,12 @@ import pytest
 
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.simulator.campaign import play
 from hushgrid_testbed.simulator.planted import BUGS
 from tests.protocol.simulated.support import cluster_for
 
 # Homes with their own solar, twice over: it clears without any one host.
 MARKET = replace(HARD_MARKETS["zero_price"](9), rows=HARD_MARKETS["zero_price"](9).rows[:1] * 2)
 ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
-# What the pinned seeds drew from when they were chosen. With any other list, a seed is another story.
-FANOUTS = (0, 0, 0, 0, 0, 4)
 
 
 Step = tuple[int, str]
@@ -97,34 +94,6 @@ def strike_at(place, blow, cluster):
     return moment
 
 
-@pytest.mark.parametrize("first", range(0, 40, 10))
-def test_seeds_with_every_kind_of_fault_keep_the_promises(first):
-    for seed in range(first, first + 10):
-        assert play(seed)[2] == [], f"hushgrid simulate --seed {seed}"
-        assert play(seed, plain=True, fanouts=FANOUTS)[2] == [], seed
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341, 27669, 26, 77, 1352],
-)
-def test_seeds_that_once_failed(seed):
-    assert play(seed, plain=True, fanouts=FANOUTS)[2] == []
-    assert play(seed, fanouts=FANOUTS)[2] == []
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [
-        *(30359, 31748, 40660, 43105, 43262, 44804, 60102, 82220, 90699, 91680, 91799),
-        *(108, 797, 861, 1648, 1921, 1956, 2179, 2243, 2385, 2738, 3040, 3314, 3343, 4063, 4172, 4514, 4928),
-        *(3267, 20201, 100498, 101489, 104336),
-    ],
-)
-def test_later_seeds_that_once_failed(seed):
-    assert play(seed)[2] == []
-
-
 @pytest.mark.parametrize(
     ("asking", "tries"), [("AskGeneratorSeals", []), ("AskCountersignature", ["before appending"])]
 )
@@ -161,11 +130,3 @@ def test_a_leader_that_is_deposed_as_it_appends_sends_nothing_unless_it_ignores_
     assert findings() == []
     with BUGS["ignore-the-fencing"]():
         assert any("acted on a record that was not committed" in finding for finding in findings())
-
-
-@pytest.mark.parametrize(
-    "bug", [bug for bug in BUGS if bug != "ignore-the-fencing"]
-)  # which is rarely met by chance
-def test_a_planted_bug_is_caught(bug):
-    with BUGS[bug]():
-        assert any(play(seed)[2] for seed in range(300))

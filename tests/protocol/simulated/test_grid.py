@@ -17,7 +17,6 @@ from hushgrid_testbed.check.central import Curves
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.markets import CAP, FLOOR, Market
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.simulator.campaign import play
 from tests.protocol.simulated.support import TUNINGS, cluster_for
 
 HOMES = 20
@@ -175,8 +174,3 @@ def test_the_judge_sees_a_meter_that_is_a_kilowatt_off():
     cluster.setup = dataclasses.replace(cluster.setup, grid=grid)
     (finding,) = audit(cluster)
     assert "interval 2: residual_kw is 10" in finding
-
-
-@pytest.mark.parametrize("seed", [*range(10), 102, 127])  # in the last two, gossip leaves a sign in doubt
-def test_stories_with_every_fault_keep_every_promise(seed):
-    assert play(seed, grid=True)[2] == []

@@ -10,7 +10,6 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import CloseGate, NotePass
 from hushgrid.protocol.timeouts import ONE_HOME_EXTRA_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
-from hushgrid_testbed.simulator import campaign
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import clearing_s, once_at, outcomes, sending_through, steady
@@ -139,7 +138,3 @@ def test_a_host_that_cuts_off_its_homes_in_turn_costs_one_pass(homes):
     assert outcomes(cluster) == [ODD_OUT] * INTERVALS
     assert [record.passes for record in cluster.ledger.records] == [2] * INTERVALS
     assert audit(cluster) == []
-
-
-def test_a_home_whose_whole_cell_has_crashed_is_a_cause_for_a_stale_interval():
-    assert campaign.play(60, cells=True)[2] == []

@@ -1,0 +1,30 @@
+"""The simulator catches each planted bug within a few seeds, and by the finding that it should cause."""
+
+import pytest
+
+from hushgrid_testbed.simulator.campaign import play
+from hushgrid_testbed.simulator.planted import BUGS
+from hushgrid_testbed.simulator.stories import draw_story
+
+# By bug: the most seeds that it may take, from 0 on and with 12 homes, and the words of its finding.
+CAUGHT = {
+    "no-masks": (4, "was not masked in a Shares"),
+    "old-running-sum-wins": (21, "gossip gave way to the tree"),
+    "any-proof-holds": (10, "claimed more than its rating was counted"),
+    "device-trusts-roll-call": (8, "was not masked"),
+    "follows-a-fork": (8, "acted on a forged record"),
+    "no-countersignature-needed": (8, "acted on a forged record"),
+    "sets-may-grow": (8, "a set has a home that an earlier one lacked"),
+    "wrong-fill": (4, "a setpoint is not the one that the record and the saved bid give"),
+    "deliver-before-appending": (4, "acted on a record that was not committed"),
+    "answer-before-saving": (8, "promise 3"),
+    "drop-a-correction": (8, "a pass failed its certificate"),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(bug):
+    seeds, words = CAUGHT[bug]
+    with BUGS[bug]():
+        findings = (finding for seed in range(seeds) for finding in play(draw_story(seed, homes=12)).findings)
+        assert any(words in finding for finding in findings)

@@ -1,0 +1,123 @@
+"""Drawn stories keep every promise, and their faults really strike."""
+
+import dataclasses
+import subprocess
+import sys
+
+import pytest
+
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.faults.misdeeds import MISDEEDS
+from hushgrid_testbed.simulator.campaign import Telling, play
+from hushgrid_testbed.simulator.cheats import CHEATS
+from hushgrid_testbed.simulator.stories import draw_story
+from tests.findings.simulated import LEADER, play_until
+from tests.testbed.simulator.support import story_of_a_street
+
+AT_A_HOST = (
+    "kill",
+    "cut_power",
+    "black_out",
+    "pause",
+    "partition",
+    "jump_clock",
+    "wipe",
+    "roll_back",
+    "damage_disk",
+    "fill_disk",
+)
+AT_A_SERVER = (
+    "lose_quorum",
+    "expire_lease",
+    "lose_answers",
+    "isolate",
+    "roll_back_ledger",
+    "wipe_log",
+    "roll_back_log",
+    "lose_log_quorum",
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "flags"),
+    [
+        *((seed, "") for seed in range(30)),
+        *((seed, "--cells") for seed in range(30, 45)),
+        *((seed, "--grid") for seed in range(45, 60)),
+    ],
+)
+def test_every_promise_is_kept(seed, flags):
+    played = play(draw_story(seed, cells=flags == "--cells", grid=flags == "--grid"))
+    assert played.findings == [], f"hushgrid simulate --seed {seed} {flags}"
+    assert played.struck
+
+
+@pytest.mark.parametrize("kind", [*AT_A_HOST, *AT_A_SERVER, "change_directory"])
+def test_each_kind_of_blow_strikes_and_costs_no_promise(kind):
+    telling = Telling(story_of_a_street(newcomers=(14,)), most_blows=0)
+    play_until(telling.cluster, 22.9)  # a gate is about to close
+    strike = getattr(telling.nemesis, kind, telling.change_directory)
+    telling.nemesis.deal(strike, telling.cluster.hosts[5] if kind in AT_A_HOST else LEADER, 4.0)
+    played = telling.play()
+    assert (played.struck, played.findings) == ([kind], [])
+    assert played.cluster.ledger.records[-1].homes == 11 + (kind == "change_directory")
+
+
+@pytest.mark.parametrize("cheat", CHEATS)
+def test_each_cheat_is_tried_and_gains_nothing(cheat):
+    played = play(story_of_a_street(cheat=cheat), most_blows=0)
+    assert (played.struck, played.findings) == ([cheat], [])
+
+
+def test_each_fault_that_lasts_is_seen_to_strike():
+    shares = (
+        "agent_churn",
+        "host_churn",
+        "loss",
+        "duplicate",
+        "reorder",
+        "control_loss",
+        "control_duplicate",
+        "late",
+    )
+    faults = Faults(slow_hosts=1, slow_delay_ms=100, late_ms=100, **dict.fromkeys(shares, 0.03))
+    story = story_of_a_street(misbehaving={9: MISDEEDS[0]}, liars=(4,), lie_kw=1e4, echoes=0.1)
+    played = play(
+        dataclasses.replace(story, setup=dataclasses.replace(story.setup, faults=faults)), most_blows=0
+    )
+    assert set(played.struck) == {*shares, "slow_hosts", "echoes", MISDEEDS[0], "lie"}
+    assert played.findings == []
+
+
+SLACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a proof has some slack")
+
+
+@pytest.mark.parametrize(
+    "times_its_rating",
+    [*(pytest.param(times, marks=SLACK) for times in (1.01, 1.5)), 2, -2],
+)
+def test_a_home_that_claims_more_than_its_rating_is_left_out_and_named(times_its_rating):
+    """It is rated 100 kW."""
+    story = story_of_a_street(liars=(4,), lie_kw=times_its_rating * 100 + 2)
+    played = play(story, most_blows=0)
+    if played.struck != ["lie"]:
+        raise RuntimeError("it did not lie")
+    assert played.findings == []
+    assert all(record.left_out.tolist() == [4] for record in played.cluster.ledger.records)
+
+
+def test_a_clearing_that_takes_too_long_is_a_finding():
+    story = story_of_a_street(severity="mild")
+    slow = dataclasses.replace(story.setup, faults=Faults(delay_ms=150))
+    findings = play(dataclasses.replace(story, setup=slow), most_blows=0).findings
+    assert findings and all("and 1 s are allowed" in finding for finding in findings)
+
+
+def test_the_command_tells_a_story_and_fails_on_a_planted_bug():
+    command = [sys.executable, "-m", "hushgrid.cli", "simulate", "--seed", "1", "--homes", "12"]
+    honest, planted = (
+        subprocess.run([*command, *more], capture_output=True, text=True, check=False)
+        for more in ([], ["--plant", "no-masks"])
+    )
+    assert (honest.returncode, honest.stdout.splitlines()[-1]) == (0, "every promise was kept")
+    assert planted.returncode == 1 and "was not masked" in planted.stdout
