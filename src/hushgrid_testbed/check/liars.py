@@ -31,7 +31,10 @@ class Liars:
                 self._lying[interval] += fault.agents
 
     def judge(self, entry: Entry, bids: Bids, taking_part: Flags) -> None:
-        """A liar that had another fault, or whose server had one, may be left out without being named."""
+        """A liar that had another fault, or whose server had one, may be left out without being named.
+
+        Naming follows the commit, and a simulated fault after that counts as the next interval's.
+        """
         interval = entry.interval
         lying, named = np.zeros((2, len(taking_part)), np.bool_)
         lying[self._lying[interval]] = True
@@ -44,7 +47,8 @@ class Liars:
         claimed_kw = true_kw + lie_at(np.array(entry.price), self._lies.lie_kw)
         beyond = lying & (np.abs(claimed_kw) > _SLACK * self._lies.rating_kw())
         self._blame(interval, beyond & taking_part, "a home that claimed more than its rating was counted")
-        if not self._other_faults.may_be_stale(interval):
+        until_delivered = range(interval, min(interval + 2, self._terms.intervals))
+        if not any(map(self._other_faults.may_be_stale, until_delivered)):
             unnamed = beyond & healthy & ~taking_part & ~named & self._terms.enrolled_in(interval)
             self._blame(interval, unnamed, "a home that claimed more than its rating was not named")
 

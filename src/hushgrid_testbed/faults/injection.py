@@ -173,7 +173,7 @@ class _Dice:
 
     def hits_each(self, fault: str, count: int) -> Flags:
         are_hit: Flags = self._draw.random(count) < getattr(self._faults, fault)
-        self._hits[fault] += np.count_nonzero(are_hit)
+        self._hits[fault] += int(np.count_nonzero(are_hit))
         return are_hit
 
 

@@ -96,7 +96,9 @@ class Meter:
         schedule = Schedule(record.interval, record.hash, record.price)
         if at := record.bracket:
             schedule = Schedule(record.interval, record.hash, at.price, (at.price_lo, at.price_hi), at.fill)
-        setpoints = dispatch(bids, schedule, record.left_out, self._last, fleet.limits, _EXPIRE_AFTER)
+        scheduled = record.scheduled  # those that are not enrolled hold, like those that are left out
+        holding = record.left_out if scheduled is None else np.setdiff1d(fleet.agent_numbers, scheduled)
+        setpoints = dispatch(bids, schedule, holding, self._last, fleet.limits, _EXPIRE_AFTER)
         self._last = setpoints.remembering(self._last)
         self._reading_kw = float(self._grid.other_kw[record.interval] + setpoints.setpoint_kw.sum())
         self.interval = record.interval + 1
