@@ -10,6 +10,6 @@ That is the late record's line, cut to the same limits. The judge allows for one
 
 **Tried.** No fix. Either the host saves what it had told for that interval, or the judge reads the holds too. It was not run on real processes.
 
-**Test.** The last in `tests/protocol/simulated/test_excuses.py` scripts that story, and is expected to fail.
+**Test.** The last in `tests/protocol/simulated/test_excuses.py` scripts that story.
 
 **Cost.** `hushgrid check` can fail a run in which no device got a wrong setpoint.

@@ -6,8 +6,8 @@ A seed's story changes with every message of the protocol, so each pin had long 
 | old test | the promise that it guarded | the test that guards it now |
 |---|---|---|
 | `test_thin_passes`: seed 7001871 | The judge takes the last home of a cell as a cause for a stale interval, though it still has an excuse | `excuses`: `back_before_the_gate_can_be_the_cause`, and `still_down_cannot`, both moved there |
-| seed 8110042 | A host that started by a wrong clock is excused at a gate with no leader | `excuses`: `excused_only_with_no_leader`, moved |
-| seed 8180079 | Such a host, at a gate while the ledger is away, costs nothing else | `excuses`: `misses_a_gate_while_the_ledger_is_away`. The strict xfail for its own place moved with it |
+| seed 8110042 | A host that started by a wrong clock is excused at a gate with no leader | `excuses`: `needs_no_excuse_even_with_no_leader`. Such a host now takes part, so the excuse is gone |
+| seed 8180079 | Such a host, at a gate while the ledger is away, costs nothing else | `excuses`: `nor_if_the_ledger_is_away_for_two_gates`, which was a strict xfail |
 | seed 503534 | A large misbehaving host's neighbours are not left out with it | `lost_neighbours`: `large_host_that_cuts_itself_off`. It passes with a third of the homes on that host, and is a strict xfail with half. It does not fail when the old cure is taken out |
 | seed 501832 | A false copy of a crashed home's input does not cost its host | `lost_neighbours`: `false_copy_of_a_crashed_homes_input` |
 | seeds 200991, 303706, 306367 | A home that loses its few edges pass after pass takes part | `lost_neighbours`: `few_edges_that_loses_them_pass_after_pass`. The copies of secret messages are still in `test_thin_passes` |
@@ -22,6 +22,6 @@ A seed's story changes with every message of the protocol, so each pin had long 
 | `test_slow_hosts`: seed 60 | A home whose whole cell has crashed is a cause for a stale interval | `excuses`: `back_before_the_gate_can_be_the_cause` |
 | `test_n500_to_n502`: three seeds | A concentrator's jumping clock, late orders, and a cell's last two homes | The two scripts that stay in that file. The third moved to `lost_neighbours`, with its fleet written out |
 | `test_n115`: seed 98 | A home without neighbours gets its pass, though one was just repeated for slow hosts | The same test, scripted |
-| `test_n680`: seed 9300749 | The judge does not blame a generator's right hold (strict xfail) | The last of `excuses`. It gives the seed's very finding at 2374d0c |
+| `test_n680`: seed 9300749 | The judge does not blame a generator's right hold | The last of `excuses`. It gives the seed's very finding at 2374d0c, and passes now |
 | `test_h7_h8`: seed 701583 | A wait that no liar caused costs nobody a place | Its journal page says that the seed had already stopped drawing that. `withholds_its_last_rounds` stays, and so does `test_slow_hosts` |
 | `test_s16`: seed 3199 | A healthy home with few edges is not taken for one that cuts itself off | `lost_neighbours`: `few_edges_that_loses_them_pass_after_pass` |

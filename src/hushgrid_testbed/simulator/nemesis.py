@@ -62,7 +62,6 @@ class Nemesis:
         self._more = more
         self._open: list[tuple[dict[str, Any], float]] = []
         self._snapshots = {peer: dict(disk.entries) for peer, disk in cluster.disks.items()}
-        self._clock_set_at = 0.0
         self._steps: Counter[tuple[int, str, str]] = Counter()
         self._step: tuple[Peer, str] | None = None
         """The one at which a blow is being drawn."""
@@ -155,7 +154,6 @@ class Nemesis:
             return None
         self._excuse([], "clock_jump", seconds)
         offsets[peer] = by_s or self._draw.choice([-3600, -30, 30, 3600])  # type: ignore[assignment]
-        self._clock_set_at = self._cluster.network.now + seconds
         self._cluster.network.after(seconds, offsets.clear)
         if peer.role == "host":
             self._excuse_a_jump(peer)
@@ -298,10 +296,6 @@ class Nemesis:
         if kind in _STOP_A_HOST and any(peer.role == "host" for peer in peers):
             # One that is down at a gate has no bid for it, even if the ledger is still at an earlier one.
             until = max(until, cluster.setup.timetable.interval_at(over_at) or 0)
-            if over_at < EPOCH + self._clock_set_at:
-                for peer in peers:
-                    if peer.role == "host" and cluster.clock_offsets_s[peer]:
-                        self._excuse_a_start_by_a_wrong_clock(peer)
         if any(peer.role == "concentrator" for peer in peers):
             self._excuse([], kind, seconds)
             peers = [host for host in cluster.hosts if cluster.setup.fleet.cell_of(host.number)]
@@ -320,24 +314,3 @@ class Nemesis:
         interval = cluster.interval if by_the_clock is None else max(0, by_the_clock)
         agents = cluster.setup.fleet.agents_of(host.number).tolist()
         cluster.notes.append({"interval": interval, "kind": "clock_jump", "agents": agents})
-
-    def _excuse_a_start_by_a_wrong_clock(self, host: Peer) -> None:
-        """It goes by that clock until a leader confirms the new one, and misses a gate before that."""
-        cluster, timetable = self._cluster, self._cluster.setup.timetable
-        interval = (timetable.interval_at(EPOCH + self._clock_set_at) or 0) + 1
-        gate_s = (timetable.gate_at(interval) or math.inf) - EPOCH
-
-        def watch_from(moment_s: float) -> None:
-            def look() -> None:
-                if not cluster.network.processes.keys().isdisjoint(cluster.coordinators):
-                    return
-                if moment_s < gate_s:
-                    watch_from(min(moment_s + 1, gate_s))
-                else:
-                    agents = cluster.setup.fleet.agents_of(host.number).tolist()
-                    cluster.notes.append({"interval": interval, "kind": "wrong_clock", "agents": agents})
-
-            cluster.network.after(moment_s - cluster.network.now, look)
-
-        if gate_s < self._clock_set_at + AFTERMATH_S:
-            watch_from(min(self._clock_set_at + 1, gate_s))

@@ -48,8 +48,9 @@ def _answer_before_saving() -> Iterator[None]:
     note, follow = Bidding.note, Store.follow
     unsaved: WeakKeyDictionary[Bidding, tuple[Any, ...]] = WeakKeyDictionary()
 
-    def put_off(bidding: Bidding, *arguments: Any) -> None:
+    def put_off(bidding: Bidding, *arguments: Any) -> bool:
         unsaved[bidding] = arguments
+        return True
 
     def saving_first(store: Store, *arguments: Any, **more: Any) -> None:
         if store._bidding in unsaved:

@@ -26,7 +26,11 @@ def struck(nemesis):
 
 def start_by_a_wrong_clock(nemesis, host, down_s):
     """Its clock is set right 14 s later."""
-    nemesis.jump_clock(host, 14.0, by_s=-30)
+
+    def jump_clock(peer, seconds):
+        return nemesis.jump_clock(peer, seconds, by_s=-30)
+
+    nemesis.deal(jump_clock, host, 14.0)
     nemesis.deal(nemesis.kill, host, down_s)
 
 
@@ -52,8 +56,8 @@ def test_a_host_that_is_down_at_a_gate_is_excused_although_the_ledger_is_behind(
     assert (outcomes(cluster)[2], audit(cluster)) == (("fresh", {3}), [])
 
 
-@pytest.mark.parametrize(("leader_dies_at", "has_a_leader"), [(None, True), (40, True), (23, False)])
-def test_a_host_that_started_by_a_wrong_clock_is_excused_only_with_no_leader(leader_dies_at, has_a_leader):
+@pytest.mark.parametrize("leader_dies_at", [None, 40, 23])
+def test_a_host_that_started_by_a_wrong_clock_needs_no_excuse_even_with_no_leader(leader_dies_at):
     """Its clock is set at 37 s."""
     cluster, nemesis, host = under_a_nemesis(3)
     play_until(cluster, 23)
@@ -62,36 +66,17 @@ def test_a_host_that_started_by_a_wrong_clock_is_excused_only_with_no_leader(lea
         play_until(cluster, leader_dies_at)
         nemesis.deal(nemesis.kill, LEADER, 48.0 - leader_dies_at)
     cluster.run()
-    assert struck(nemesis) == ["kill"] * (1 + bool(leader_dies_at))
-    left_out = set() if has_a_leader else {3}
-    assert (outcomes(cluster)[1:], audit(cluster)) == ([("fresh", left_out), ("fresh", set())], [])
-    assert any(note["kind"] == "wrong_clock" for note in cluster.notes) != has_a_leader
+    assert struck(nemesis) == ["jump_clock", *["kill"] * (1 + bool(leader_dies_at))]
+    assert (outcomes(cluster)[1:], audit(cluster)) == ([("fresh", set())] * 2, [])
 
 
-def such_a_host_while_the_ledger_is_away():
-    """The ledger is back at 95 s, so nobody leads at two gates."""
+def test_nor_if_the_ledger_is_away_for_two_gates():
     cluster, nemesis, host = under_a_nemesis(4)
     play_until(cluster, 23)
     nemesis.deal(nemesis.lose_quorum, LEADER, 72.0)
     start_by_a_wrong_clock(nemesis, host, 9.0)
     cluster.run()
-    if struck(nemesis) != ["lose_quorum", "kill"]:
-        raise RuntimeError("a fault did not strike")
-    return cluster
-
-
-def test_such_a_host_that_misses_a_gate_while_the_ledger_is_away_costs_nothing_else():
-    cluster = such_a_host_while_the_ledger_is_away()
-    assert outcomes(cluster)[2] in [("fresh", set()), ("fresh", {3})] and outcomes(cluster)[3] == (
-        "fresh",
-        set(),
-    )
-    assert all(finding.startswith("promise 5 (participation), interval 2") for finding in audit(cluster))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N250: no leader tells it the time")
-def test_a_host_that_started_by_a_wrong_clock_takes_part_when_the_ledger_is_back():
-    cluster = such_a_host_while_the_ledger_is_away()
+    assert struck(nemesis) == ["lose_quorum", "jump_clock", "kill"]
     assert (outcomes(cluster)[2:], audit(cluster)) == ([("fresh", set())] * 2, [])
 
 
@@ -132,11 +117,10 @@ def test_one_that_is_still_down_cannot(monkeypatch):
     assert any("interval 2" in finding and "no fault to explain it" in finding for finding in audit(cluster))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N680: the saved row is not the hold")
 def test_a_generator_that_keeps_its_hold_after_late_records_is_not_blamed():
     """It is told -1,140 kW. Record 1, which gives it none, comes three intervals late.
 
-    Meanwhile its limits fall to between -8 and -2 kW. It holds -8, and its journal says -2.
+    Meanwhile its limits fall to between -8 and -2 kW. It holds -8, and its journal must say so.
     """
 
     def rows(load_kw, *limits_kw):
@@ -159,6 +143,4 @@ def test_a_generator_that_keeps_its_hold_after_late_records_is_not_blamed():
 
     once_at(cluster, "before appending", 1, pause)
     cluster.run()
-    if struck(nemesis) != ["pause"]:
-        raise RuntimeError("the fault did not strike")
-    assert audit(cluster) == []
+    assert (struck(nemesis), audit(cluster)) == (["pause"], [])
