@@ -18,7 +18,7 @@ A seed's story changes with every message of the protocol, so each pin had long 
 | `test_crashes`: 19 `seeds_that_once_failed`, and 33 `later_seeds` | No story breaks a promise. Most causes were in passes that have since been replaced, and no record says which seed had which | `stories`: `every_promise_is_kept`, on 60 stories that are judged by more rules. None of these was scripted |
 | `test_crashes`, `test_cells`, `test_grid`: the first 40, 20 and 10 seeds. `test_rated_stories` | The same | The same. Stories that run back to back are no longer drawn; scripted tests still run so |
 | `test_grid`: seeds 102 and 127 | Gossip that leaves a sign in doubt turns to the sum | `test_repair`: `gossip_turns_to_the_sum_only_when_in_doubt`, which has no grid connection |
-| `test_crashes`: `a_planted_bug_is_caught`, within 300 seeds | The simulator can fail | `tests/testbed/simulator/test_planted.py`, within 4 to 21 seeds, for those bugs and eight more |
+| `test_crashes`: `a_planted_bug_is_caught`, within 300 seeds | The simulator can fail | `tests/testbed/simulator/test_planted.py`, within 4 to 21 seeds, for those bugs and eight more. `answer-before-saving` is scripted: as it was planted, it refused every pass |
 | `test_slow_hosts`: seed 60 | A home whose whole cell has crashed is a cause for a stale interval | `excuses`: `back_before_the_gate_can_be_the_cause` |
 | `test_n500_to_n502`: three seeds | A concentrator's jumping clock, late orders, and a cell's last two homes | The two scripts that stay in that file. The third moved to `lost_neighbours`, with its fleet written out |
 | `test_n115`: seed 98 | A home without neighbours gets its pass, though one was just repeated for slow hosts | The same test, scripted |
