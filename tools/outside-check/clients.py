@@ -84,6 +84,25 @@ class Clients:
     def _hear(self, _, __, message):
         self.newest[message.topic] = message.payload
         self.history["mqtt"].append((now(), message.topic, message.payload))
+        name = message.topic.split("/")[1]
+        is_plain = all(house.host.name != name for house in self.rig.equipment)
+        if is_plain and message.topic.endswith(("solar/setpoint", "battery/setpoint")):
+            self._send_readings(name, self._powers(name))
+
+    def _powers(self, name):
+        """A plain home's solar and battery do as they were last told, and solar has 2 kW of sun."""
+        solar_kw, battery_kw = (
+            json.loads(self.newest.get(f"hushgrid/{name}/{device}/setpoint") or "{}").get("setpoint_kw")
+            for device in ("solar", "battery")
+        )
+        return {
+            "solar/power_kw": -2 if solar_kw is None else max(solar_kw, -2),
+            "battery/power_kw": battery_kw or 0,
+        }
+
+    def _send_readings(self, name, readings):
+        for topic, value in readings.items():
+            self.mqtt.publish(f"hushgrid/{name}/{topic}", str(value))
 
     def _feed_bids(self):
         """A `window` file holds the intervals around this one, `next` only the coming gate's, and
@@ -102,13 +121,10 @@ class Clients:
                 elif host.real and (fed.get(host) != n or repeat):
                     readings = {
                         "base/power_kw": meter(host.i, n),
-                        "solar/power_kw": -1,
                         "solar/available_kw": 2,
-                        "battery/power_kw": 0,
                         "battery/soc_percent": 60,
                     }
-                    for topic, value in readings.items():
-                        self.mqtt.publish(f"hushgrid/{host.name}/{topic}", str(value))
+                    self._send_readings(host.name, readings | self._powers(host.name))
                 elif fed.get(host) != n:
                     window = (
                         range(max(0, n - 3 - int(rig.deadline / rig.period)), n + 2)

@@ -138,5 +138,7 @@ def upgrade_behind(rig):
         time.sleep(4 * rig.period)
         problems = str(rig.clients.problems())
         rig.expect("D25", "restore" in problems, f"it waits, and says what to do: {problems}")
+        stop(rig.C)
         rig.hushgrid("ledger", "restore", backup, "--into", leader.config)
+        start(rig.C)
     stored.expect_whole()
