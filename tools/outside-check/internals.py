@@ -12,6 +12,7 @@ import numpy as np
 
 # etcd keys.
 RECORDS, RECORDS_END = "/hushgrid/records/", "/hushgrid/records0"
+EVERYTHING, HEAD = ("/hushgrid/", "/hushgrid0"), "/hushgrid/head"
 AUDIT_PAGE = "/hushgrid/audit/pages/%012d"
 
 

@@ -22,6 +22,7 @@ def play(repo, out, name, seed):
     """One lane, inside its own network, mount and pid namespaces."""
     import boot_lanes  # noqa: F401
     import check
+    import fork_lanes  # noqa: F401
     import lanes
     import open_lanes  # noqa: F401 (it, and the files that it imports, add theirs to lanes.LANES)
     import played_lanes

@@ -10,7 +10,8 @@ from lanes import SMALL, lane, new_key, newest_record
 from misuse_lanes import export
 from rig import now
 
-CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60, "wholesale_price": 70}
+CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60}
+CONNECTION |= {"wholesale_price": 70, "peak_price": 80, "export_spread": 15}
 
 
 def audit_pages(rig):
@@ -121,7 +122,7 @@ for moment in ("opened", "append"):
     lane("D10 D25", name=f"upgrade_{moment}", old=True, **SMALL)(lambda rig, when=moment: midway(rig, when))
 
 
-@lane("D10 D14 D25", old=True, **SMALL | {"real": 0})
+@lane("D10 D25", old=True, **SMALL | {"real": 0})
 def upgrade_behind(rig):
     """The ledger is put back as it is upgraded. Only the backup has the rest, so the leader must wait."""
     leader = rig.C[0]

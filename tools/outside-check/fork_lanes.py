@@ -1,0 +1,137 @@
+"""Lanes that try to fork the ledger: two live leaders on copied stores, old machines, a thief in etcd."""
+
+import shutil
+import time
+
+import faults
+import internals
+from clients import b64
+from faults import case, kill, start, strike
+from lanes import SMALL, lane, newest_record, still_in_the_ledger
+from misuse_lanes import export
+from rig import Node, now, sh
+
+ON_ETCD = {"auditors": 1, "brokers": 1, "real": 1}
+WAITS = "serves another coordinator"
+
+
+def copy_of(rig, node, name, ip):
+    """A second machine, with all that this one's disk holds."""
+    source = rig.out / "disks" / f"copy-{name}"
+    sh("cp", "-a", "--sparse=always", node.dir, source)
+    return Node(rig, name, ip, node.args[:-1], source, node.config.name)
+
+
+def second_cluster(rig, stray):
+    """From now on the members' addresses lead this coordinator to copies of them. Returns the way back."""
+    sh("sh", "-ec", "ip link add br1 type bridge; ip link set br1 up")
+    faults.freeze(rig.M)
+    copies = []
+    for member in rig.M:
+        copies.append(copy := copy_of(rig, member, f"x{member.name[1:]}", member.ip))
+        sh("ip", "link", "set", f"v{copy.name}", "master", "br1")
+    for member in rig.M:
+        member.wake()
+    own = f"ip -n {stray.name}"
+    routes = "".join(f"; {own} route add {member.ip}/32 dev eth1 src {stray.ip}" for member in rig.M)
+    wiring = f"ip link add name stray type veth peer name eth1 netns {stray.name}; {own} link set eth1 up"
+    sh("sh", "-ec", f"{wiring}; ip link set stray master br1 up{routes}")
+    start(copies)
+    return lambda: (kill(copies), sh("ip", "link", "del", "stray"))
+
+
+@lane("D10 D11 D14", **ON_ETCD)
+def two_stores(rig):
+    """One coordinator leads a copy of the ledger's cluster. The term goes to and fro, in mid-commit."""
+    stray = next(c for c in rig.C[1:] if c is not rig.leader)
+    others = [c for c in rig.C if c is not stray]
+    rig.at_gate(2)
+    with case(rig, "a coordinator leads a copied store", free="D11"):
+        kill([stray])
+        remove_the_copy = second_cluster(rig, stray)
+        stray.start()
+        time.sleep(3 * rig.period)
+        rig.expect("D14", stray.said(WAITS), "the second leader waits, and says why")
+    parted = faults.begin(rig, "(either store may be behind)", free="D11", lost_ledger=True)
+    for kind, nodes, when in (
+        ("kill", others, "append"),
+        ("pause", [stray], "append"),
+        ("cut", others, "opened"),
+        ("kill", [stray], "sent"),
+        ("pause", others, "append"),
+    ):
+        with case(rig, f"{kind} {' '.join(n.name for n in nodes)}", nodes, kind, when, 60):
+            mend = strike(rig, kind, nodes, peers=rig.A)
+            time.sleep(1.3 * rig.period)
+            mend()
+    with case(rig, "the auditor boots between two leaders", rig.A, "power cut", "sent", 60):
+        strike(rig, "power cut", rig.A)()
+    acted_on = newest_record(rig)
+    with case(rig, "the copy is removed", [stray], "kill"):
+        kill([stray])
+        remove_the_copy()
+        stray.start()
+    parted.update(healed=now(), over=now())
+    writers = {r["coordinator"] for r in export(rig, rig.C[0].config)}
+    rig.expect("D14", {rig.C.index(stray)} < writers, f"both stores' records are in the ledger: {writers}")
+    still_in_the_ledger(rig, acted_on, "two stores")
+
+
+@lane("D10 D14", **SMALL)
+def twin(rig):
+    """A copy of the only coordinator, with its key and its SQLite ledger, runs beside it."""
+    original = rig.C[0]
+    rig.at_gate(3)
+    original.pause()
+    copy = copy_of(rig, original, "c1", "10.99.0.11")
+    original.wake()
+    with case(rig, "a copy of the coordinator runs beside it", [original], lost_ledger=True):
+        began = now()
+        copy.start()
+        time.sleep(5 * rig.period)
+        rig.note("beside the copy:", rig.trace(began))
+        kill([copy])
+    still_in_the_ledger(rig, newest_record(rig), "a twin")
+
+
+@lane("D10 D14", **SMALL)
+def moved_back(rig):
+    """The coordinator and the auditor run elsewhere for a while, and then on machines that never booted."""
+    moved, note = [*rig.C, *rig.A], rig.out / "note"
+    rig.at_gate(4)
+    for node in moved:
+        faults.snapshot(node)
+    sh("cp", "-a", rig.A[0].memory, note)
+    time.sleep(2 * rig.period)
+    acted_on = newest_record(rig)
+    with case(rig, "both move back", moved, "rollback"):
+        mend = strike(rig, "rollback", moved)
+        shutil.rmtree(rig.A[0].memory)
+        sh("cp", "-a", note, rig.A[0].memory)
+        mend()
+    still_in_the_ledger(rig, acted_on, "the auditor remembered only its old log")
+
+
+@lane("D10 D14", **ON_ETCD)
+def etcd_thief(rig):
+    """A writer in etcd takes the newest records back out, and then deletes everything."""
+
+    def call(path, body):
+        return rig.clients.call(rig.clients.dial(rig.M[0], 5), path, body)
+
+    def deletion(first, end):
+        return {"request_delete_range": {"key": b64(first), "range_end": b64(end)}}
+
+    for when in ("sent", "opened"):
+        n = newest_record(rig)["interval"]
+        head = call("kv/range", {"key": b64(internals.HEAD)})["kvs"][0]
+        time.sleep(2 * rig.period)
+        put_back = [
+            deletion(internals.record_key(n + 1), internals.RECORDS_END),
+            {"request_put": {"key": head["key"], "value": head["value"]}},
+        ]
+        for what, steps in (("the newest records", put_back), ("all", [deletion(*internals.EVERYTHING)])):
+            acted_on = newest_record(rig)
+            with case(rig, f"a thief deletes {what}", when=when, limit_s=60, lost_ledger=True):
+                call("kv/txn", {"success": steps})
+            still_in_the_ledger(rig, acted_on, f"a thief deleted {what}")
