@@ -1,5 +1,7 @@
 """A ledger that has lost records gets them back, and a new leader writes none until it knows that it has."""
 
+import copy
+
 import pytest
 from msgspec.structs import replace
 
@@ -380,8 +382,8 @@ def test_a_record_that_a_thief_has_put_in_the_store_is_not_built_on_and_reaches_
     story = Story()
     story.play_to(2.9)
     forged = story.forgery(price=5000.0)
-    unsigned = {"coordinator": None, "signature": None} if version == 5 else {}
-    story.ledger.records.append(replace(forged, version=version, **unsigned))
+    unsigned = {"coordinator": None, "signature": None, "packed_leaves": b"", "lists_root": None}
+    story.ledger.records.append(replace(forged, version=5, **unsigned) if version == 5 else forged)
     story.restart_the_leader()
     if auditor_boots:
         story.put_the_log_back(3)
@@ -390,4 +392,22 @@ def test_a_record_that_a_thief_has_put_in_the_store_is_not_built_on_and_reaches_
     assert "lacks the auditor's signature" in story.problem
     assert all(act.setpoints.price != 5000.0 for act in story.cluster.acts)
     story.put_back(1)
+    story.assert_one_chain_that_clears()
+
+
+@in_any_layout
+@pytest.mark.parametrize("ledger_is_ahead", [False, True])
+def test_a_market_that_moves_back_to_machines_that_never_booted_gets_its_records_from_hosts(
+    layout, ledger_is_ahead
+):
+    """The auditor's old machine remembers no more than its old log, so it vouches for that."""
+    story = Story(layout)
+    story.play_to(1.5)
+    cluster = story.cluster
+    notes, ends = copy.deepcopy(cluster._notes_of), list(cluster.audit_log.ends)
+    story.play_to(3.5)
+    story.put_back(2 + ledger_is_ahead)
+    story.put_the_log_back(2)
+    cluster._notes_of.update(notes)
+    cluster.audit_log.ends = ends
     story.assert_one_chain_that_clears()

@@ -10,6 +10,8 @@
 Each function gives the `ChainEnd` that must be in the log before the answer is sent, or raises `Refused`.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from hushgrid.market.timetable import Timetable
@@ -17,6 +19,7 @@ from hushgrid.protocol.auditor.log import ChainEnd, Newest
 from hushgrid.protocol.auditor.rules import Refused
 from hushgrid.protocol.messages import AskTerm
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import Proof
 
 
 def in_doubt(logged: ChainEnd, noted: ChainEnd) -> ChainEnd:
@@ -40,12 +43,17 @@ def with_term(end: ChainEnd, coordinator: int, request: AskTerm, is_free: bool, 
     return replace(end, term=max(end.term + 1, int(now)), holder=coordinator, asked_with=request.nonce)
 
 
-def with_head(end: ChainEnd, shown: Record, is_genuine: bool) -> ChainEnd:
-    """Rule 3. A record of an earlier release has no such proof, so it is taken only until this one signs."""
-    head = end.record
-    is_from_before = shown.coordinator is None and (head is None or head.coordinator is None)
-    is_later = shown.interval >= end.next_interval
-    return replace(end, head=shown.header) if is_later and (is_genuine or is_from_before) else end
+def with_head(end: ChainEnd, shown: Record, proof_of: Callable[[Record], Proof], is_due: bool) -> ChainEnd:
+    """Rules 3 and 4. `is_due` says that the record's gate has closed.
+
+    One that is less than genuine may be forged. So it is taken only where it can be true: the log is in
+    doubt, and its own head has no better proof.
+    """
+    if shown.interval < end.next_interval:
+        return end
+    proof, needed = proof_of(shown), proof_of(end.record) if end.record else Proof.EARLIER_RELEASE
+    may_be_true = is_due and not end.is_whole and proof >= max(needed, Proof.EARLIER_RELEASE)
+    return replace(end, head=shown.header, is_whole=False) if proof is Proof.GENUINE or may_be_true else end
 
 
 def with_record(end: ChainEnd, record: Record) -> ChainEnd:

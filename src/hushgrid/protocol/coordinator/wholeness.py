@@ -4,13 +4,13 @@ A ledger that was put back to an old copy looks like any other, and a second rec
 undone. So a leader first restores all that it can (see `ledger_check`), and then goes by these rules.
 
 1. The ledger ends with the auditor's newest record. Nothing overrides this.
-2. If the auditor vouches for its log, that settles it.
-3. Otherwise no host may show a genuine later record, and hosts with most of the agents must hold nothing
-   newer. A host that says it does, and can't show it, counts as silent. So does one on another chain, and so
-   do agents that the ledger counts and the directory lacks. Hosts that it lacks get a moment to call.
+2. No host in reach shows a genuine later record, as one may if the auditor has run on another machine.
+3. Unless the auditor vouches for its log, hosts with most of the agents must hold nothing newer. A host that
+   says it does, and can't show it, counts as silent. So does one on another chain, and so do agents that the
+   ledger counts and the directory lacks. Hosts that it lacks get a moment to call.
 4. An empty ledger beside an empty log starts only within a day of the first gate.
 
-The operator's override ends the wait of rules 3 and 4.
+The operator's override ends the wait of rules 2 to 4.
 """
 
 from dataclasses import dataclass
@@ -65,11 +65,13 @@ def objection(evidence: Evidence) -> Objection | None:
         return "unsigned_head"
     if evidence.auditors_head_hash != evidence.head_hash:
         return "auditor_differs"
-    if evidence.auditor_vouches or evidence.is_overridden:
+    if evidence.is_overridden:
         return None
     hosts = evidence.hosts
     if hosts.shows_a_later_record:
         return "hosts_are_ahead"
+    if evidence.auditor_vouches:
+        return None
     if hosts.has_unlisted_host:
         return "unlisted_host"
     if evidence.hosts_may_yet_call:

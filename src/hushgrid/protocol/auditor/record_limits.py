@@ -1,0 +1,54 @@
+"""The limits of any record that the auditor signs.
+
+A record can't be withdrawn. So the thief of a coordinator's key must not get one signed that a store, a host
+or a later leader can't work with. No honest record is near these limits.
+"""
+
+import msgspec
+
+from hushgrid.fleet.directory import MAX_AGENTS
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.controls import MOST_CHANGES, Controls
+from hushgrid.protocol.auditor.rules import Refused
+from hushgrid.protocol.merkle import MAX_LEAVES
+from hushgrid.protocol.messages import HELLO_RECORDS_BYTES
+from hushgrid.protocol.record import Record
+
+_BYTES_A_GENERATOR = 14
+_LARGEST_FIGURE = 1e11
+"""As a time, that is still a date with a year of four digits."""
+_LARGEST_COUNT = 2**31 - 1
+_CENTURY_S = 100 * 365 * 86400
+
+
+def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) -> None:
+    generators = int(fleet.generator.sum())
+    named = list(record.generators) if record.status == "fresh" else []
+    if record.lists is None or len(record.lists.division.starts) > MAX_LEAVES:
+        raise Refused("malformed")
+    if (
+        max(record.lists.end - 1, *named, -1) >= fleet.agents
+        or record.homes_enrolled > fleet.agents - generators
+    ):
+        raise Refused("other_directory")
+    figures = [each for each in msgspec.structs.astuple(record) if isinstance(each, float)]
+    counts = record.passes, record.rounds, record.homes, record.homes_enrolled, *named
+    if not (
+        len(record.body) <= HELLO_RECORDS_BYTES + fleet.agents + _BYTES_A_GENERATOR * generators
+        and all(abs(each) <= _LARGEST_FIGURE for each in (*figures, *record.generators.values()))
+        and all(0 <= each <= _LARGEST_COUNT for each in counts)
+        and _can_be_changed_again(record.controls, last.controls if last else None, now)
+    ):
+        raise Refused("malformed")
+
+
+def _can_be_changed_again(controls: Controls | None, last: Controls | None, now: float) -> bool:
+    """The next change needs a higher number and a later time. So their limits move on with the last."""
+    if controls is None or controls == last:
+        return True
+    highest = (last.number if last else 0) + MOST_CHANGES
+    latest = max(now + _CENTURY_S, last.changes[-1].at + 1 if last else 0)
+    are_agents = all(0 <= agent < MAX_AGENTS for agent in controls.generators_out)
+    return are_agents and all(
+        0 <= each.number <= highest and 0 <= each.at <= latest for each in controls.changes
+    )
