@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from tests.devices.homes import envelope
+from tests.devices.homes import AGENT, envelope
 from tests.devices.simulated_home import (
     CHEAP,
     DEAR,
@@ -103,6 +103,17 @@ def test_a_car_that_is_left_to_itself_still_keeps_the_fuse(why, behind_meter):
     home.load_kw = 1
     home.run(None, 4)
     assert port.command is None and home.devices["car"].power_kw == pytest.approx(11.04)
+
+
+def test_its_limit_does_not_lapse_while_the_next_record_is_awaited():
+    home = SimulatedHome(terms=envelope(5.0), car=charger())
+    home.ports["car"].paused, home.ports["base"].fault = True, "broken"
+    home.run(DEAR)
+    home.household.bids(1, AGENT)
+    home.now += 15
+    home.household.tick()
+    command, left_s = home.ports["car"].command_and_left_s()
+    assert (command.setpoint_kw, left_s) == pytest.approx((5, 45))
 
 
 def test_two_such_cars_share_it_and_are_let_go_when_the_agent_stops():

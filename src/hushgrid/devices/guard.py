@@ -29,14 +29,17 @@ class Steering(NamedTuple):
     power_kw: float
     spare_kw: float = 0.0
     """How much further it could go without passing a limit: solar by giving, and any other by drawing."""
-    is_cut: bool = False
-    """To keep a limit, or to let an inverter see its sun."""
+    cut_kw: float = 0.0
+    """How far that is from its wanted power, to keep a limit or to let an inverter see its sun."""
+
+    @property
+    def is_cut(self) -> bool:
+        return self.cut_kw > SAME_KW
 
     def is_much_like(self, last: "Steering") -> bool:
         """A cut that is a little looser is not worth a command, since a meter's noise would bring many."""
-        is_looser = self.is_cut and 0 <= abs(self.power_kw) - abs(last.power_kw) < _METER_NOISE_KW
-        is_near = abs(self.power_kw - last.power_kw) < (_METER_NOISE_KW if is_looser else SAME_KW)
-        return is_near and self.is_cut == last.is_cut
+        slack_kw = _METER_NOISE_KW if SAME_KW < self.cut_kw < last.cut_kw else SAME_KW
+        return abs(self.power_kw - last.power_kw) < slack_kw and self.is_cut == last.is_cut
 
 
 SunRoom = Callable[[Appliance, Solar], float]
@@ -84,8 +87,7 @@ class Guard:
             spare_kw = left.import_kw
             if isinstance(model := device.port.model, Solar):
                 spare_kw = min(left.export_kw, sun_room_kw(device, model) + sum(powers_kw)) / panels
-            is_cut = abs(power_kw - wanted_kw[device]) > SAME_KW
-            steerings[device] = Steering(power_kw, max(0.0, spare_kw), is_cut)
+            steerings[device] = Steering(power_kw, max(0.0, spare_kw), abs(power_kw - wanted_kw[device]))
         return _with_a_probe_of_the_sun(steerings, left)
 
     def _measured_room(self, envelope: Room, steered: list[Appliance], loose: Container[Appliance]) -> Room:
@@ -119,7 +121,7 @@ def _with_a_probe_of_the_sun(steerings: dict[Appliance, Steering], left: Room) -
     for device, steering in steerings.items():
         freed_kw = min(-steering.power_kw, wanted_kw - export_kw, import_kw)
         if isinstance(device.port.model, Battery) and not device.is_unsteered and freed_kw > SAME_KW:
-            steerings[device] = Steering(steering.power_kw + freed_kw, 0.0, True)
+            steerings[device] = Steering(steering.power_kw + freed_kw, 0.0, steering.cut_kw + freed_kw)
             import_kw, export_kw = import_kw - freed_kw, export_kw + freed_kw
     for device, steering in steerings.items():
         if isinstance(device.port.model, Solar):
@@ -152,4 +154,4 @@ def _should_it_obey(device: Appliance, wanted_kw: float, left: Room) -> tuple[St
     peak_kw = max(drawn_kw, claim.peak_kw(power_kw))
     left = Room(own.import_kw - peak_kw, own.export_kw + min(drawn_kw, power_kw))
     spare_kw = 0.0 if isinstance(device.port.model, Solar) else max(0.0, left.import_kw)
-    return Steering(power_kw, spare_kw, abs(power_kw - wanted_kw) > SAME_KW), left
+    return Steering(power_kw, spare_kw, abs(power_kw - wanted_kw)), left

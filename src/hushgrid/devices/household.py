@@ -1,6 +1,6 @@
 """One agent's real devices, as the equipment of a host: when they bid, and for how long a setpoint holds.
 
-`bidding` makes the bid, and `guard` cuts each setpoint to the limits. The rules here are:
+`bidding` makes the bid, and `commanding` passes the setpoints on. The rules here are:
 - Unless its meter, or with none some device, has reported its power within the hour, the home takes no part.
   Its bid would be known to anyone, and yet would count as one of the homes that hide each other in a total.
 - A home that takes no part, for that reason or another, runs on its own defaults from the next record.
@@ -8,7 +8,6 @@
   when a gate fails to come, the held setpoint is cut to the device's present limits and renewed.
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
-- A command that is not the record's setpoint is marked stale, as when it is cut to keep the fuse.
 - While setpoints are only held, the owner's choices count at once, since the market has balanced nothing.
 - A generator's narrowed limits count once a record shows the same imbalance, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
@@ -30,16 +29,16 @@ from functools import partial
 
 import numpy as np
 
-from hushgrid.devices.adapters.port import PAUSED_S, Command, DeviceProblem, Port, SetBack, uptime
+from hushgrid.devices.adapters.port import PAUSED_S, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
-from hushgrid.devices.guard import Guard, Steering
+from hushgrid.devices.commanding import GRACE_S, Commander, Lapse, Orders
 from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, power_at, to_bids
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.plans import plan_kw
-from hushgrid.devices.reports import CUT, HouseholdStatus, late_cars, status_of
+from hushgrid.devices.reports import CUT, HouseholdStatus, LateCars, status_of
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import held_within
@@ -47,7 +46,6 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import MAX_PRICE, Index, Limits
 
-GRACE_S = 20.0
 _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
@@ -83,7 +81,7 @@ class Household:
         """
         self._objection, self._pays_fee = objection, pays_fee
         self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes)
-        self._guard = Guard(self._bidder, period_s)
+        self._commander = Commander(self._bidder, period_s)
         self._devices = self._bidder.devices
         self._period_s, self._wall = period_s, wall
         self._slept_s = 0.0
@@ -113,11 +111,7 @@ class Household:
         """Since they came."""
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
-        self._wanted_kw: dict[Appliance, float] = {}
-        """Each commanded device's power, before the guard."""
-        self._steerings: dict[Appliance, Steering] = {}
-        self._late: dict[Appliance, str] = {}
-        self._warned: set[Appliance] = set()
+        self._late_cars = LateCars(self._bidder)
         self._is_released = False
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
@@ -211,7 +205,7 @@ class Household:
     def release(self) -> None:
         """Hand every device back to its own default, until the next setpoint."""
         with self._lock:
-            self._acted_at, self._is_released = -math.inf, True
+            self._is_released = True
             self._command()
 
     def status(self) -> HouseholdStatus:
@@ -219,7 +213,7 @@ class Household:
             devices = {device.name: status_of(device, *self._notes(device)) for device in self._devices}
             if (latest := self._latest) is None:
                 return HouseholdStatus(None, None, None, 0, devices)
-            is_fresh = self._is_fresh() and not any(map(self._was_cut_when_taken_up, self._devices))
+            is_fresh = self._is_fresh() and not self._commander.orders.cut_when_taken_up
             stale_for = int(latest.stale_for.max(initial=0 if is_fresh else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
 
@@ -253,13 +247,13 @@ class Household:
         elif is_held and self._resuming_kw is None and self._models != self._present_models():
             self._make_bids(is_new_interval=False)
             self._command()
-        elif is_held and any(map(_is_commanded_afresh, self._devices)):
+        elif is_held and not self._commander.orders.is_stale:
             self._command()
         elif self._resuming_kw:
             self._take_up(self._resuming_kw)
-        self._probe_the_sun()
-        self._steer(renews=False)
-        self._warn_of_late_cars()
+        envelope, lapse = self._envelope(), self._lapse(self._commander.orders)
+        self._commander.keep_up(envelope, lapse, self._bid_left_s(), self._now())
+        self._late_cars.look(envelope)
 
     def _count_sleep(self, anew: bool) -> None:
         """The order of the readings is such that being held up between two never counts."""
@@ -286,7 +280,7 @@ class Household:
         self._period_ends_at, self._period_over_at = self._wall() + left_s, self._now() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
-        self._guard.ease()
+        self._commander.guard.ease()
 
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
@@ -301,7 +295,7 @@ class Household:
                 device.held_kw, device.problem = resuming_kw.pop(device.label), None
                 self._mark_resumed(device)
         if len(resuming_kw) < awaited:
-            self._guard.ease()
+            self._commander.guard.ease()
             self._command()
 
     def _mark_resumed(self, device: Appliance) -> None:
@@ -339,9 +333,6 @@ class Household:
     def _cuts_a_setpoint(self) -> bool:
         return any(_is_cut(device, kw) for device, kw in self._held_kw().items() if not device.is_unsteered)
 
-    def _was_cut_when_taken_up(self, device: Appliance) -> bool:
-        return device.is_resumed and device in self._wanted_kw and _is_cut(device, self._wanted_kw[device])
-
     def _held_kw(self) -> dict[Appliance, float]:
         """Each setpoint that is held, cut to the latest bid."""
         rows = self._rows()
@@ -372,7 +363,7 @@ class Household:
 
     def _make_bids(self, is_new_interval: bool) -> None:
         self._models = self._present_models()
-        self._guard.ease()
+        self._commander.guard.ease()
         outlook = self._outlook_over(self._period_s)
         self._bidder.rebid(outlook, self._envelope(), self._lasting_imbalance_kw(), is_new_interval)
 
@@ -407,87 +398,28 @@ class Household:
 
     def _command(self) -> None:
         """Works out what each device should do, and gives it that anew."""
-        if self._now() - self._acted_at > 2 * self._period_s + GRACE_S:  # the host is silent
-            self._wanted_kw = {}
+        price, is_stale = self._latest.price if self._latest else None, not self._is_fresh()
+        if self._is_released or self._now() - self._acted_at > 2 * self._period_s + GRACE_S:
+            orders = Orders(is_stale=is_stale, is_exact=self._is_released)
         elif self._is_switched_off():
-            self._wanted_kw = dict.fromkeys(self._devices, 0.0)
+            orders = Orders(dict.fromkeys(self._devices, 0.0), is_stale, is_exact=True)
         else:
-            self._wanted_kw = {
-                device: self._at_the_price_kw(device) if device.response.strays else power_kw
-                for device, power_kw in self._held_kw().items()
-            }
-        self._steer(renews=True)
+            held_kw = self._held_kw()
+            cut = [each for each, power_kw in held_kw.items() if each.is_resumed and _is_cut(each, power_kw)]
+            strays_kw = {each: self._at_the_price_kw(each) for each in held_kw if each.response.strays}
+            orders = Orders(held_kw | strays_kw, is_stale, price, self._fee(), cut)
+        self._commander.renew(orders, self._envelope(), self._lapse(orders), self._now())
 
-    def _steer(self, renews: bool) -> None:
-        """Unless it `renews` them all, a device hears only of a new cut, or of one that is eased markedly."""
-        now, stale, before = self._now(), not self._is_fresh(), self._steerings
-        left_s = self._bid_left_s() if stale else self._period_over_at - now
-        ends_at = self._wall() + left_s if stale else self._period_ends_at - self._set_back.seconds()
-        if self._is_released or self._is_switched_off():
-            self._steerings = dict.fromkeys(self._wanted_kw, Steering(0.0))
-        else:
-            self._steerings = self._guard.steer(self._wanted_kw, self._envelope(), now, self._sun_room_kw)
-        for device in self._devices:
-            steering, last = self._steerings.get(device), before.get(device)
-            if steering is None:
-                if renews or last:
-                    device.let_go(now)
-                continue
-            device.port.spare_kw = steering.spare_kw
-            if not renews and last and steering.is_much_like(last):
-                self._steerings[device] = steering = steering._replace(power_kw=last.power_kw)
-            else:
-                is_stale = stale or steering.is_cut or self._was_cut_when_taken_up(device)
-                is_stale |= device.response.strays and not self._is_switched_off()
-                command = Command(device.to_tell_kw(steering.power_kw), is_stale, ends_at, ends_at + GRACE_S)
-                device.port.give(command, left_s)
-            device.note_command(steering.power_kw, steering.is_cut, now, left_s + GRACE_S)
-
-    def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
-        """The most that the home may come to give as that device's sun grows, within its limits.
-
-        At a price that the device would not take, its sun may not grow at all. Exports earn no fee.
-        """
-        price = self._latest.price if self._latest else None
-        if device.is_on_trial:
-            return -math.inf
-        if price is None:
-            return (
-                math.inf
-                if self._wanted_kw[device] <= float(limits_kw(device.bid)[0]) + SAME_KW
-                else -math.inf
-            )
-        if price >= model.curtail_below_price:
-            return math.inf
-        return self._bidder.rest_kw() if price + self._fee() >= model.curtail_below_price else -math.inf
-
-    def _probe_the_sun(self) -> None:
-        for device in self._devices:
-            if device.port.sun:
-                may_probe = device in self._wanted_kw and not self._is_switched_off()
-                device.port.sun.tick(self._now(), self._bid_left_s(), self._period_s, may_probe)
-
-    def _warn_of_late_cars(self) -> None:
-        """The log has it once in each stay, since the room comes and goes."""
-        envelope = self._envelope()
-        room_kw = self._bidder.present_room(envelope).import_kw
-        limit = "the envelope" if room_kw == envelope.import_kw else "the main fuse"
-        self._late = late_cars(self._bidder.counted, room_kw, limit)
-        for device in self._late.keys() - self._warned:
-            log.warning("%s: %s", device.name, self._late[device])
-        self._warned = {device for device in self._warned | self._late.keys() if not device.is_an_idle_car}
+    def _lapse(self, orders: Orders) -> Lapse:
+        """A fresh setpoint ends with its period, and a held one with the latest bid."""
+        if orders.is_stale:
+            return Lapse(self._wall() + self._bid_left_s(), self._bid_left_s())
+        return Lapse(self._period_ends_at - self._set_back.seconds(), self._period_over_at - self._now())
 
     def _notes(self, device: Appliance) -> list[str | None]:
-        steering, meter = self._steerings.get(device), self._bidder.meters.get(device)
-        return [
-            self._late.get(device),
-            CUT if steering and steering.is_cut else None,
-            meter.finding if meter else None,
-        ]
-
-
-def _is_commanded_afresh(device: Appliance) -> bool:
-    return device.port.command is not None and not device.port.command.stale
+        meter = self._bidder.meters.get(device)
+        cut = CUT if self._commander.is_cut(device) else None
+        return [self._late_cars.warnings.get(device), cut, meter.finding if meter else None]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

@@ -1,15 +1,19 @@
 """What a household tells its owner about each device."""
 
+import logging
 from collections.abc import Sequence
 
 import msgspec
 
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.limits import SAME_KW, Rank
+from hushgrid.devices.bidding import Bidder
+from hushgrid.devices.limits import SAME_KW, Rank, Room
 from hushgrid.devices.models.car import Car
 
 CUT = "it is held back for now, to keep the main fuse or the envelope"
 _SHORT_KWH = 0.05
+
+log = logging.getLogger(__name__)
 
 
 class DeviceStatus(msgspec.Struct, frozen=True):
@@ -39,7 +43,23 @@ def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
     return DeviceStatus(bid, setpoint_kw, problem, device.paused, [note for note in notes if note])
 
 
-def late_cars(devices: Sequence[Appliance], room_kw: float, limit: str) -> dict[Appliance, str]:
+class LateCars:
+    def __init__(self, bidder: Bidder) -> None:
+        self._bidder = bidder
+        self.warnings: dict[Appliance, str] = {}
+        self._logged: set[Appliance] = set()
+
+    def look(self, envelope: Room) -> None:
+        """Call often. The log has each warning once in a car's stay, since the room comes and goes."""
+        room_kw = self._bidder.present_room(envelope).import_kw
+        limit = "the envelope" if room_kw == envelope.import_kw else "the main fuse"
+        self.warnings = _late_cars(self._bidder.counted, room_kw, limit)
+        for device in self.warnings.keys() - self._logged:
+            log.warning("%s: %s", device.name, self.warnings[device])
+        self._logged = {device for device in self._logged | self.warnings.keys() if not device.is_an_idle_car}
+
+
+def _late_cars(devices: Sequence[Appliance], room_kw: float, limit: str) -> dict[Appliance, str]:
     """A warning for each car that can't be ready, if the others' duties and that room stay as they are.
 
     `limit` names what sets the room. Cars that leave sooner are taken to have it first.

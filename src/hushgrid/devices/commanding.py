@@ -1,0 +1,106 @@
+"""Turns the power that each device should have into the command on its port, by way of the guard."""
+
+import math
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from hushgrid.devices.adapters.port import Command
+from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.bidding import Bidder
+from hushgrid.devices.guard import Guard, Steering
+from hushgrid.devices.limits import SAME_KW, Room
+from hushgrid.devices.models.model import limits_kw
+from hushgrid.devices.models.solar import Solar
+
+GRACE_S = 20.0
+"""How long a command outlives its interval."""
+
+
+class Orders(NamedTuple):
+    """What the household wants of its devices, until it says otherwise."""
+
+    wanted_kw: Mapping[Appliance, float] = {}
+    """A device that is not in it runs on its own."""
+    is_stale: bool = True
+    price: float | None = None
+    fee: float = 0.0
+    cut_when_taken_up: Collection[Appliance] = ()
+    is_exact: bool = False
+    """Neither the guard nor a probe may alter them, as when the operator has taken a generator out."""
+
+
+class Lapse(NamedTuple):
+    """When the interval of a command ends."""
+
+    ends_at: float
+    """Unix seconds."""
+    left_s: float
+
+
+class Commander:
+    def __init__(self, bidder: Bidder, period_s: float) -> None:
+        self._bidder, self._period_s = bidder, period_s
+        self.guard = Guard(bidder, period_s)
+        self.orders = Orders()
+        self._steerings: dict[Appliance, Steering] = {}
+
+    def is_cut(self, device: Appliance) -> bool:
+        return device in self._steerings and self._steerings[device].is_cut
+
+    def renew(self, orders: Orders, envelope: Room, lapse: Lapse, now: float) -> None:
+        """Gives every device its command anew."""
+        self.orders = orders
+        self._steerings = self._steered(envelope, now)
+        for device in self._bidder.devices:
+            self._give(device, lapse, now)
+
+    def keep_up(self, envelope: Room, lapse: Lapse, gate_in_s: float, now: float) -> None:
+        """Call often. A device hears only of a new cut, or of one that is markedly eased."""
+        for device in self._bidder.counted:
+            if device.port.sun:
+                may_probe = device in self.orders.wanted_kw and not self.orders.is_exact
+                device.port.sun.tick(now, gate_in_s, self._period_s, may_probe)
+        before, self._steerings = self._steerings, self._steered(envelope, now)
+        for device in self._bidder.devices:
+            steering, last = self._steerings.get(device), before.get(device)
+            if steering and last and steering.is_much_like(last):
+                self._steerings[device] = last._replace(spare_kw=steering.spare_kw)
+                device.port.spare_kw = steering.spare_kw
+                device.note_command(last.power_kw, last.is_cut, now, lapse.left_s + GRACE_S)
+            elif steering or last:
+                self._give(device, lapse, now)
+
+    def _steered(self, envelope: Room, now: float) -> dict[Appliance, Steering]:
+        if self.orders.is_exact:
+            return {device: Steering(power_kw) for device, power_kw in self.orders.wanted_kw.items()}
+        return self.guard.steer(self.orders.wanted_kw, envelope, now, self._sun_room_kw)
+
+    def _give(self, device: Appliance, lapse: Lapse, now: float) -> None:
+        """A command that is not the record's setpoint is marked stale."""
+        if (steering := self._steerings.get(device)) is None:
+            device.let_go(now)
+            return
+        orders = self.orders
+        is_ours = steering.is_cut or device in orders.cut_when_taken_up
+        is_stale = orders.is_stale or is_ours or (device.response.strays and not orders.is_exact)
+        command = Command(
+            device.to_tell_kw(steering.power_kw), is_stale, lapse.ends_at, lapse.ends_at + GRACE_S
+        )
+        device.port.spare_kw = steering.spare_kw
+        device.port.give(command, lapse.left_s)
+        device.note_command(steering.power_kw, steering.is_cut, now, lapse.left_s + GRACE_S)
+
+    def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
+        """The most that the home may come to give as that device's sun grows, within its limits.
+
+        At a price that the device would not take, its sun may not grow at all. Exports earn no fee.
+        """
+        price = self.orders.price
+        if device.is_on_trial:
+            return -math.inf
+        if price is None:
+            gives_all = self.orders.wanted_kw[device] <= float(limits_kw(device.bid)[0]) + SAME_KW
+            return math.inf if gives_all else -math.inf
+        if price >= model.curtail_below_price:
+            return math.inf
+        return self._bidder.rest_kw() if price + self.orders.fee >= model.curtail_below_price else -math.inf
