@@ -25,6 +25,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid.transport import beacon
 from hushgrid.transport.config import Limits
 from hushgrid.transport.nats import NatsClient, trusting
+from hushgrid.transport.session import Session
 from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.transport.support import (
     COORDINATOR,
@@ -126,6 +127,23 @@ def test_a_coordinator_sees_a_host_come_go_restart_and_die(net):
         host.vanish()
     coordinator.links.send(HOST_1, b"anyone there?")
     net.until(lambda: coordinator.events == 3 * up_down)
+
+
+def test_a_host_that_was_welcomed_by_a_copy_of_its_coordinator_calls_again(net, monkeypatch):
+    """Both answer one hello, so the coordinator has the host's session by name, but with other keys."""
+    answer, copies = Session.answer, []
+
+    def with_a_copy(*arguments):
+        session = answer(*arguments)
+        if not copies:
+            copies.append(answer(*arguments))
+            session.greeting = copies[0].greeting
+        return session
+
+    monkeypatch.setattr(Session, "answer", with_a_copy)
+    coordinator, host = net.start(COORDINATOR), net.start(HOST_1)
+    net.reaches(host, coordinator)
+    assert host.events == [("up", COORDINATOR), ("down", COORDINATOR), ("up", COORDINATOR)]
 
 
 @pytest.mark.parametrize("callee", [COORDINATOR, HOST_1])

@@ -251,7 +251,12 @@ class Contact:
         return self._strays.allows(kind, own.now()) and own.has_time_for(self.peer, kind)
 
     def _open(self, session: Session, part: bytes) -> None:
-        frame = session.open(part, self.limit_bytes)
+        try:
+            frame = session.open(part, self.limit_bytes)
+        except Rejected:
+            if session is self._unconfirmed:  # the caller may have taken the welcome of a copy of this node
+                self.end(session)
+            raise
         if session is self._unconfirmed:
             if self.answered:
                 self.end(self.answered, tell=False)
