@@ -79,13 +79,16 @@ def two_stores(rig):
 
 @lane("D10 D14", **SMALL)
 def twin(rig):
-    """A copy of the only coordinator, with its key and its SQLite ledger, runs beside it."""
+    """A copy of the only coordinator, with its key and its SQLite ledger, runs beside it.
+
+    Meanwhile they take hosts from each other, so those are excused as if their broker were hit.
+    """
     original = rig.C[0]
     rig.at_gate(3)
     original.pause()
     copy = copy_of(rig, original, "c1", "10.99.0.11")
     original.wake()
-    with case(rig, "a copy of the coordinator runs beside it", [original], lost_ledger=True):
+    with case(rig, "a copy of the coordinator runs beside it", rig.B, lost_ledger=True):
         began = now()
         copy.start()
         time.sleep(5 * rig.period)
@@ -114,7 +117,10 @@ def moved_back(rig):
 
 @lane("D10 D14", **ON_ETCD)
 def etcd_thief(rig):
-    """A writer in etcd takes the newest records back out, and then deletes everything."""
+    """A writer in etcd takes the newest records back out, and then deletes everything.
+
+    The members take that for damage, so the operator moves their disks aside, as the runbook says.
+    """
 
     def call(path, body):
         return rig.clients.call(rig.clients.dial(rig.M[0], 5), path, body)
@@ -134,4 +140,6 @@ def etcd_thief(rig):
             acted_on = newest_record(rig)
             with case(rig, f"a thief deletes {what}", when=when, limit_s=60, lost_ledger=True):
                 call("kv/txn", {"success": steps})
+                time.sleep(2 * rig.period)
+                strike(rig, "wipe", rig.M)()
             still_in_the_ledger(rig, acted_on, f"a thief deleted {what}")

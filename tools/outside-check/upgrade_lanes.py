@@ -6,7 +6,7 @@ import time
 import faults
 from boot_lanes import told
 from faults import case, kill, start, strike
-from lanes import SMALL, lane, new_key, newest_record
+from lanes import CELLS, SMALL, lane, new_key, newest_record
 from misuse_lanes import export
 from rig import now
 
@@ -97,6 +97,7 @@ def between_two_gates(rig):
 
 ROOMY = {"old": True, "period": 30, "deadline": 25}
 lane("D10 D25", name="upgrade", **ROOMY)(lambda rig: between_two_gates(rig))
+lane("D10 D25", name="upgrade_cells", **CELLS | ROOMY)(lambda rig: between_two_gates(rig))
 lane("D10 D25", name="upgrade_sqlite", connection=CONNECTION, **SMALL | ROOMY)(
     lambda rig: between_two_gates(rig)
 )
