@@ -37,7 +37,7 @@ def test_the_auditor_gives_every_record_back(monkeypatch, layout, roles, later_r
 @in_any_layout
 @for_any_keys
 def test_hosts_give_them_back_by_the_hashes_from_a_later_one(monkeypatch, layout, roles):
-    monkeypatch.setattr(m, "RECORDS_AT_ONCE", 2)
+    monkeypatch.setattr(m.outer, "RECORDS_AT_ONCE", 2)
     story = ended(monkeypatch, roles, layout)
     story.stop(story.hosts, until=5.35)
     story.put_back(1)

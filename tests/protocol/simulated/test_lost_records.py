@@ -39,7 +39,7 @@ def test_the_auditor_alone_gives_back_fresh_and_stale_records(layout, kept):
 @in_any_layout
 @with_or_without_the_log
 def test_more_than_a_batch_come_back(layout, log_too, monkeypatch):
-    monkeypatch.setattr(m, "RECORDS_AT_ONCE", 2)
+    monkeypatch.setattr(m.outer, "RECORDS_AT_ONCE", 2)
     story = Story(layout)
     story.play_to(5.5)
     story.put_back(0, auditor_too=log_too)

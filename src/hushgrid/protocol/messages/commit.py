@@ -1,0 +1,128 @@
+"""Between a coordinator and the auditor, for the commit: the time, terms, and the signing of records."""
+
+from typing import Literal
+
+from hushgrid.protocol.messages.fields import (
+    BaseMessage,
+    ByAgent,
+    Count,
+    Int64,
+    RecordBody,
+    Records,
+    Seconds,
+)
+from hushgrid.protocol.messages.openings import (
+    AskAboutSeals,
+    AskCanarySeals,
+    AskFalseReceipts,
+    AskGeneratorSeals,
+    AskOpening,
+    AskStanding,
+    AuditStanding,
+    CanarySeals,
+    FalseReceipts,
+    GeneratorSeals,
+    Opening,
+)
+from hushgrid.protocol.messages.outer import AskHead, SignedHead, ToAuditor
+from hushgrid.protocol.messages.totals import SummedReceipts
+
+
+class AskTime(BaseMessage, frozen=True):
+    """Also from a concentrator after a jump of its clock."""
+
+    asked_at: Seconds
+    """On the sender's monotonic clock. The reply quotes it."""
+
+
+class Time(BaseMessage, frozen=True):
+    asked_at: Seconds
+    clock: Seconds
+
+
+class AskTerm(ToAuditor, frozen=True):
+    """Asks for a term as leader, or renews one: see `auditor.commit`."""
+
+    term: int | None
+    """None for a new one."""
+    head: RecordBody | None = None
+    """The header of the ledger's newest record, in case the auditor's log has lost that."""
+
+
+class Term(BaseMessage, frozen=True):
+    nonce: int
+    number: int
+    head: RecordBody | None
+    """The header of the newest record that the auditor knows of."""
+    logged: Count
+    """The interval after that of its log's newest page."""
+    is_whole: bool
+    """The auditor can vouch that it has signed no later record."""
+
+
+class EndTerm(BaseMessage, frozen=True):
+    """A leader resigns. It gets no answer."""
+
+
+class AskRecords(ToAuditor, frozen=True):
+    """For a ledger that lacks this interval's record, and perhaps those before it."""
+
+
+class KeptRecords(BaseMessage, frozen=True):
+    nonce: int
+    records: Records
+    """Newest first, as far as the log has them."""
+
+
+class AskCountersignature(ToAuditor, frozen=True):
+    """Asks for the commit of a record that the leader has signed. A stale one needs only `term`."""
+
+    record: RecordBody
+    term: int
+    made_from: AskGeneratorSeals | None = None
+    """It names the pass, the set and the two columns. Without it, the totals can't be confirmed."""
+    seals: ByAgent = b""
+    """int64, as the leader used them: the set's sums on those columns, and then two for each generator."""
+    receipts: SummedReceipts | None = None
+    mass_receipts: SummedReceipts | None = None
+    """As in a `CellTotal`, but only on those two columns and the canaries, from the hidden one on."""
+    totals: tuple[Int64, Int64] = (0, 0)
+    """On those two columns: exact, and sealed."""
+
+
+class Countersignature(BaseMessage, frozen=True):
+    nonce: int
+    record: RecordBody
+    """The body of the interval's one record. It may be that of an earlier request."""
+
+
+AuditRefusalReason = Literal[
+    "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
+    "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
+    "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
+    "old_outlook", "miscounted", "other_seals", "log_in_doubt", "set_grew", "false_receipt", "unconfirmed",
+    "not_leading", "out_of_turn", "new_schedule",
+]  # fmt: skip
+
+
+class AuditRefusal(BaseMessage, frozen=True):
+    nonce: int
+    reason: AuditRefusalReason
+
+
+AuditRequest = AskTerm | AskRecords | AskHead | AskStanding | AskAboutSeals | AskCountersignature
+AuditReply = (
+    Term | KeptRecords | SignedHead | AuditStanding | CanarySeals | Opening | FalseReceipts | GeneratorSeals
+    | Countersignature | AuditRefusal
+)  # fmt: skip
+AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
+    AskTerm: Term,
+    AskRecords: KeptRecords,
+    AskHead: SignedHead,
+    AskStanding: AuditStanding,
+    AskCanarySeals: CanarySeals,
+    AskOpening: Opening,
+    AskFalseReceipts: FalseReceipts,
+    AskGeneratorSeals: GeneratorSeals,
+    AskCountersignature: Countersignature,
+}

@@ -1,0 +1,233 @@
+"""Between the leader and whoever runs a cell: a concentrator, or the leader itself."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from hushgrid.protocol.messages.fields import (
+    BaseMessage,
+    ByAgent,
+    ByNumber,
+    Count,
+    Hash,
+    Hosts,
+    RecordBody,
+    Records,
+    Seconds,
+)
+from hushgrid.protocol.messages.outer import Contradiction, HelloSummary
+from hushgrid.protocol.messages.passes import (
+    CellRatios,
+    Ratio,
+)
+from hushgrid.protocol.messages.totals import (
+    AwaitHosts,
+    Begun,
+    FoldByHost,
+    Folded,
+    Muster,
+    Mustered,
+    Sum,
+    Summed,
+    SumWithout,
+)
+
+HEADS_LISTED = 4
+
+
+class Deliver(BaseMessage, frozen=True):
+    """Committed records, in order."""
+
+    records: Records
+    newest: bool
+    greeted: int
+    """They are only for hosts that had been greeted before the ledger was asked: so many."""
+    wait_s: float = 0.0
+    ratios: CellRatios | None = None
+    """With a new record, to the cell that has the fleet's reader."""
+    damaged_from: Count | None = None
+    """From this interval up to these records, the ledger's can't be read, or hosts could not verify them."""
+
+
+class Delivered(BaseMessage, frozen=True):
+    acted_at: Seconds
+    """The market's time, when the last host said that it had acted."""
+
+
+class TraceChain(BaseMessage, frozen=True):
+    """Asks for this record, which the ledger has lost, and for those before it."""
+
+    interval: Count
+    hash: Hash
+
+
+class Traced(BaseMessage, frozen=True):
+    records: Records
+    """Whole, and newest first, as far as hosts have shown them."""
+
+
+CellRequest = AwaitHosts | Muster | Sum | FoldByHost | SumWithout | TraceChain | Deliver
+CellReply = Begun | Mustered | Summed | Folded | Traced | Delivered
+
+
+class CellSettings(msgspec.Struct, frozen=True, array_like=True):
+    """From the leader's timetable and tuning."""
+
+    period_s: float | None
+    deadline_s: float
+    silence_s: float
+    takeover_s: float
+    rejoin_s: float
+    start_s: float
+    max_passes: int
+
+
+class Orders(BaseMessage, frozen=True):
+    """All that the leader now wants of a concentrator. It is sent again and again, and needs no history."""
+
+    term: int
+    """The auditor's number for this leader's term. A concentrator obeys the highest."""
+    spell: int
+    """Drawn afresh by each leader. The cells then summon their hosts again."""
+    life: int | None
+    """Of the concentrator, as it last said. To one that has restarted since, the rest means nothing."""
+    cells: Hosts
+    settings: CellSettings
+    version: Count
+    next_interval: Count
+    head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
+    offset_s: float
+    """Of the market's time from the concentrator's monotonic clock. It errs towards the future."""
+    time_is_agreed: bool
+    is_serving: bool
+    """The leader has taken over, so hosts may be sent what they lack."""
+    cannot_read: bool
+    """The ledger, for hosts that are behind."""
+    turn: Count
+    requests: ByNumber[CellRequest]
+    """By cell, until they are acknowledged."""
+    catch_up: Deliver | None
+    ratio: Ratio | None
+    """The fleet's, for the newest record."""
+    moves: ByNumber[Count] = {}
+    """By cell: how far it has been passed along the concentrators. It is kept for the next leader."""
+    uptime_s: float = 0.0
+    """The concentrator's monotonic clock stood at least here."""
+
+
+Complaint = Literal[
+    "disconnected",
+    "silent",
+    "isolated",
+    "refused",
+    "missed_the_gate",
+    "gate_not_closed",
+    "other_outlook",
+    "wrong_clock",
+    "second_token",
+    "no_seal_key",
+    "nonsense",
+    "spoiled_the_total",
+    "false_power",
+    "disputed_a_sum",
+    "false_receipt",
+    "no_generator_row",
+    "keeps_restarting",
+]
+"""Why a host, or some of its agents, lost their place in an interval."""
+TOO_SLOW: tuple[Complaint, ...] = ("silent", "isolated")
+PROVEN: tuple[Complaint, ...] = ("spoiled_the_total", "false_power")
+
+
+class HostHealth(msgspec.Struct, frozen=True):
+    host: int
+    agents: int
+    state: Literal["up", "slow", "gone"]
+    """Slow: connected, but dropped from the latest interval. Gone: not connected."""
+    complaint: Complaint | None = None
+    """From the latest interval."""
+    damaged: int = 0
+    """Files of its journal that it has set aside in the last day."""
+
+
+class PriceChecks(msgspec.Struct, frozen=True):
+    """What the devices made of a recent record. The counts are of participants."""
+
+    interval: int | None = None
+    agreeing: int = 0
+    differing: int = 0
+    unknown: int = 0
+    holding: dict[int, Contradiction] = {}
+    """Hosts whose devices hold because the record contradicts itself, and how it does."""
+
+
+class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
+    """Of one cell. Hosts and agents have their numbers in the whole fleet."""
+
+    up: Count
+    slow: Count
+    listed: list[HostHealth]
+    forked: Count | None
+    """A host whose newest record is not the ledger's."""
+    price_checks: PriceChecks
+    next_interval: Count
+    acted: ByAgent
+    """int32: the agents that have said that they moved to a fresh setpoint on the record before that."""
+
+
+class Witnesses(msgspec.Struct, frozen=True, array_like=True):
+    """What a cell's hosts have said of the ledger's end. The first four count their agents."""
+
+    nothing_newer: Count = 0
+    empty: Count = 0
+    """They hold no record at all."""
+    ahead: Count = 0
+    forked: Count = 0
+    missing_hosts: Count = 0
+    """Those that are silent, ahead or forked."""
+    missing: Hosts = []
+    """The largest few of them."""
+    sampled: ByNumber[HelloSummary] = {}
+    """By host: the answers of those in the fleet's sample."""
+
+
+class CellState(msgspec.Struct, frozen=True, array_like=True):
+    has_heard_enough: bool
+    """For a new leader to begin."""
+    witnesses: Witnesses | None
+    """Until it has begun."""
+    heads: Annotated[list[RecordBody], msgspec.Meta(max_length=HEADS_LISTED)]
+    """The headers of the newest genuine records that its hosts hold, and the ledger lacks."""
+    clock_offset_s: float | None
+    """Of the time that most of its agents' hosts have reached, from the concentrator's monotonic clock."""
+    wants_records_from: Count | None
+    has_other_directory: bool
+    """Than the request's: it has, or a host has refused the pass for that."""
+    ratio: Ratio | None
+    """From the fleet's reader."""
+    turn: Count
+    reply: CellReply | None
+    health: HostsHealth | None
+    """Now and then."""
+    fleets_offset_s: float | None = None
+    """Like `clock_offset_s`, but no one host can hold it back."""
+    latest_offset_s: float | None = None
+    """Of the latest clock of any of its hosts."""
+    unheard_s: float = 0.0
+    """For how long it has waited for a word from any of its hosts."""
+
+
+class CellStates(BaseMessage, frozen=True):
+    """From a concentrator: a few times a second, and at once when a cell has a reply."""
+
+    spell: int
+    life: int
+    uptime_s: Seconds
+    version: Count
+    greeted: int
+    """A count that rises with each hello that it takes."""
+    cells: ByNumber[CellState]
+    moves: ByNumber[Count] = {}
+    """As in the last orders that it obeyed, whoever gave them."""
+    is_behind: bool = False
+    """As in `Acted`, of the last `Orders.uptime_s`."""
