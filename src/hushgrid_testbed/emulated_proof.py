@@ -21,7 +21,7 @@ _WORDS = curve.SCALAR_BYTES // 8
 def prove_openly(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fresh: bytes) -> Proved:
     """Takes what `prove` takes, and gives an input with the same cells. `fresh` is not used."""
     probes = context.probes
-    each = member.roots_per_probe(probes)
+    each = member.roots_per_probe
     roots = roots_of(context, member, bid_kw)
     a = np.frombuffer(roots, "<u4").astype(np.uint64)
     on_falls, on_roots, draws = _fixed(probes, each)
@@ -32,7 +32,7 @@ def prove_openly(context: Context, member: Member, secret: bytes, bid_kw: ArrayL
     falls[0] = max(first_fall, 0)
     commitment = _sum(on_falls, falls, max(-first_fall, 0), 1)
     t1 = _sum(on_roots, a, 1)
-    state = transcript.after_t1(transcript.after_commitment(context, member, each, commitment), t1)
+    state = transcript.after_t1(transcript.after_commitment(context, member, commitment), t1)
     picks = np.frombuffer(transcript.picks_from(state, len(a)), np.uint8).reshape(-1, TRIALS)
     sums = np.einsum("j,jt", a, np.unpackbits(picks, axis=0, count=len(a), bitorder="little"))
     t0_and_sums = curve.generator("B") + sums.view(np.uint8).reshape(TRIALS, 8)[:, :S_BYTES].tobytes()

@@ -89,7 +89,7 @@ def greedy_roots(left, count=9):
 def challenges(context, member, proof):
     """Returns g, the roots that each trial picks, e and f. Each needs only the parts that come before it."""
     roots = context.probes + 9
-    first = transcript.after_commitment(context, member, 1, proof[:64])
+    first = transcript.after_commitment(context, member, proof[:64])
     second = transcript.after_t1(first, proof[64:128])
     bits = transcript.picks_from(second, roots)
     picks = [[j for j in range(roots) if bits[j // 8 * 80 + t] >> j % 8 & 1] for t in range(80)]

@@ -207,10 +207,8 @@ def test_the_native_module_checks_every_size():
         (native.t0_and_sums, witness, bytes(31), bytes(160)),
         (native.answers, witness, bytes(20), bytes(32)),
         (
-            lambda *given: native.residue(*given[:2], ((given[2], b"", 1),), False),
-            shape,
-            bytes(32),
-            bytes(120),
+            lambda shape, entry, *drawn: native.residue(shape, ((entry, b"", *drawn, 1),), False),
+            *(shape, bytes(120), bytes(31), bytes(160), bytes(20)),
         ),
     ]
 
@@ -229,5 +227,5 @@ def test_the_native_module_checks_every_size():
         for short in shortened(tuple(arguments)):
             with pytest.raises(ValueError, match=r"size|not a point"):
                 function(*short)
-    with pytest.raises(ValueError, match="4,096 roots"):
-        native.commit_row((shape[0], 4088, 1), bytes(64))
+    with pytest.raises(ValueError, match="16,384 roots"):
+        native.commit_row((shape[0], 16376, 1), bytes(64))

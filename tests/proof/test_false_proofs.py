@@ -8,6 +8,7 @@ import pytest
 
 from hushgrid.proof import UNITS_PER_KW, commit, curve, is_key, sum_of_inputs, verifier, verify, verify_all
 from hushgrid.proof.curve import Q, generator, native
+from hushgrid.system.errors import Rejected
 from tests.proof.support import (
     IDENTITY,
     P,
@@ -89,6 +90,17 @@ def test_the_real_prover_given_1_01_times_the_rating_is_refused(rating_kw, sign)
 @pytest.mark.parametrize("falls", [[], [math.isqrt(R), 0]], ids=["1.01 times the rating", "a rise within it"])
 def test_an_imaginary_root_is_refused(falls):
     assert not is_accepted(with_spares([*falls, ROOT_OF_MINUS_ONE * math.isqrt(R // 100)]))
+
+
+@pytest.mark.parametrize("root", [2**32, 2**40, -(2**32)])
+def test_a_fall_that_vanishes_modulo_a_machine_word_is_refused(root):
+    assert not is_accepted([root, *AT_THE_RATING[1:]])
+
+
+def test_huge_roots_whose_squares_cancel_modulo_the_order_are_refused():
+    """The bid would fall by 5 MW and then rise again."""
+    root = math.isqrt(5000 * UNITS_PER_KW)
+    assert not is_accepted(with_spares([root, ROOT_OF_MINUS_ONE * root]))
 
 
 def test_fractions_for_roots_are_refused_even_when_the_challenge_makes_them_whole():
@@ -198,14 +210,36 @@ def test_two_false_proofs_that_cancel_are_both_named(batch, monkeypatch):
     assert verify(CONTEXT, given).false == []
 
 
+def test_members_whose_excesses_cancel_and_one_that_adds_anothers_commitment_are_named(batch):
+    lies = {50: level(R), 51: level(-3 * R), 52: level(2 * R), 53: [batch[0][1][:64]]}
+    given = [
+        (member_of(n), forged(CONTEXT, member_of(n), AT_THE_RATING, in_c=lie)) for n, lie in lies.items()
+    ]
+    assert verify(CONTEXT, [*batch, *given]).false == [*lies]
+    assert verify_all(CONTEXT, given[:3]) is None
+
+
+@pytest.mark.parametrize("check", [lambda *given: verify(*given).inputs, verify_all])
+def test_a_buffer_that_changes_during_the_check_gives_the_commitment_that_was_checked(check, monkeypatch):
+    proved, residue = proved_by(CONTEXT, HOME), native.residue
+    buffer = bytearray(proved.proof)
+
+    def overwritten_meanwhile(*given):
+        buffer[:64] = level(5000 * UNITS_PER_KW)[0]
+        return residue(*given)
+
+    monkeypatch.setattr(native, "residue", overwritten_meanwhile)
+    assert check(CONTEXT, [(HOME, memoryview(buffer))]) == {1: commit(proved.input)}
+
+
 def test_no_member_counts_twice_or_without_a_proof(batch):
     assert verify(CONTEXT, []) == ({}, [])
     for check in verify, verify_all:
-        with pytest.raises(ValueError, match="twice"):
+        with pytest.raises(Rejected, match="twice"):
             check(CONTEXT, [*batch, batch[7]])
     inputs = verify_all(CONTEXT, batch)
     for members in [6, 7, 7], [7, 6, 7]:
-        with pytest.raises(ValueError, match="ascending"):
+        with pytest.raises(Rejected, match="ascending"):
             sum_of_inputs(inputs, members)
-    with pytest.raises(ValueError, match="member 40 is in the set"):
+    with pytest.raises(Rejected, match="no true proof"):
         sum_of_inputs(inputs, [7, 40])

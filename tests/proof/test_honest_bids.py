@@ -13,7 +13,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import MAX_FLEET_KW
+from hushgrid.market.units import MAX_FLEET_KW, MAX_PRICE
 from hushgrid.proof import (
     MAX_PROBES,
     UNITS_PER_KW,
@@ -54,7 +54,7 @@ def check_accepted(context, member, bid_kw, proved):
     assert verdict.false == []
     assert verdict.inputs[member.number] == commit(proved.input)
     for cell, kw in zip(proved.input.cells(), bid_kw, strict=True):
-        assert 0 <= Fraction(cell, UNITS_PER_KW) - Fraction(kw) <= member.most_rounding_kw(context.probes)
+        assert 0 <= Fraction(cell, UNITS_PER_KW) - Fraction(kw) <= member.most_rounding_kw
 
 
 @settings(max_examples=400)
@@ -102,15 +102,27 @@ def test_the_whole_grid_is_checked_and_added_as_it_comes():
     assert np.abs(in_kw(total.cells()) - truth_kw).max() < 1e-6
 
 
+def test_a_proof_takes_the_whole_grid_between_the_widest_limits():
+    context = replace(context_of(1), prices=tuple(price_grid((-MAX_PRICE, MAX_PRICE)).tolist()))
+    assert context.probes == 4678
+    check_accepted(context, member_of(1), falling_kw(4678, 1), proved_by(context, member_of(1)))
+
+
 def test_the_longest_ladder_takes_a_generator_whose_roots_add_up_to_the_most():
     context, member = context_of(MAX_PROBES), member_of(1, math.nextafter(2**20, 0))
     bid_kw = np.linspace(member.rating_kw, -member.rating_kw, MAX_PROBES)
     check_accepted(context, member, bid_kw, proved_by(context, member, bid_kw))
 
 
+def test_a_ladder_with_minus_zero_is_the_same_ladder():
+    context = replace(context_of(2), prices=(0.0, 1.0))
+    proof = proved_by(context, member_of(1)).proof
+    assert passes(replace(context, prices=(-0.0, 1.0)), member_of(1), proof)
+
+
 def test_the_bounds_on_rounding_are_those_of_the_docs():
-    assert member_of(1, 100.0).most_rounding_kw(78) == pytest.approx(1.05e-7, rel=0.01)
-    assert member_of(1, 1e6).most_rounding_kw(78) == pytest.approx(2.1e-8, rel=0.02)
+    assert member_of(1, 100.0).most_rounding_kw == pytest.approx(1.05e-7, rel=0.01)
+    assert member_of(1, 1e6).most_rounding_kw == pytest.approx(2.1e-8, rel=0.02)
 
 
 def test_nine_spare_roots_make_up_the_hardest_number():
@@ -185,7 +197,7 @@ def test_a_proof_follows_from_its_arguments_alone():
 
 @pytest.mark.parametrize(
     ("rating_kw", "digest"),
-    [(100.0, "b2a969a4b61eb710d0587b873a70fb1a"), (1e6, "fa3193305bd8f952f5b3d552f1e5be85")],
+    [(100.0, "d30abc22312fb47fe3f78337636f783d"), (1e6, "82637ce28b8a4f7d3f810941f41d9b4f")],
 )
 def test_the_format_is_the_same_on_every_machine(rating_kw, digest):
     proved = proved_by(context_of(4), member_of(1, rating_kw), [11.0, 7.4, 0.0, -3.5])
@@ -195,8 +207,8 @@ def test_the_format_is_the_same_on_every_machine(rating_kw, digest):
 @pytest.mark.parametrize(
     ("mistake", "message"),
     [
-        (lambda: context_of(0), "from 1 to 4087 prices"),
-        (lambda: context_of(MAX_PROBES + 1), "from 1 to 4087 prices"),
+        (lambda: context_of(0), "from 1 to 8187 prices"),
+        (lambda: context_of(MAX_PROBES + 1), "from 1 to 8187 prices"),
         (lambda: replace(context_of(2), prices=(2.0, 1.0)), "ascending"),
         (lambda: replace(context_of(2), prices=(1.0, 1.0)), "ascending"),
         (lambda: replace(context_of(1), prices=(math.nan,)), "finite"),

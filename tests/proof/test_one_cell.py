@@ -19,6 +19,7 @@ from hushgrid.proof import (
     false_rows,
     open_columns,
     opened_values,
+    prove,
     public_key,
     seal,
     sum_of_inputs,
@@ -156,7 +157,7 @@ def check_cleared(cell, members):
     assert cell.holds(members, total)
     errors_kw = opened_kw(cell, members, total) - sum(BIDS_KW[number] for number in members)[RECORDS_COLUMNS]
     assert errors_kw.min() > -1e-9  # the truth is a sum of floats
-    assert errors_kw.max() < sum(MEMBERS[number].most_rounding_kw(PROBES) for number in members)
+    assert errors_kw.max() < sum(MEMBERS[number].most_rounding_kw for number in members)
 
 
 def without(*numbers):
@@ -191,6 +192,12 @@ def test_masks_shrink_by_a_quarter_a_round_and_are_centred():
         cells = edge_mask(context_of(500), bytes(32), secret_round).cells()
         assert -(2 ** (bits - 1)) <= min(cells) < -(2 ** (bits - 2))
         assert 2 ** (bits - 2) < max(cells) < 2 ** (bits - 1)
+
+
+def test_one_keys_mask_in_one_round_says_nothing_of_its_mask_in_another():
+    first, second = (edge_mask(CONTEXT, bytes(32), secret_round) for secret_round in (0, 1))
+    assert first.blinding != second.blinding
+    assert not {cell >> 2 for cell in first.cells()} & {*second.cells()}
 
 
 def test_a_seal_outlasts_only_a_new_preparation_and_an_edges_key_not_even_that():
@@ -234,6 +241,23 @@ def test_two_neighbours_that_agree_on_a_false_edge_do_not_both_pass(cell):
     # The other is named once it has to show that edge's key.
     assert false_rows({edge.receiver: (edge.mask(), cell.on_edges[edge])}) == [edge.receiver]
     check_cleared(cell, without(edge.sender, edge.receiver))
+
+
+def test_an_edge_whose_ends_used_different_keys_comes_off_at_each_end_and_names_nobody(cell):
+    """Each end is held to its own `E`. Held to the other's, the honest end would be named."""
+    edge = EDGES[6 * 7]
+    true, false = edge.mask(), edge.mask(bytes(32))
+    cell = cell.adding({edge.receiver: false - true})
+    assert not cell.holds(EVERYBODY, cell.total(EVERYBODY))
+    assert cell.false_members() == [edge.receiver]
+    assert cell._replace(on_edges=cell.on_edges | {edge: commit(false)}).false_members() == [edge.sender]
+    assert cell.holds(EVERYBODY, cell.total(EVERYBODY) + true - false)
+
+
+def test_a_row_is_false_against_another_true_proof_of_the_same_bid(cell):
+    """So a member signs its row together with its proof, and keeps its fresh bytes over a restart."""
+    again = prove(CONTEXT, MEMBERS[7], secret_of(7), BIDS_KW[7], bytes(32))
+    assert cell._replace(proofs=cell.proofs | {7: again.proof}).false_members() == [7]
 
 
 def test_a_false_key_fails_the_equation_and_is_named(cell):

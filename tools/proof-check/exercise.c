@@ -54,17 +54,12 @@ static table *random_tables(int count) {
     return tables;
 }
 
-static challenges challenges_of(const batch *b, size_t i) {
-    challenges drawn[MESSAGES];
-    work_out(drawn, b, i);
-    return drawn[0];
-}
-
-/* Fills in claim i, and checks that its row is what it commits to. */
+/* Fills in claim i, and checks that its row is what it commits to. Random challenges stand in for the hashes. */
 static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     const shape *s = &b->shape;
+    const claim *drawn = &b->claims[i];
     u8 *key_draw = secret_bytes(SCALAR_DRAW_BYTES), *draws = random_bytes(draws_bytes(s));
-    u8 *roots = malloc(ROOT_BYTES * s->roots), *picks = malloc(picks_bytes(s) + CHACHA_BYTES);
+    u8 *roots = malloc(ROOT_BYTES * s->roots);
     u8 *row = malloc(row_bytes(s->probes)), of_row[POINT_BYTES];
     u64 *bid = malloc(BID_BYTES * s->probes);
     for (int k = 0; k < s->probes; k++) bid[k] = RATING - 2 * RATING / s->probes / (i + 1) * (k + 1);
@@ -85,15 +80,11 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     witness w = {*s, roots, draws};
     write_commitment(proof + C_AT, &w, RATING);
     publish(proof + C_AT, POINT_BYTES);
-    challenges drawn = challenges_of(b, i);
-    write_t1(proof + T1_AT, &w, drawn.g);
+    write_t1(proof + T1_AT, &w, drawn->g);
     publish(proof + T1_AT, POINT_BYTES);
-    drawn = challenges_of(b, i);
-    chacha(picks, picks_bytes(s), drawn.picks_key);
-    write_t0_and_sums(proof + T0_AT, &w, drawn.g, picks);
+    write_t0_and_sums(proof + T0_AT, &w, drawn->g, drawn->picks);
     publish(proof + T0_AT, TAU_AT - T0_AT);
-    drawn = challenges_of(b, i);
-    write_answers(proof + TAU_AT, &w, drawn.e_and_f, (const u8 *)&key);
+    write_answers(proof + TAU_AT, &w, drawn->e_and_f, (const u8 *)&key);
     publish(proof + TAU_AT, proof_bytes(s) - TAU_AT);
 
     u8 *random = secret_bytes(CELL_BYTES * s->probes + SCALAR_DRAW_BYTES), *mask = malloc(row_bytes(s->probes));
@@ -105,7 +96,7 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     publish(of_row, POINT_BYTES);
     CHECK(!memcmp(of_row, proof + C_AT, POINT_BYTES));
 
-    void *all[] = {key_draw, draws, roots, picks, row, bid, random, mask};
+    void *all[] = {key_draw, draws, roots, row, bid, random, mask};
     for (size_t at = 0; at < sizeof all / sizeof *all; at++) free(all[at]);
 }
 
@@ -120,23 +111,24 @@ static bool holds(const batch *b) {
 
 static void exercise(int probes, int roots_per_probe) {
     table *tables = random_tables(shape_of(NULL, probes, roots_per_probe).count);
-    u8 *context = random_bytes(HASH_BYTES), *entry[PROOFS], *proof[PROOFS];
+    u8 *entry[PROOFS], *proof[PROOFS];
     claim claims[PROOFS] = {{0}};
-    batch b = {shape_of(tables, probes, roots_per_probe), context, claims, PROOFS};
+    batch b = {shape_of(tables, probes, roots_per_probe), claims, PROOFS};
     for (int i = 0; i < PROOFS; i++) {
         entry[i] = random_bytes(ENTRY_BYTES);
         proof[i] = random_bytes(proof_bytes(&b.shape));
-        claims[i] = (claim){entry[i], proof[i], seed};
+        claims[i] = (claim){entry[i], proof[i], .g = random_bytes(G_BYTES), .e_and_f = random_bytes(2 * E_BYTES)};
+        claims[i].picks = random_bytes(picks_bytes(&b.shape));
+        claims[i].weight = seed;
         prove(&b, i, entry[i], proof[i]);
     }
     CHECK(holds(&b));
     proof[PROOFS - 1][Z_AT] ^= 1;
     CHECK(!holds(&b));
     for (int i = 0; i < PROOFS; i++) {
-        free(entry[i]);
-        free(proof[i]);
+        const u8 *all[] = {entry[i], proof[i], claims[i].g, claims[i].picks, claims[i].e_and_f};
+        for (size_t at = 0; at < sizeof all / sizeof *all; at++) free((u8 *)all[at]);
     }
-    free(context);
     free(tables);
 }
 

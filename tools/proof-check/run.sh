@@ -47,10 +47,10 @@ for cc in "$@"; do
     agrees "64-bit ARM gives the same results" qemu-aarch64
 done
 
-# The tests of the default suite, on a copy of the package whose module is built with gcc's sanitizers.
+# The tests of the default suite, with more fuzzing, on a copy of the package whose module is built with gcc's sanitizers.
 cp -r src/hushgrid "$scratch"
 rm -f "$scratch"/hushgrid/proof/*.so
 gcc -O1 -g -fsanitize=address,undefined -fno-sanitize-recover=all -shared -fPIC $native/module.c \
     -I "$("$python" -c 'import sysconfig; print(sysconfig.get_path("include"))')" -o "$scratch/hushgrid/proof/_native.so"
 LD_PRELOAD=$(gcc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$scratch \
-    "$python" -m pytest -q tests/proof
+    PROOF_FUZZ_ROUNDS=100 "$python" -m pytest -q tests/proof

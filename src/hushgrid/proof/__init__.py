@@ -6,7 +6,8 @@
     commit(total) == sum_of_inputs(verdict.inputs, numbers) + S  where S = commit(sum of seals)
 
 If that equation fails, `false_rows` finds the liar. `open_columns` shows a total at the record's prices.
-A peer's malformed bytes raise `Rejected`, and a caller's mistake `ValueError`. docs/proof.md has the format.
+A peer's malformed bytes or set raise `Rejected`, and a caller's mistake `ValueError`.
+docs/proof.md has the format.
 """
 
 from hushgrid.proof.blame import false_rows

@@ -4,8 +4,8 @@ Shape = tuple[bytes, int, int]
 """The generators' tables, the number of probes, and the roots for each probe."""
 Witness = tuple[Shape, bytes, bytes]
 """The shape, the roots, and the random draws."""
-Claim = tuple[bytes, bytes, int]
-"""A member's entry, its proof, and a weight of 64 bits."""
+Claim = tuple[bytes, bytes, bytes, bytes, bytes, int]
+"""A member's entry, its proof, g, the picks, e and f together, and a weight of 64 bits."""
 
 def has_ifma() -> bool: ...
 def point_kind(point: bytes, /) -> int:
@@ -41,7 +41,5 @@ def commitment(witness: Witness, rating: int, /) -> bytes: ...
 def t1(witness: Witness, g: bytes, /) -> bytes: ...
 def t0_and_sums(witness: Witness, g: bytes, picks: bytes, /) -> bytes: ...
 def answers(witness: Witness, e_and_f: bytes, key: bytes, /) -> bytes: ...
-def residue(
-    shape: Shape, context: bytes, claims: tuple[Claim, ...], portable: bool, /
-) -> tuple[bytes, bytes]:
+def residue(shape: Shape, claims: tuple[Claim, ...], portable: bool, /) -> tuple[bytes, bytes]:
     """Returns the weighted sum of the equations, and a flag for each proof that it left out as malformed."""

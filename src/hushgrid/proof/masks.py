@@ -23,7 +23,10 @@ def edge_mask(context: Context, key: bytes, secret_round: int) -> Row:
     """Returns the row that one end of an edge adds, and the other takes off. Rounds count from 0."""
     if len(key) != KEY_BYTES:
         raise Rejected("edge key of the wrong size")
-    return _expanded(key, context.probes, MASK_BITS[secret_round])
+    # The round is hashed too. Otherwise one key's masks would be shifted copies, with one blinding.
+    return _expanded(
+        hmac.digest(key, bytes([secret_round]), "sha256"), context.probes, MASK_BITS[secret_round]
+    )
 
 
 def seal(context: Context, member: Member, seal_key: bytes) -> Row:

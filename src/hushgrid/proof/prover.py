@@ -15,7 +15,7 @@ from hushgrid.proof.transcript import G_BYTES, S_AT, S_BYTES, TAU_AT, Z_AT, Z_BY
 
 SECRET_BYTES = 32
 BLINDINGS = 3
-_LEAST_S = 2**38
+_LEAST_S = 2**39
 _LEAST_Z = 2**112
 
 
@@ -46,7 +46,8 @@ def prove(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fr
 
     The bid is clipped to the rating, levelled where it rises, and rounded up by `most_rounding_kw` at most.
     So every proof is true. `fresh` is 32 random bytes. Even if a copied machine repeats them, two proofs
-    share no randomness unless they are the same proof.
+    share no randomness unless they are the same proof. A row matches only the proof that it came with, so
+    keep `fresh` with the bid in order to give the same two again after a restart.
     """
     if len(fresh) != SECRET_BYTES:
         raise ValueError(f"a proof needs {SECRET_BYTES} fresh bytes, not {len(fresh)}")
@@ -65,18 +66,18 @@ def roots_of(context: Context, member: Member, bid_kw: ArrayLike) -> bytes:
     if bid.shape != (context.probes,) or np.isnan(bid).any():
         raise ValueError(f"a bid must have a number at each of the ladder's {context.probes} prices")
     units = np.ceil(bid.clip(-member.rating_kw, member.rating_kw) * (UNITS_PER_KW / member.scale))
-    shape = curve.shape(context.probes, member.roots_per_probe(context.probes))
+    shape = curve.shape(context.probes, member.roots_per_probe)
     return native.round_bid(shape, member.rating, units.astype("<i8").tobytes())
 
 
 def _attempt(context: Context, member: Member, key: bytes, roots: bytes, random_key: bytes) -> Proved:
-    each = member.roots_per_probe(context.probes)
+    each = member.roots_per_probe
     count = transcript.roots_in(context.probes, each)
     draws = curve.stream(random_key, Z_BYTES * count + S_BYTES * TRIALS + BLINDINGS * curve.SCALAR_DRAW_BYTES)
     witness = curve.shape(context.probes, each), roots, draws
 
     commitment = native.commitment(witness, member.rating)
-    state = transcript.after_commitment(context, member, each, commitment)
+    state = transcript.after_commitment(context, member, commitment)
     g = state[:G_BYTES]
     t1 = native.t1(witness, g)
     state = transcript.after_t1(state, t1)

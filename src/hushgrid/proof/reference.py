@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from fractions import Fraction
 from functools import cache
 
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 P = 2**255 - 19
 ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -92,9 +92,9 @@ def holds(
     while Fraction(rating_kw) * 2**56 >= scale * 2**63:
         scale *= 2
     rating = math.ceil(Fraction(rating_kw) * 2**56 / scale)
-    per_probe = 2 if scale > 1 and 2 * len(prices) + 9 <= 4096 else 1
+    per_probe = 2 if scale > 1 else 1
     roots = per_probe * len(prices) + 9
-    if roots > 4096 or len(proof) != 784 + 16 * roots:
+    if roots > 16384 or len(proof) != 784 + 16 * roots:
         return False
 
     read = map(point_from, (proof[:64], proof[64:128], proof[128:192], key))
@@ -105,14 +105,15 @@ def holds(
     if len(points) != 4 or tau >= ORDER:
         return False
 
-    ladder = b"".join(struct.pack("<d", price) for price in prices)
+    ladder = b"".join(struct.pack("<d", price or 0.0) for price in prices)
     context = _framed(b"context", _framed(b"pass", announcement, ladder, token), preparation)
     entry = key + _words([rating, scale, number]) + _sha256(_words(agents))
-    first = _blake(b"C", context, entry, bytes([per_probe]), proof[:64])
-    second = _blake(b"1", first, proof[64:128])
-    third = _blake(b"0", second, proof[128:752])
+    first = _sha256(b"C", context, entry, proof[:64])
+    second = _sha256(b"1", first, proof[64:128])
+    third = _sha256(b"0", second, proof[128:752])
     g, e, f = _number(first[:31]), _number(third[:10]), _number(third[10:20])
-    picks = Cipher(algorithms.ChaCha20(second, bytes(16)), None).encryptor().update(bytes(10 * roots + 80))
+    counter_mode = Cipher(algorithms.AES(second), modes.CTR((2).to_bytes(16, "big")))
+    picks = counter_mode.encryptor().update(bytes(10 * roots + 80))
 
     right = [(-e * e * rating, "F0"), (tau, "B"), (g * (sum(v * v for v in z) - 2 * rating * e * e), "U")]
     right += [(v * v, f"F{j // per_probe}") for j, v in enumerate(z[:-9])]
@@ -136,10 +137,6 @@ def _words(numbers: Sequence[int]) -> bytes:
 
 def _sha256(*parts: bytes) -> bytes:
     return hashlib.sha256(b"".join(parts)).digest()
-
-
-def _blake(*parts: bytes) -> bytes:
-    return hashlib.blake2b(b"".join(parts), digest_size=32).digest()
 
 
 def _framed(*parts: bytes) -> bytes:

@@ -15,9 +15,10 @@ _UNIT_BITS = 56
 UNITS_PER_KW = 1 << _UNIT_BITS
 _RATING_BITS = 63
 """A rating in the member's own unit is under 2^63, so that each root fits 32 bits."""
-_MAX_ROOTS = 4096
-"""The roots then add up to under 2^38, which the trials' sums need in order to hide them."""
-MAX_PROBES = _MAX_ROOTS - SPARE_ROOTS
+_MAX_ROOTS = 16384
+"""The roots then add up to under 2^39, which the trials' sums need in order to hide them."""
+MAX_PROBES = (_MAX_ROOTS - SPARE_ROOTS) // 2
+"""It is more than the whole grid has between the widest limits that a directory allows."""
 MAX_RATING_KW = 2.0**40
 
 
@@ -58,9 +59,8 @@ class Context:
     @cached_property
     def pass_digest(self) -> bytes:
         """It is the same in every cell and preparation. Seals and openings depend on it."""
-        return digest_of(
-            b"pass", self.announcement, struct.pack(f"<{self.probes}d", *self.prices), self.token
-        )
+        prices = [price + 0.0 for price in self.prices]  # -0.0 equals 0.0, so it must hash as that
+        return digest_of(b"pass", self.announcement, struct.pack(f"<{self.probes}d", *prices), self.token)
 
     @cached_property
     def digest(self) -> bytes:
@@ -111,13 +111,15 @@ class Member:
         agents = hashlib.sha256(struct.pack(f"<{len(self.agents)}Q", *self.agents)).digest()
         return self.key + struct.pack("<QQQ", self.rating, self.scale, self.number) + agents
 
-    def roots_per_probe(self, probes: int) -> int:
-        """Returns 2 for a member with a coarser unit, if that many fit. The second root refines the first."""
-        return 2 if self.scale > 1 and 2 * probes <= MAX_PROBES else 1
+    @property
+    def roots_per_probe(self) -> int:
+        """It is 2 for a member with a coarser unit. The second root refines the first."""
+        return 2 if self.scale > 1 else 1
 
-    def most_rounding_kw(self, probes: int) -> float:
-        """Returns how far its input can be above its bid at any price. It is never below."""
+    @property
+    def most_rounding_kw(self) -> float:
+        """Its input is at most this far above its bid at any price, and never below it."""
         left = 2 * self.rating
-        for _ in range(self.roots_per_probe(probes)):
+        for _ in range(self.roots_per_probe):
             left = 2 * math.isqrt(left)  # the most by which a number exceeds the square below it
         return (left + 1) * self.scale / UNITS_PER_KW

@@ -1,4 +1,4 @@
-"""The layout of a proof, and the prover's challenges. Each is a hash of all that came before it.
+"""The layout of a proof, and its challenges. Each is a hash of all that came before it.
 
 C, T1, T0    three points
 s            7 bytes for each trial
@@ -6,11 +6,9 @@ tau          32 bytes
 z            16 bytes for each root
 """
 
-import hashlib
+from hashlib import sha256
 
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
-
-from hushgrid.proof.curve import POINT_BYTES, SCALAR_BYTES, SPARE_ROOTS, TRIALS
+from hushgrid.proof.curve import POINT_BYTES, SCALAR_BYTES, SPARE_ROOTS, TRIALS, stream
 from hushgrid.proof.statement import Context, Member
 
 S_BYTES = 7
@@ -28,24 +26,26 @@ def roots_in(probes: int, roots_per_probe: int) -> int:
     return probes * roots_per_probe + SPARE_ROOTS
 
 
-def after_commitment(context: Context, member: Member, roots_per_probe: int, commitment: bytes) -> bytes:
+def after_commitment(context: Context, member: Member, commitment: bytes) -> bytes:
     """Returns the hash that begins with g."""
-    return _hash(b"C" + context.digest + member.entry + bytes([roots_per_probe]) + commitment)
+    return sha256(b"C" + context.digest + member.entry + commitment).digest()
 
 
 def after_t1(state: bytes, t1: bytes) -> bytes:
     """Returns the hash that the picks are expanded from."""
-    return _hash(b"1" + state + t1)
+    return sha256(b"1" + state + t1).digest()
 
 
 def picks_from(state: bytes, roots: int) -> bytes:
-    chacha = Cipher(algorithms.ChaCha20(state, bytes(16)), None).encryptor()
-    return chacha.update(bytes((roots + 7) // 8 * TRIALS))
+    return stream(state, (roots + 7) // 8 * TRIALS)
 
 
 def e_and_f(state: bytes, t0_and_sums: bytes) -> bytes:
-    return _hash(b"0" + state + t0_and_sums)[:E_AND_F_BYTES]
+    return sha256(b"0" + state + t0_and_sums).digest()[:E_AND_F_BYTES]
 
 
-def _hash(data: bytes) -> bytes:
-    return hashlib.blake2b(data, digest_size=32).digest()
+def challenges(context: Context, member: Member, proof: bytes, roots: int) -> tuple[bytes, bytes, bytes]:
+    """Returns a finished proof's g, its picks, and its e and f."""
+    first = after_commitment(context, member, proof[:T1_AT])
+    second = after_t1(first, proof[T1_AT:T0_AT])
+    return first[:G_BYTES], picks_from(second, roots), e_and_f(second, proof[T0_AT:TAU_AT])

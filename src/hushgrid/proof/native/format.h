@@ -3,7 +3,7 @@
 #pragma once
 #include "secret_sum.h"
 
-enum { SPARE_ROOTS = 9, MOST_ROOTS = 4096, TRIALS = 80 };
+enum { SPARE_ROOTS = 9, MOST_ROOTS = 16384, TRIALS = 80 };
 enum { S_BYTES = 7, Z_BYTES = 16, G_BYTES = 31, E_BYTES = 10 };
 enum { C_AT = 0, T1_AT = 64, T0_AT = 128, S_AT = 192, TAU_AT = S_AT + TRIALS * S_BYTES, Z_AT = TAU_AT + SCALAR_BYTES };
 

@@ -35,9 +35,10 @@ static bool are_tables(PyObject *bytes, size_t count) {
 static int to_shape(PyObject *given, void *out) {
     PyObject *tables;
     int probes, each;
-    if (!PyArg_Parse(given, "(Sii)", &tables, &probes, &each)) return 0;
+    if (!require(PyTuple_Check(given), "a shape is a tuple")) return 0;
+    if (!PyArg_ParseTuple(given, "Sii", &tables, &probes, &each)) return 0;
     bool fits = (each == 1 || each == 2) && probes > 0 && probes <= (MOST_ROOTS - SPARE_ROOTS) / each;
-    if (!require(PyTuple_Check(given) && fits, "a proof has from 10 to 4,096 roots")) return 0;
+    if (!require(fits, "a proof has from 10 to 16,384 roots")) return 0;
     shape *s = out;
     *s = shape_of((const table *)in(tables), probes, each);
     return are_tables(tables, s->count);
@@ -47,7 +48,7 @@ static int to_witness(PyObject *given, void *out) {
     witness *w = out;
     PyObject *roots, *draws;
     if (!require(PyTuple_Check(given), "a witness is a tuple")) return 0;
-    if (!PyArg_Parse(given, "(O&SS)", to_shape, &w->shape, &roots, &draws)) return 0;
+    if (!PyArg_ParseTuple(given, "O&SS", to_shape, &w->shape, &roots, &draws)) return 0;
     w->roots = in(roots);
     w->draws = in(draws);
     return has_size(roots, ROOT_BYTES * w->shape.roots) && has_size(draws, draws_bytes(&w->shape));
@@ -280,28 +281,27 @@ static PyObject *py_answers(PyObject *self, PyObject *args) {
 /* The verifier */
 
 static bool to_claim(claim *out, const shape *s, PyObject *given) {
-    if (!require(PyTuple_Check(given) && PyTuple_GET_SIZE(given) == 3, "a claim is a tuple of three")) return false;
-    PyObject *entry = PyTuple_GET_ITEM(given, 0), *proof = PyTuple_GET_ITEM(given, 1);
-    u64 weight = PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(given, 2));
-    if (PyErr_Occurred() || !has_size(entry, ENTRY_BYTES)) return false;
-    bool is_whole = PyBytes_Check(proof) && size_of(proof) == proof_bytes(s);
-    *out = (claim){in(entry), is_whole ? in(proof) : NULL, weight};
-    return true;
+    PyObject *entry, *proof, *g, *picks, *e_and_f;
+    unsigned long long weight;
+    if (!require(PyTuple_Check(given), "a claim is a tuple")) return false;
+    if (!PyArg_ParseTuple(given, "SSSSSK", &entry, &proof, &g, &picks, &e_and_f, &weight)) return false;
+    *out = (claim){in(entry), size_of(proof) == proof_bytes(s) ? in(proof) : NULL, in(g), in(picks), in(e_and_f), weight};
+    return has_size(entry, ENTRY_BYTES) && has_size(g, G_BYTES) && has_size(picks, picks_bytes(s)) &&
+           has_size(e_and_f, 2 * E_BYTES);
 }
 
 static PyObject *py_residue(PyObject *self, PyObject *args) {
     shape s;
-    PyObject *context, *given;
+    PyObject *given;
     int portable;
-    if (!PyArg_ParseTuple(args, "O&SO!p", to_shape, &s, &context, &PyTuple_Type, &given, &portable)) return NULL;
-    if (!has_size(context, HASH_BYTES)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&O!p", to_shape, &s, &PyTuple_Type, &given, &portable)) return NULL;
     size_t count = PyTuple_GET_SIZE(given);
     claim *claims = malloc((count + 1) * sizeof *claims);
     PyObject *flags = claims ? new_bytes(count) : PyErr_NoMemory(), *result = NULL;
     size_t read = 0;
     while (flags && read < count && to_claim(claims + read, &s, PyTuple_GET_ITEM(given, read))) read++;
     if (flags && read == count) {
-        batch all = {s, in(context), claims, count};
+        batch all = {s, claims, count};
         u8 residue[POINT_BYTES];
         bool is_done;
         WITHOUT_GIL(is_done = write_residue(residue, into(flags), &all, portable));

@@ -6,57 +6,26 @@
  * Many such equations are added up under secret weights, so each generator is multiplied only once. */
 #pragma once
 #include "format.h"
-#include "hashes.h"
 #include "ifma.h"
 
 enum { OWN_POINTS = 4, WEIGHT_BYTES = 8, ENTRY_BYTES = 120 };
 
-/* A member's entry begins with its key, and then its rating. The proof is NULL if it had the wrong size. */
-typedef struct claim {
-    const u8 *entry, *proof;
+/* A member's entry begins with its key, and then its rating. The proof is NULL if it had the wrong size.
+ * transcript.py has worked out the challenges. */
+typedef struct {
+    const u8 *entry, *proof, *g, *picks, *e_and_f;
     u64 weight;
 } claim;
 
 typedef struct {
     shape shape;
-    const u8 *context;
     const claim *claims;
     size_t count;
 } batch;
 
-/* Each of these begins with what it is named after. */
-typedef struct {
-    u8 g[HASH_BYTES], picks_key[HASH_BYTES], e_and_f[HASH_BYTES];
-} challenges;
-
-/* Works out the challenges of four claims from `first` on, as transcript.py does. Zeros stand in for a missing one. */
-INLINE void work_out(challenges out[MESSAGES], const batch *b, size_t first) {
-    static const u8 ZEROS[TAU_AT];
-    u8 state[MESSAGES][HASH_BYTES], statement[MESSAGES][ENTRY_BYTES + 1 + POINT_BYTES];
-    const u8 *statements[MESSAGES], *t1[MESSAGES], *t0_and_sums[MESSAGES];
-    for (int i = 0; i < MESSAGES; i++) {
-        bool is_there = first + i < b->count && b->claims[first + i].proof;
-        claim claim = is_there ? b->claims[first + i] : (struct claim){ZEROS, ZEROS, 0};
-        memcpy(state[i], b->context, HASH_BYTES);
-        memcpy(statement[i], claim.entry, ENTRY_BYTES);
-        statement[i][ENTRY_BYTES] = b->shape.roots_per_probe;
-        memcpy(statement[i] + ENTRY_BYTES + 1, claim.proof + C_AT, POINT_BYTES);
-        statements[i] = statement[i];
-        t1[i] = claim.proof + T1_AT;
-        t0_and_sums[i] = claim.proof + T0_AT;
-    }
-    chain(state, 'C', statements, sizeof statement[0]);
-    for (int i = 0; i < MESSAGES; i++) memcpy(out[i].g, state[i], HASH_BYTES);
-    chain(state, '1', t1, POINT_BYTES);
-    for (int i = 0; i < MESSAGES; i++) memcpy(out[i].picks_key, state[i], HASH_BYTES);
-    chain(state, '0', t0_and_sums, TAU_AT - T0_AT);
-    for (int i = 0; i < MESSAGES; i++) memcpy(out[i].e_and_f, state[i], HASH_BYTES);
-}
-
 /* Adds one weighted equation: its left side as four terms, and its right side to the generators' factors.
  * Returns false, and adds nothing, if a point is off the curve or of small order, or a number is out of range. */
-INLINE bool add_equation(term own[OWN_POINTS], signed_tally *on, const shape *s, const claim *claim,
-                         const challenges *drawn) {
+INLINE bool add_equation(term own[OWN_POINTS], signed_tally *on, const shape *s, const claim *claim) {
     const u8 *proof = claim->proof;
     if (!proof) return false;
     const u8 *points[OWN_POINTS] = {proof + T0_AT, proof + T1_AT, proof + C_AT, claim->entry};
@@ -66,7 +35,7 @@ INLINE bool add_equation(term own[OWN_POINTS], signed_tally *on, const shape *s,
     if (!is_under_q(tau)) return false;
 
     u64 w = claim->weight, rating = load(claim->entry + POINT_BYTES, 8), whole = 2 * rating;
-    scalar e = read_scalar(drawn->e_and_f, E_BYTES), f = read_scalar(drawn->e_and_f + E_BYTES, E_BYTES);
+    scalar e = read_scalar(claim->e_and_f, E_BYTES), f = read_scalar(claim->e_and_f + E_BYTES, E_BYTES);
     scalar we = {{0}}, wf = {{0}}, ee, wee;
     multiply(ee.word, e.word, 2, e.word, 2);
     multiply(we.word, &w, 1, e.word, 2);
@@ -88,10 +57,8 @@ INLINE bool add_equation(term own[OWN_POINTS], signed_tally *on, const shape *s,
     }
     tally_product(&on[s->F].minus, &rating, 1, wee.word, 4);
 
-    u8 picks[MOST_ROOTS / 8 * TRIALS + CHACHA_BYTES];
     scalar picked[TRIALS];
-    chacha(picks, picks_bytes(s), drawn->picks_key);
-    trial_sums(picked, picks, proof + Z_AT, Z_BYTES, s->roots);
+    trial_sums(picked, claim->picks, proof + Z_AT, Z_BYTES, s->roots);
     for (int t = 0; t < TRIALS; t++) {
         u64 said = (u64)load(proof + S_AT + S_BYTES * t, 8) & ((1ULL << 8 * S_BYTES) - 1);
         tally_product(&on[s->J + t].plus, &said, 1, we.word, 3);
@@ -99,7 +66,7 @@ INLINE bool add_equation(term own[OWN_POINTS], signed_tally *on, const shape *s,
     }
 
     u64 wg[5], all_squares[5], allowed[4];
-    scalar g = read_scalar(drawn->g, G_BYTES);
+    scalar g = read_scalar(claim->g, G_BYTES);
     multiply(wg, &w, 1, g.word, 4);
     tally_words(all_squares, &squares, 5);
     multiply(allowed, &whole, 1, ee.word, 3);
@@ -111,11 +78,9 @@ INLINE bool add_equation(term own[OWN_POINTS], signed_tally *on, const shape *s,
 
 /* Adds all the equations but the malformed, which it flags. Returns how many terms it has written. */
 INLINE size_t add_equations(term *terms, signed_tally *on, u8 *is_malformed, const batch *b) {
-    challenges drawn[MESSAGES];
     size_t written = 0;
     for (size_t i = 0; i < b->count; i++) {
-        if (i % MESSAGES == 0) work_out(drawn, b, i);
-        is_malformed[i] = !add_equation(terms + written, on, &b->shape, &b->claims[i], &drawn[i % MESSAGES]);
+        is_malformed[i] = !add_equation(terms + written, on, &b->shape, &b->claims[i]);
         if (!is_malformed[i]) written += OWN_POINTS;
     }
     return written;
