@@ -1,7 +1,7 @@
 # A commitment and a proof with each bid
 
 **The problem.** One member could claim 26 times its rating and set the price, and an altered operator could commit a price of its own. The inspection that half stopped this doubled the clearing time.
-[docs/proof.md](../../docs/proof.md) has what we built. This page has why, and what the pass must still do. Times are for one core of a busy 2.1 GHz Xeon, at 78 prices.
+[docs/proof.md](../../docs/proof.md) has what we built. This page has why, and what the pass must still do. [A later review](proof-review.md) attacked it. Times are for one core of a busy 2.1 GHz Xeon, at 78 prices.
 
 ## Which proof
 
@@ -13,7 +13,7 @@ A first study built these, or timed their curve work. A second study attacked th
 | Prio between operator and auditor | 21 kB | | over 11 µs | those two can read every home. It is secret sharing, which is ruled out |
 | Prio with edges as further shares | 21 kB, and a round trip | | the same | two neighbours passed any lie, 20 times of 20 |
 | Bulletproofs | 1.1 kB | over 38 ms | over 60 µs | too slow, on curve work alone |
-| **commitments with squares** | 2.2 kB | 8 ms, now 3 to 6 | 18 µs, now 12 | in no library, and not audited |
+| **commitments with squares** | 2.2 kB | 8 ms, now 3 to 6 | 18 µs, now 13 to 16 | in no library, and not audited |
 
 Cheaper statements fail. A bound on the L2 norm allows 8.8 times the rating at one price. To check only the opened columns finds a liar when the set may no longer change. To prove only the kinks shows where they are, and the median bid falls at 32 of 77 steps.
 Without the 80 trials, 22 members bid fractions that added up to 5 MW. A unit of 2⁻³² kW saves a sixth of the bytes, and rounds 4,096 times worse.
@@ -28,7 +28,7 @@ Without the 80 trials, 22 members bid fractions that added up to 5 MW. A unit of
 | libsodium, by rbcl and by PyNaCl | 58 and 123 ms | yes | 371 and 659 µs |
 | pyblst | 68 | yes | 720 |
 | coincurve, py-arkworks | 17, 14 | no | 151, 273 |
-| our own C, with all other work | 3 to 6 | yes | 12 |
+| our own C, with all other work | 3 to 6 | yes | 13 to 16 |
 
 The safe libraries are ten times too slow, and the fast ones leak. The prototype linked OpenSSL, whose headers a stock home lacks, so ours needs only Python's.
 
@@ -58,8 +58,8 @@ A home makes 16,000 additions of 175 multiplications each: 1.3 ms at one a cycle
 | four hashes side by side | 11.8 |
 | the trials' sums a byte at a time | 9.1 |
 
-I had meant to keep all hashing in Python's libraries, and guessed that it would cost 4 µs. It left us 40% behind the prototype, and three threads gained only 1.6 times, against 2.5 now. So the verifier has 90 lines of hashes of its own.
-They see only public data, and the prover uses the libraries, so every true proof tests them. For the picks, SHAKE-128 took 5.2 µs from Python, AES-CTR 8.0 and AES-GCM 2.2. Masks and seals use the last.
+I had meant to keep all hashing in Python's libraries, and guessed that it would cost 4 µs. It left us 40% behind the prototype, and three threads gained only 1.6 times, against 2.5 now. So I gave the verifier 90 lines of hashes of its own.
+The review took them out again, for 3.5 µs, so this section's figures are from before that. For the picks, SHAKE-128 took 5.2 µs from Python, AES-CTR 8.0 and AES-GCM 2.2. Masks and seals use the last.
 
 | timed alternately, 25 times each: median and worst | prototype, built for this processor | ours |
 |---|---|---|
@@ -78,7 +78,7 @@ Not tried: the roots' products in IFMA too, which might save 2 µs for 50 more l
 | | change | here | the pass must |
 |---|---|---|---|
 | 1 | The prover keeps nothing | all of it. A copied machine gave the prototype's whole bid, 20 times of 20 | give `prove` 32 fresh bytes |
-| 2 | `E` and `K` only when asked for | `commit`, `false_rows` | check `Com(total) = ΣC + S`, and ask only if it fails, in that cell and interval. Drop an edge whose ends give different `E`, and have the auditor confirm each `K` |
+| 2 | `E` and `K` only when asked for | `commit`, `false_rows` | check `Com(total) = ΣC + S`, and ask only if it fails, in that cell and interval. Hold each end of an edge to its own `E`. If they differ, take each end's own mask off. Have the auditor confirm each `K` |
 | 3 | Each side works out its own point | `opened_values` takes the point | hold the auditor's opening against `Com(total) − ΣC`, and the leader's against the auditor's own `ΣC + S`. Compare `ΣC` and `S` separately before the first exact opening, by `==`. Otherwise an opening 5 MW off passed |
 | 4 | No member counts twice | `sum_of_inputs` wants a strictly ascending set, and `verify_all` never halves | build each `Member` from its own directory, check that it is in that cell, and refuse the cell at a failed batch |
 | 5 | The verifier picks the columns | none off the ladder can be opened; cells have 16 bytes | take the columns from the record |
@@ -86,7 +86,7 @@ Not tried: the roots' products in IFMA too, which might save 2 µs for 50 more l
 | 7 | The context covers everything | `Context` and `Member.entry`. The version names the generators | fill in `Context` truly. A seal outlasts a new preparation, so keep the same bid under it |
 | 8 | A member signs all that it is judged on | a proof signs `C` | sign the context, the row or sum, `K`, each `E` and each key shown, and the proof's bytes too: anybody can damage a proof. Without a signature, a member is only absent |
 | 9 | No cap on recovery steps | | go on until the deadline if the quorum needs the cell, and check only a member's first message |
-| 10 | Refuse odd encodings | `τ`, coordinates, small orders, and 4,096 roots | call `is_key` at enrolment, and take peers' bytes through `Row.read` and `Commitment.read` |
+| 10 | Refuse odd encodings | `τ`, coordinates, small orders, and 16,384 roots | call `is_key` at enrolment, and take peers' bytes through `Row.read` and `Commitment.read` |
 | 11 | Send at a fixed time; hide masks from the compiler | `mask_of` | send at a fixed time after the freeze, since working out the bid is not in constant time |
 
 The pass must also:
@@ -95,8 +95,13 @@ The pass must also:
 - **Use the same list of agents** for a host's proof and seal, at the host, the concentrator and the auditor. Check that list against the directory, and the ratings with it.
 - **Count the sum of `most_rounding_kw`** in the record's bound, and call no shortage that it could explain.
 - **Prove a generator's line** against its own `C + K`, with `open_columns`.
-- **Give the whole grid its time:** 60 ms a home here, and batches of about 100, which hold 3 MB. Limits of ±10⁹ give a grid of 4,678 prices, which is over the 4,087 that one proof takes.
+- **Give the whole grid its time:** 60 ms a home here, and batches of about 100, which hold 3 MB. Check a ladder against the grid before making a `Context` of it, since each new length costs its tables.
 - **Know that a seal has 100 bits for any member.** It hides a home to 2⁻³⁶ a column, and a member of 1 GW to 2⁻²³.
+- **Sign a row together with its proof, and save `fresh` with the bid.** A row is false against any other proof, even of the same bid.
+- **Have both ends of an edge commit to its seed before the plan.** Otherwise one that uses another key is never named.
+- **Make each signed sum say whom it covers,** and judge a child on the sum that its relay presents.
+- **Send one row under one plan.** A new bid or list of agents needs new masks, and not only a new seal.
+- **Publish a generator's line rounded,** never its exact cells, whose low bits depend on its offer at other prices.
 
 ## What the checks catch
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The checks of the proof's C that are slow, or need more tools. Run it after `make install`, whenever that C or
-# the compiler that builds a wheel changes. It takes about eight minutes.
+# the compiler that builds a wheel changes. It takes about fifteen minutes.
 #
 #   tools/proof-check/run.sh [COMPILER...]      gcc and clang, if none is named
 #
