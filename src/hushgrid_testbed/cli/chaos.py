@@ -22,7 +22,7 @@ from hushgrid_testbed.cluster.launcher import RunFailed
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.progress import say
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe, generate
-from hushgrid_testbed.scenario.placement import place_agents, with_a_host_of_homes
+from hushgrid_testbed.scenario.placement import spread_evenly, with_a_host_of_homes
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 _FINDINGS_SHOWN = 5
@@ -60,7 +60,7 @@ def main(arguments: argparse.Namespace) -> int:
                 "a campaign can't judge envelopes; take import_kw and export_kw out of the scenario"
             )
         if "misbehave" in arguments.kinds and scenario.host is None:
-            host = with_a_host_of_homes(scenario.generator, place_agents(scenario, options.hosts))
+            host = with_a_host_of_homes(scenario.generator, spread_evenly(scenario, options.hosts))
             scenario = dataclasses.replace(scenario, host=host)
         campaign = Campaign(scenario, out / "run", options, say)
     try:

@@ -19,11 +19,8 @@ _EMULATED_AGENTS_WORTH_A_CORE = 100
 
 def place_agents(scenario: Scenario, hosts: int | None, *, field: bool = False) -> Index:
     """Each agent's host, or in the `field` its emulator. Without a host column, never more than agents."""
-    if hosts is not None and not 1 <= hosts <= MAX_HOSTS:
-        raise BadInput(f"--hosts is {hosts}, and must be from 1 to {MAX_HOSTS}")
     if scenario.host is None:
-        default = _default_emulators(scenario.agents) if field else _default_hosts(scenario.agents)
-        host = spread(scenario.generator, min(hosts or default, scenario.agents))
+        host = spread_evenly(scenario, hosts, field=field)
     else:
         host = scenario.host
         if hosts not in (None, host.max() + 1):
@@ -36,6 +33,14 @@ def place_agents(scenario: Scenario, hosts: int | None, *, field: bool = False) 
         return host
     _check_for_hosts(scenario, int(host.max()) + 1)
     return _with_hosts_of_their_own(host, scenario.liars)
+
+
+def spread_evenly(scenario: Scenario, hosts: int | None, *, field: bool = False) -> Index:
+    """Over so many hosts, or the usual number. The liars have yet to be moved."""
+    if hosts is not None and not 1 <= hosts <= MAX_HOSTS:
+        raise BadInput(f"--hosts is {hosts}, and must be from 1 to {MAX_HOSTS}")
+    default = _default_emulators(scenario.agents) if field else _default_hosts(scenario.agents)
+    return spread(scenario.generator, min(hosts or default, scenario.agents))
 
 
 def links_between(scenario: Scenario, host: Index) -> Index | None:

@@ -4,8 +4,10 @@ import dataclasses
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+from hushgrid.fleet.graph import draw_edges
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS
 from hushgrid_testbed.simulator.campaign import Telling, play
@@ -121,3 +123,18 @@ def test_the_command_tells_a_story_and_fails_on_a_planted_bug():
     )
     assert (honest.returncode, honest.stdout.splitlines()[-1]) == (0, "every promise was kept")
     assert planted.returncode == 1 and "was not masked" in planted.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ratio is passed along two edges only")
+def test_a_home_works_out_the_price_although_its_first_two_in_neighbours_are_down():
+    story = story_of_a_street()
+    telling, edges = Telling(story, most_blows=0), draw_edges(story.setup.fleet)
+    cluster, home = telling.cluster, 10
+    down = np.unique(edges.src[(edges.dst == home) & (edges.layer < 2)])
+    for agent in down.tolist():
+        cluster.network.processes[cluster.hosts[agent]].node.device.lose(down)
+    play_until(cluster, 20)
+    (record,) = cluster.ledger.records
+    if (record.status, record.left_out.tolist()) != ("fresh", down.tolist()):
+        raise RuntimeError("they did not crash, or not they alone")
+    assert any(np.isfinite(each.of(np.array([home]))).all() for each in cluster.own_prices(0))
