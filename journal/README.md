@@ -23,7 +23,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W13](W13-old-setpoints-called-fresh.md) | an old setpoint stayed marked fresh | fixed |
 | [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
 | [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | fixed |
-| [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | partly fixed |
+| [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | [fixed](design/what-devices-are-told.md), but for what no host can tell |
 | [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
 | [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
 | [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
@@ -80,12 +80,12 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N6](N6-new-key-in-an-old-pass.md) | a host that changed its key in mid-clearing was accused of spoiling a total | fixed |
 | [N7](N7-sealed-totals-not-synced.md) | on SQLite, a power cut in mid-clearing cost the interval | fixed |
 | [N8](N8-key-change-restarts-the-ledger.md) | a routine change of a coordinator's key restarts the whole ledger | fixed |
-| [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | partly fixed |
+| [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | [fixed](design/what-devices-are-told.md), but for what no host can tell |
 | [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | fixed |
 | [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
 | [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
-| [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | partly fixed |
+| [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | [fixed](design/what-devices-are-told.md) |
 | [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
 | [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
 | [N17](N17-a-short-stall.md) | hosts that stalled for half a minute cost the interval, though minutes were left | fixed |
@@ -204,7 +204,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N341](N341-a-suspended-home.md) | after a suspension, old setpoints stayed fresh, and bids were late or from old readings | fixed |
 | [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |
 | [N343](N343-a-suspended-console.md) | a console that had been suspended kept the old time for two records | fixed |
-| [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | open |
+| [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | [fixed](design/what-devices-are-told.md), but for what no host can tell |
 | [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | fixed |
 | [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
 | [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
@@ -223,7 +223,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N375](N375-a-cars-share-of-the-time.md) | a car below its least current had its share of the time again with each command | fixed |
 | [N376](N376-relays-open-without-a-broker.md) | an outage of the home's broker short-cycled an SG-Ready pump | fixed |
 | [N380](N380-a-restart-ends-sitting-out.md) | a home that sat out went back to its old setpoints when it restarted | fixed |
-| [N381](N381-equipment-says-who-is-out.md) | after a boot on an old disk, a hold started a generator that was out | partly fixed |
+| [N381](N381-equipment-says-who-is-out.md) | after a boot on an old disk, a hold started a generator that was out | [fixed](design/what-devices-are-told.md) |
 | [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
 | [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
 | [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
@@ -308,7 +308,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N670](N670-a-concentrator-says-withdrawn.md) | one concentrator could stop the market by saying that records were withdrawn | fixed |
 | [N671](N671-every-replica-is-behind.md) | with every replica's clock behind, a host whose clock had jumped was never told the time | fixed |
 | [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | partly fixed |
-| [N680](N680-a-hold-that-the-journal-lacks.md) | the judge blamed a generator for a hold that the saved rows did not show | open |
+| [N680](N680-a-hold-that-the-journal-lacks.md) | the judge blamed a generator for a hold that the saved rows did not show | [fixed](design/what-devices-are-told.md) |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
 | [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |

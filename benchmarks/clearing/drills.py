@@ -19,9 +19,9 @@ import msgspec
 import numpy as np
 
 from hushgrid.fleet.graph import draw_edges
+from hushgrid.protocol.device.judged import NotedPass
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import FileJournal
-from hushgrid.services.host.store import NotedPass
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.cluster.prepare import Options

@@ -14,7 +14,7 @@ from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.device.frozen import Frozen
-from hushgrid.services.host import store
+from hushgrid.services.host import bidding
 from hushgrid_testbed.simulator.stores import VirtualEquipment
 from tests.findings.simulated import sending_through
 from tests.findings.test_h12_damaged_columns import (
@@ -202,7 +202,7 @@ def test_nor_does_one_while_they_are_rewritten(monkeypatch):
         copy = under_terms(bids.select(bids.agent >= 0), *rest)
         return spoiled(copy) if len(copy.agent) == 1 and now() else copy
 
-    assert_damaged_bids_give_no_wrong_record(monkeypatch, store, "under_terms", faulty)
+    assert_damaged_bids_give_no_wrong_record(monkeypatch, bidding, "under_terms", faulty)
 
 
 @pytest.mark.parametrize("kw", [10.5, -10.5, 1e6])

@@ -254,13 +254,13 @@ def lying(kind, lie, consensus):
 
 
 def test_no_kind_of_message_is_forgotten():
-    assert samples().keys() == {*KINDS, "Hello"}
+    assert samples().keys() == {*KINDS, "Hello", "AskHead"}
 
 
 @pytest.mark.parametrize(
     ("kind", "consensus"),
     [
-        *itertools.product([*KINDS, "Hello"], ["tree"]),
+        *itertools.product([*KINDS, "Hello", "AskHead"], ["tree"]),
         *itertools.product(["open", "Report", "RecoveryReply"], ["gossip"]),
     ],
 )
