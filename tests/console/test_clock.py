@@ -29,3 +29,16 @@ def test_old_records_that_come_in_a_rush_do_not_set_its_clock(tmp_path: Path) ->
         site.commit()
         site.refresh(board)
     assert board.records.clock.now() == pytest.approx(time.time(), abs=60)
+
+
+def test_a_record_that_was_there_at_its_start_and_one_that_is_appended_late_do_not_set_its_clock(
+    tmp_path: Path,
+) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 1000))
+    site.commit(committed_at=time.time() - 600)
+    began_at, board = time.monotonic(), site.board()
+    site.refresh(board)
+    time.sleep(1)
+    site.commit(committed_at=board.records.recent.head.committed_at + time.monotonic() - began_at)
+    site.refresh(board)
+    assert board.records.clock.now() == pytest.approx(time.time(), abs=60)

@@ -60,7 +60,7 @@ class Records:
             head = self._reader.head()
             if before.error is None and head == before.head:
                 return
-            if head:
+            if head and before.error is None:  # or else it may have been there for long
                 self.clock.see(head)
             records = self._chain_up_to(head) if head else ()
             self.recent = Recent(records, None, self._lost_interval(head))
