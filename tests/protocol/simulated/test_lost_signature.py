@@ -1,13 +1,10 @@
 """A record that the auditor has signed, and that nobody else ever got, must not stop the market."""
 
-import pytest
-
 from hushgrid_testbed.simulator.campaign import Telling
 from tests.findings.simulated import once_at
 from tests.testbed.simulator.support import story_of_a_street
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log keeps only that record's header")
 def test_the_market_goes_on_after_its_log_is_put_back_and_the_power_fails():
     telling = Telling(story_of_a_street(), most_blows=0)
     cluster, nemesis = telling.cluster, telling.nemesis

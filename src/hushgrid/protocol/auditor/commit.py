@@ -25,7 +25,7 @@ from hushgrid.protocol.signing import Proof
 def in_doubt(logged: ChainEnd, noted: ChainEnd) -> ChainEnd:
     """Rules 3 and 4. `noted` is the furthest that this replica remembers."""
     further = max(logged, noted, key=lambda end: end.next_interval)
-    return ChainEnd(term=max(logged.term, noted.term) + 1, head=further.head)
+    return ChainEnd(term=max(logged.term, noted.term) + 1, head=further.head, body=further.body)
 
 
 def with_term(end: ChainEnd, coordinator: int, request: AskTerm, is_free: bool, now: float) -> ChainEnd:
@@ -58,7 +58,7 @@ def with_head(end: ChainEnd, shown: Record, proof_of: Callable[[Record], Proof],
 
 def with_record(end: ChainEnd, record: Record) -> ChainEnd:
     """Rules 1 and 4."""
-    return replace(end, head=record.header, is_whole=True)
+    return replace(end, head=record.header, is_whole=True, body=None)
 
 
 def with_outlooks(record: Record, newest: Newest) -> Record:

@@ -62,12 +62,12 @@ class Recall:
             return ChainEnd()
         next_interval, term, record = self._seen[_END]
         is_older = end.next_interval < next_interval or end.term < term
-        return ChainEnd(term, head=header_of(record) or None) if is_older else None
+        return ChainEnd(term, head=header_of(record) or None, body=record or None) if is_older else None
 
     def note_end(self, newest: Newest) -> None:
         end = newest.end
         if self._seen.get(_END, ())[:2] != (end.next_interval, end.term):
-            bodies = newest.log and newest.log.committed, self.record
+            bodies = newest.log and newest.log.committed, end.body, self.record
             record = next((body for body in bodies if body and header_of(body) == end.head), end.head)
             self._seen[_END] = end.next_interval, end.term, record or b""
             self._keep(self._seen)
