@@ -212,6 +212,10 @@ class _ChargePoint(ChargePoint):
     def on_get_schedule(self, **_: object):
         return call_result.GetCompositeSchedule("Rejected")
 
+    @on("GetConfiguration")
+    def on_get_configuration(self, key: list[str]):
+        return call_result.GetConfiguration(unknown_key=key)
+
     @on("ChangeConfiguration")
     def on_configure(self, **_: object):
         return call_result.ChangeConfiguration("NotSupported")
