@@ -6,6 +6,9 @@ from functools import partial
 
 import pytest
 
+from hushgrid.services.home.page import views
+from hushgrid.services.home.status import HomeStatus, describe
+from hushgrid.services.home.traffic import Sent, Traffic
 from tests.devices.homes import AGENT, envelope
 from tests.devices.simulated_home import (
     CHEAP,
@@ -183,7 +186,14 @@ def test_the_owner_is_told_as_the_car_plugs_in_that_it_will_be_late(limits, said
     assert caplog.text.count("car: as things stand it will be late") == 1
 
 
-def test_so_is_one_whose_charger_is_too_slow_and_nobody_else():
+def test_the_page_and_the_status_say_so():
+    home = SimulatedHome(12, fuse_kw=17, car=charger(20, leaves_in_h=2))
+    status = HomeStatus(home.household.status(), Traffic(Sent(), 0, 0), None)
+    assert "<p class=problem>As things stand it will be late" in views.home(status, [], home.ports)
+    assert "NOTE: as things stand it will be late" in describe(status)
+
+
+def test_an_owner_whose_charger_is_too_slow_is_told_too_and_nobody_else():
     home = SimulatedHome(car=charger(20, leaves_in_h=1), van=charger(20, leaves_in_h=2))
     assert "it charges at 11.0 kW at most" in home.shown("car") and not home.shown("van")
 
