@@ -27,3 +27,4 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | `S/test_outlook.py::an_operator_can_take_everybody_back_by_one_outlook_and_no_more`, `a_ledger_that_never_got_the_newest_outlooks_costs_one_interval` | an operator can't make homes bid by an old outlook, and lost outlooks don't stop the market | `cannot_take_anybody_back_to_an_old_outlook_with_a_stale_record`, which allows no step back; `auditor/test_commit.py::a_head_that_lacks_the_newest_outlooks...` |
 | `findings/test_n71_...::gives_false_receipts_in_every_interval`, its claim that the cheat is never left out | false receipts raise no alarm, cost no pass and cost no other home its place | the same test. The cheat counts as silent, so whether it keeps its own place follows from the graph's draw |
 | `findings/test_p10_...[own_chain]`, its claim that the victim says `another outlook` | a home that is sent altered records is not counted, and says why | the same test. It now refuses those records, and says that none has come |
+| `S/test_commit.py::an_auditor_with_a_slow_disk...`, which paused the whole process to stand for a slow disk | a slow auditor signs every record, and a slow disk costs no leader | `a_slow_auditor_signs_every_record...`, with a slow disk and with the pauses. Pauses may move the lead |

@@ -5,8 +5,10 @@ from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.machines import EPOCH
+from hushgrid_testbed.simulator.restores import Town
 from hushgrid_testbed.simulator.stores import SharedAuditLog
 from tests.findings.simulated import once_at
+from tests.findings.slow_worker import SlowWorker
 from tests.protocol.simulated.stories import INTERVALS, LEADER, Story, gate_s, in_any_layout
 
 
@@ -82,19 +84,29 @@ def test_a_leader_that_wakes_up_deposed_has_nothing_signed():
 
 
 @pytest.mark.parametrize("write_s", [1.5, 3.0])
-def test_an_auditor_with_a_slow_disk_keeps_its_leader_and_signs_every_record(write_s, monkeypatch):
-    story, append = Story(coordinators=2), SharedAuditLog.append
-    story.play_to(1.5)
-    term = story.cluster.audit_log.ends[-1].term
+@pytest.mark.parametrize("stalls", [False, True], ids=["its disk", "its whole process"])
+def test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader(write_s, stalls, monkeypatch):
+    """One that stalls between its answers to two coordinators seems out of the first one's reach."""
+    workers, append = {}, SharedAuditLog.append
+
+    def wrap(peer, world, build):
+        workers[peer] = SlowWorker(world) if peer.role == "auditor" else world
+        return build(workers[peer])
 
     def slowly(*arguments):
-        story.cluster.network.processes[story.auditors[0]].pause(write_s)
+        if stalls:
+            town.cluster.network.processes[town.auditors[0]].pause(write_s)
+        else:
+            workers[town.auditors[0]].busy_s += write_s
         append(*arguments)
 
+    town = Town(coordinators=2, wrap=wrap)
+    town.play_to(1.5)
+    term = town.cluster.audit_log.ends[-1].term
     monkeypatch.setattr(SharedAuditLog, "append", slowly)
-    story.play_to(INTERVALS + 0.2)
-    assert len(story.ledger.records) == INTERVALS
-    assert story.cluster.audit_log.ends[-1].term == term
+    town.play_to(INTERVALS + 0.2)
+    assert len(town.ledger.records) == INTERVALS
+    assert stalls or town.cluster.audit_log.ends[-1].term == term
 
 
 @pytest.mark.parametrize("trick", ["begins a later interval", "holds the term", "has a record signed"])
