@@ -212,6 +212,12 @@ def hold_power_cut(rig):
             start(rig.C)
 
 
+def poll_the_feed(rig, until):
+    while now() < until:
+        rig.clients.ask(rig.C[0], "/openadr3/events?limit=2")
+        time.sleep(0.5)
+
+
 def was_reissued(rig, since):
     """The first two deadlines with no auditor: within 3 s, each route must repeat the last schedule."""
     records = [r for _, r in sorted(rig.clients.records.items()) if r["gate_closed_at"] > since]
@@ -232,12 +238,16 @@ def was_reissued(rig, since):
             wanted |= {name: last[name] for name in ("price", "homes_kw")}
             is_reissued = any(wanted.items() <= each.items() for each in shown)
             rig.expect("B6", is_reissued, f"the last schedule is reissued at the deadline: {route} {n}")
+        events = [event for path, text in answers if "openadr" in path and text for event in json.loads(text)]
+        is_marked = any(each["id"] == f"interval-{n}" and "no_auditor" in str(each) for each in events)
+        rig.expect("B6", is_marked, f"the last schedule is reissued at the deadline: OpenADR {n}")
 
 
 @lane("B6 D5 D10 D30 D31", **SMALL | {"period": 8, "deadline": 5, "standing": (1,)})
 def outage(rig):
     """No auditor, and then no coordinator for 15 periods."""
     began = now()
+    rig.spawn(poll_the_feed, rig, began + 4.5 * rig.period)
     blow(rig, "kill", "auditor", "sent", 3 * rig.period)
     was_reissued(rig, began)
     with case(rig, "no coordinator for 15 periods", rig.C, when="sent"):
