@@ -20,7 +20,7 @@ import numpy as np
 from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
 from benchmarks.closed_loop.outcome import Outcome
 from benchmarks.closed_loop.street import Street, Trace, add_up
-from hushgrid.cli.deployment import HOME_RATING_KW
+from hushgrid.authority.settings import HOME_RATING_KW
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.location import LedgerConfig, open_reader

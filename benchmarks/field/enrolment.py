@@ -15,7 +15,7 @@ import sys
 import time
 from pathlib import Path
 
-from hushgrid.fleet.cells import CELLS_A_PAIR
+from hushgrid.authority.cells import CELLS_A_PAIR
 from hushgrid.fleet.directory import CELL_HOSTS
 
 

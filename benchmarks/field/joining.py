@@ -18,11 +18,11 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks.field.enrolment import timed_s
+from hushgrid.authority.register import Register
 from hushgrid.fleet.broker_access import answer_subject
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.invitations import Credentials, Invitation, Request, invited_name
-from hushgrid.fleet.register import Register
 from hushgrid.transport.enrolment import Visit
 from hushgrid.transport.membership import KEPT_FILE
 from hushgrid.transport.nats import trusting

@@ -15,7 +15,7 @@ from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.home.config import load_home
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.sunspec import SimulatedBattery
-from tests.cli.joining import HOSTS, PERIOD_S, running
+from tests.authority.joining import HOSTS, PERIOD_S, running
 from tests.findings.enrolled import COORDINATOR, hushgrid
 from tests.services.test_walkthrough import committed_kw
 from tests.support import PATIENCE_S, eventually, free_broker, free_port

@@ -19,6 +19,7 @@ import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from hushgrid.authority.register import Register
 from hushgrid.cli.main import main
 from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
@@ -30,7 +31,6 @@ from hushgrid.fleet.directory import AuditorListing, Directory, RecordKey, sign_
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer
-from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig, open_ledger
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.connection import GridBid, Terms

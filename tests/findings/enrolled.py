@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 from unittest import mock
 
-from hushgrid.cli.deployment import opened
+from hushgrid.authority.deployment import opened
 from hushgrid.cli.main import main
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.protocol.signing import sign_record

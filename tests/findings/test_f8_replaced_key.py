@@ -5,8 +5,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.cli.deployment import opened
-from hushgrid.fleet.register import Register
+from hushgrid.authority.deployment import opened
+from hushgrid.authority.register import Register
 from hushgrid.ledger.source import records_at
 from hushgrid.market.controls import Change, Controls
 from hushgrid.protocol.record import Record
@@ -74,7 +74,7 @@ def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
         enrolled.enroll("renew coordinator-1 --days 0.00002")
         enrolled.enroll("revoke coordinator-1 --superseded")
         enrolled.copy("directory.signed")
-        expires_at = Register.load(enrolled.grid / "authority").issued[-1].expires_at
+        expires_at = [*Register.load(enrolled.grid / "authority").issued][-1].expires_at
         enrolled.start(AUDITOR, COORDINATOR, "host-0", "host-1", "host-2")
         enrolled.await_fresh(30)
         eventually(lambda: time.time() > expires_at)

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from hushgrid.cli.joining.service import _Server as EnrolmentService
+from hushgrid.authority.service import _Server as EnrolmentService
 from hushgrid.fleet import broker_access
 from hushgrid.fleet.broker_access import TOKEN_FILE, BrokerAccess, beacon_subject, request_subject
 from hushgrid.fleet.names import Peer, peer_name

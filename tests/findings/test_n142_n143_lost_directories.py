@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.transport.membership import KEPT_FILE, SPARE_FILE, FileMembership
-from tests.cli.joining import Board
+from tests.authority.joining import Board
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually, free_broker, free_port
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from hushgrid.fleet.register import Register
+from hushgrid.authority.register import Register
 from hushgrid.system.errors import BadInput
 from tests.findings.enrolled import AUDITOR, Enrolled
 from tests.support import free_port

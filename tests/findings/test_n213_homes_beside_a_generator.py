@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hushgrid.fleet.cells import divide
+from hushgrid.authority.cells import divide
 from hushgrid.fleet.directory import Directory
 from hushgrid.market.bids import Row
 from hushgrid.market.timetable import Timetable

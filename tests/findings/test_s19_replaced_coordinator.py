@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from hushgrid.cli.deployment import Deployment
+from hushgrid.authority.deployment import Deployment
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import free_port
 

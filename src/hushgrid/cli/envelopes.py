@@ -15,7 +15,7 @@ import numpy as np
 import pandapower
 from pandapower.topology import connected_components, create_nxgraph
 
-from hushgrid.cli.terms import COLUMNS
+from hushgrid.authority.terms import COLUMNS
 from hushgrid.cli.unsteered import Unsteered
 from hushgrid.market.terms import LEAST_ENVELOPE_KW
 from hushgrid.market.units import Flags, Floats, Ints

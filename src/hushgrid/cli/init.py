@@ -6,15 +6,17 @@ from pathlib import Path
 
 import msgspec
 
-from hushgrid.cli.chain import timetable_of
-from hushgrid.cli.deployment import HOME_RATING_KW, Settings, creating, parse_rating, place_of
+from hushgrid.authority.chain import timetable_of
+from hushgrid.authority.deployment import creating
+from hushgrid.authority.register import Register
+from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
+from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.ledger_access import COORDINATORS_FILE
-from hushgrid.fleet.register import Register
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.services.coordinator.config import GridConfig
@@ -103,16 +105,16 @@ def main(arguments: argparse.Namespace) -> int:
         limit_kw, price = settings.grid.limit_kw, settings.grid.wholesale_price
         print(f"It may import {limit_kw:,.0f} kW, at {price:g} per MWh wherever no price has been posted.")
         print("Give it the meter's readings and the wholesale prices: see docs/grid.md.")
-    if deployment.issues_ledger_keys:
+    if deployment.settings.issues_ledger_keys:
         print(
             f"Copy {arguments.folder / COORDINATORS_FILE} to each ledger member's folder, before it starts."
         )
     address = "--address HOST:PORT " if arguments.direct else ""
     print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
-    for number in () if arguments.direct else deployment.brokers_of(0):
-        print(f"Start:      hushgrid broker {deployment.broker_folder(number) / SERVER_CONFIG_FILE}")
+    for number in () if arguments.direct else deployment.register.brokers_of(0):
+        print(f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:
-        print(f"Start:      hushgrid {peer.role} {deployment.node_folder(peer) / CONFIG_FILE}")
+        print(f"Start:      hushgrid {peer.role} {deployment.folders.of_node(peer) / CONFIG_FILE}")
     return 0
 
 

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from hushgrid.authority.storage import AUTHORITY_KEY_FILE
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE, answer_subject, beacon_subject
 from hushgrid.fleet.directory import BadDirectory, open_directory
 from hushgrid.fleet.identity import (
@@ -30,7 +31,6 @@ from hushgrid.fleet.identity import (
 from hushgrid.fleet.invitations import GRACE_S, Credentials, Invitation, Refusal, Request, invited_name
 from hushgrid.fleet.key_files import own_key
 from hushgrid.fleet.names import peer_name
-from hushgrid.fleet.register import AUTHORITY_KEY_FILE
 from hushgrid.services.home.first_file import HOME_FILE, first_file
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput

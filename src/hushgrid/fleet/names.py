@@ -1,9 +1,11 @@
 """How nodes are named in certificates, configs and on the command line."""
 
 import re
+from collections.abc import Iterable
 from typing import Literal, NamedTuple, cast
 
 _NAME = re.compile(r"(host|coordinator|auditor|concentrator)-(0|[1-9][0-9]{0,8})")
+_MOST_NAMED = 1000
 
 Role = Literal["host", "coordinator", "auditor", "concentrator"]
 
@@ -35,3 +37,10 @@ def parse_peer(name: str) -> Peer:
     if match is None:
         raise ValueError(f"{name!r} is not a node's name, such as host-3 or coordinator-0")
     return Peer(cast(Role, match[1]), int(match[2]))
+
+
+def peer_names(peers: Iterable[Peer]) -> str:
+    """Returns a list for a message, which is cut short if it is very long."""
+    names = [*map(peer_name, peers)]
+    more = f" and {len(names) - _MOST_NAMED:,} more" if len(names) > _MOST_NAMED else ""
+    return ", ".join(names[:_MOST_NAMED]) + more

@@ -8,7 +8,7 @@ long steps, so `send` writes to the socket at once, and a read takes all that it
 TLS runs on memory buffers, so that one system call carries many records. `send` never calls back into the
 owner.
 
-The enrolment authority may call too (see `enquiry`). It may offer a directory, and its link never comes up.
+The authority may call too (see `authority.enquiry`), and offer a directory. Its link never comes up.
 """
 
 import asyncio

@@ -2,11 +2,12 @@
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from hushgrid.authority.certificates import Certificates, Issued
+from hushgrid.authority.register import Register
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
-from hushgrid.fleet.register import Issued, Register
 from hushgrid_testbed.cluster.provision import Provisioned
 
 
@@ -15,7 +16,7 @@ class Rotation:
         self._provisioned = provisioned
         directory = provisioned.directory
         issued = [self._first_issued(Peer("coordinator", n)) for n in range(len(directory.coordinators))]
-        self._register = Register(provisioned.authority, directory, issued)
+        self._register = Register(provisioned.authority, directory, Certificates(issued))
 
     def renew(self, name: str) -> None:
         key = Ed25519PrivateKey.generate()

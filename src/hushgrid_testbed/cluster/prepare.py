@@ -16,9 +16,9 @@ import msgspec
 import numpy as np
 import tomli_w
 
+from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL
 from hushgrid.console.settings import HttpConfig, mint_token, split_listen
 from hushgrid.fleet.broker_servers import Server
-from hushgrid.fleet.cells import CELLS_A_PAIR, LARGEST_CELL
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer, Role, peer_name

@@ -20,10 +20,10 @@ import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from hushgrid.authority.cells import divide
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, write_servers
-from hushgrid.fleet.cells import divide
 from hushgrid.fleet.directory import (
     CELL_HOSTS,
     AuditorListing,

@@ -1,0 +1,65 @@
+"""The file `authority/unfinished`: what a change must write, besides the register.
+
+It is written before the register, and removed once all else is written. So if a command is cut short, the
+next can finish it. New private keys are in it meanwhile, since they exist nowhere else.
+"""
+
+import hashlib
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from hushgrid.authority import storage
+from hushgrid.fleet.names import Peer
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import replace_file
+
+UNFINISHED_FILE = "unfinished"
+
+
+class Certified(NamedTuple):
+    peer: Peer
+    certificate: bytes
+    """In DER."""
+    key: bytes | None
+    """None if the node keeps its own."""
+
+
+class Writes(msgspec.Struct):
+    """Of one change."""
+
+    touched: set[Peer] = set()
+    certified: list[Certified] = []
+    placed_pair: int | None = None
+    first_tokens: bool = False
+    action: str = ""
+    report: str = ""
+    """What its command had to say."""
+
+
+class _Saved(msgspec.Struct):
+    changes: list[Writes]
+    register_before: bytes
+    """Its digest, before the last of them."""
+
+
+def write_unfinished(authority: Path, changes: list[Writes]) -> None:
+    body = msgspec.msgpack.encode(_Saved(changes, storage.digest(authority)))
+    replace_file(authority / UNFINISHED_FILE, hashlib.sha256(body).digest() + body, private=True)
+
+
+def read_unfinished(authority: Path) -> tuple[list[Writes], Writes | None]:
+    """The changes that were made, oldest first, and the last one if it never reached the register."""
+    path = authority / UNFINISHED_FILE
+    if not path.exists() or not (data := path.read_bytes()):
+        return [], None
+    size = hashlib.sha256().digest_size
+    if hashlib.sha256(data[size:]).digest() != data[:size]:
+        raise BadInput(
+            f"{path} is damaged. Empty it, and renew with --new-key each node that the last command concerned"
+        )
+    saved = msgspec.msgpack.decode(data[size:], type=_Saved)
+    if saved.register_before == storage.digest(authority):
+        return saved.changes[:-1], saved.changes[-1]
+    return saved.changes, None

@@ -1,0 +1,204 @@
+"""`hushgrid enroll`: everything that the enrolment authority does after `hushgrid init`.
+
+These modules read the options and write the reports. `hushgrid.authority` does the work.
+"""
+
+import argparse
+import math
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from hushgrid.authority.deployment import Deployment, has_served, opened, serving
+from hushgrid.cli.enroll import certificates, chain, joining, nodes, overview, terms
+from hushgrid.cli.etcd_options import AUDITOR_ETCD
+from hushgrid.cli.ratings import parse_rating
+from hushgrid.fleet.authority import CERTIFICATE_DAYS
+from hushgrid.fleet.identity import CERTIFICATE_FILE
+from hushgrid.fleet.names import peer_names
+from hushgrid.transport.config import DIRECTORY_FILE
+
+_FOR_JOINING = {"invite": joining.invite, "serve": joining.serve}
+_TAKE_OTHER_STEPS_FIRST = (
+    "brokers",
+    "chain",
+    "concentrator",
+    "hosts",
+    "move",
+    "new-chain",
+    "replace-auditor-key",
+)
+
+Change = Callable[[Deployment, argparse.Namespace], str]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path, metavar="DIR", help="made by `hushgrid init`")
+    actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
+
+    def action(name: str, change: Change | None, summary: str) -> argparse.ArgumentParser:
+        added = actions.add_parser(name, help=summary, description=summary)
+        added.set_defaults(change=change)
+        return added
+
+    host = action("host", nodes.add_host, "add a host with its agents")
+    hosts = action("hosts", nodes.add_hosts, "add many hosts at once, such as homes on their own connections")
+    joining.add_invite_arguments(action("invite", None, "print invitations, for `hushgrid join`"))
+    joining.add_withdraw_arguments(
+        action("withdraw", joining.withdraw, "end invitations that have not been used")
+    )
+    joining.add_serve_arguments(action("serve", None, "answer invitations and renewals, through the brokers"))
+    coordinator = action("coordinator", nodes.add_coordinator, "add a coordinator")
+    concentrator = action("concentrator", nodes.add_concentrator, "add a concentrator, to run cells")
+    auditor = action("auditor", nodes.add_auditor, "add a replica of the auditor")
+    agents = action("agents", nodes.add_agents, "add homes or generators to a host")
+    retire = action("retire", nodes.retire, "take agents out of the market, or a concentrator out of service")
+    rate = action("rate", nodes.rate, "change the most that agents may bid, either way")
+    rules = action("rules", nodes.change_rules, "change the least share of homes that a fresh interval needs")
+    change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
+    terms.add_arguments(change_terms)
+    change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
+    chain.add_arguments(change_chain)
+    chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
+    renew = action("renew", certificates.renew, "issue a node a new certificate")
+    revoke = action("revoke", certificates.revoke, "cut off everyone who holds a node's certificates")
+    move = action("move", nodes.move, "change a node's address")
+    brokers = action("brokers", nodes.place_brokers, "add a pair of NATS servers, or change a pair")
+    action(
+        "replace-auditor-key",
+        certificates.replace_auditor_key,
+        "make a new key for the auditor's replicas to share",
+    )
+    revoke_keys = action(
+        "revoke-auditor-keys", certificates.revoke_auditor_keys, "end all of those keys but the newest"
+    )
+    recover = action(
+        "recover", certificates.recover, "after restoring a backup: catch up with the nodes' directory"
+    )
+    action("list", None, "show every node")
+    request = action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
+    # Gains: a key that a thief of the old one lacks (nothing to measure). Off so that a repeated request is
+    # for the same key. Turn it on to change the key. See journal/H3-revocations-that-did-nothing.md.
+    request.add_argument("--new-key", action="store_true", help="even if DIR has one; that is kept too")
+    for command in (agents, renew, revoke, move):
+        command.add_argument("node", metavar="NODE", help="such as host-3")
+    brokers.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="of every server of the pair")
+    brokers.add_argument("--pair", type=int, help="the one to change; default: add one")
+    how_many = hosts.add_mutually_exclusive_group(required=True).add_argument
+    how_many("--count", type=int, help="their keys are made here")
+    how_many("--requests", type=Path, metavar="FOLDER", help="a host for each .csr file in it")
+    hosts.add_argument("--homes", type=int, default=1, help="on each (default %(default)s)")
+    host.add_argument("--address", metavar="HOST:PORT", help="with no broker: where others reach it")
+    for command in (coordinator, concentrator, auditor, move):
+        command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
+    for command in (host, hosts, agents):
+        command.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
+    for command in (host, agents):
+        command.add_argument("--homes", type=int, default=0)
+        command.add_argument("--generators", type=int, default=0)
+        command.add_argument(
+            "--generator-rating-kw", type=parse_rating, default=math.inf, help="default: none"
+        )
+    for command in (host, hosts, coordinator, concentrator, auditor, renew):
+        command.add_argument("--days", type=float, default=CERTIFICATE_DAYS, help="default %(default)s")
+    for command in (host, coordinator, concentrator, auditor, renew):
+        keys = command.add_mutually_exclusive_group()
+        keys.add_argument("--csr", type=Path, metavar="FILE", help="the node's request; it keeps its own key")
+        if command is renew:
+            # Gains: a key that a thief of the old one lacks (nothing to measure). Off because a change of key
+            # takes more steps than a renewal. Turn it on if the key is lost or may be known. See
+            # journal/identity.md.
+            keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
+    for command in (retire, rate):
+        command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
+    rate.add_argument("--rating-kw", type=parse_rating, required=True, help='or "none"')
+    rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
+    # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
+    # should shut the node out. Turn it on as the last step of a change of key. See journal/identity.md.
+    revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
+    for command in (revoke, revoke_keys):
+        command.add_argument(
+            "--compromised-since",
+            type=int,
+            metavar="INTERVAL",
+            help="for an auditor's key: its outlooks from then on are void; default: the next to close",
+        )
+    for command in (revoke, revoke_keys, recover, change_chain):  # none of them goes by the clock any more
+        command.add_argument("--trust-clock", action="store_true", help=argparse.SUPPRESS)
+    AUDITOR_ETCD.add_to(auditor)
+    files: dict[str, Any] = {"type": Path, "nargs": "+", "action": "extend", "default": [], "metavar": "FILE"}
+    recover.add_argument(
+        "--directory", **files, help="nodes' directories, besides those of nodes that answer"
+    )
+    recover.add_argument("--certificate", **files, help=f"the {CERTIFICATE_FILE} of nodes certified since")
+    # Gains: a recovery can finish without every certificate (nothing to measure). Off because those nodes are
+    # out until they get new keys. Turn it on if a certificate can't be had. See journal/identity.md.
+    recover.add_argument("--drop-unknown", action="store_true", help="end the keys that have no certificate")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    if arguments.action == "request":
+        print(certificates.request(arguments.folder, arguments.new_key))
+        return 0
+    if arguments.action in _FOR_JOINING:
+        _FOR_JOINING[arguments.action](arguments)
+        return 0
+    if arguments.action in _TAKE_OTHER_STEPS_FIRST and has_served(arguments.folder):
+        why = "the enrolment service would hand this change out at once. Stop it until the nodes are ready"
+        with serving(arguments.folder, why):
+            return _change(arguments)
+    return _change(arguments)
+
+
+def _change(arguments: argparse.Namespace) -> int:
+    with opened(arguments.folder) as deployment:
+        register, listing = deployment.register, arguments.action == "list"
+        if arguments.change is not certificates.recover and (
+            register.changed or deployment.is_unfinished or not listing
+        ):
+            _check_against_nodes(deployment)
+        report = overview.listing(deployment) if listing else arguments.change(deployment, arguments)
+        cut_short = [change for change in deployment.cut_short if change.report]
+        changed = register.changed or deployment.is_unfinished  # `list` too upgrades, and finishes
+        cells_before = len(register.directory.fleet.cells)
+        if changed or not listing:
+            deployment.save(arguments.action, "" if listing else report)
+            _tell_auditor(deployment)
+        else:
+            deployment.folders.write_for_members()
+    actions = arguments.action, *(change.action for change in cut_short)
+    if changed and "replace-auditor-key" not in actions:  # which needs the other order
+        # Said first, because other nodes must know of a node or a key before they meet it.
+        print(
+            f"The directory is now at version {register.directory.fleet.version}. First copy "
+            f"{arguments.folder / DIRECTORY_FILE} over the coordinators' copies, and they will pass it on."
+        )
+    if (cells := len(register.directory.fleet.cells)) > cells_before:
+        print(f"The fleet now has {cells} cells. Hosts that have moved are told so by the nodes.")
+    if (lost := deployment.not_made) and lost.report and lost.action != arguments.action:
+        print(f"An earlier `{lost.action}` was cut short before it had changed anything. Run it again.")
+    for change in cut_short:
+        print(f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}")
+    print(report, *overview.left_to_upgrade(deployment), *overview.left_to_grow(deployment), sep="\n")
+    return 0
+
+
+def _check_against_nodes(deployment: Deployment) -> None:
+    if not deployment.check_against_nodes():
+        version = deployment.register.signed_last.fleet.version
+        print(
+            f"Warning: no node answered, so nothing confirms that version {version} is the newest. "
+            "If this folder came from a backup, hand nothing out, and first run `recover`.",
+            file=sys.stderr,
+        )
+
+
+def _tell_auditor(deployment: Deployment) -> None:
+    """Or the operator could keep it on an old directory, whose homes are few, or have since been retired."""
+    if behind := deployment.tell_auditor():
+        print(
+            f"Warning: the directory did not reach {peer_names(behind)}. Copy "
+            f"{deployment.folder / DIRECTORY_FILE} there yourself, and don't leave that to the operator.",
+            file=sys.stderr,
+        )

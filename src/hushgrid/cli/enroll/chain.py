@@ -1,0 +1,72 @@
+"""`hushgrid enroll DIR chain` and `new-chain`: the board signs the timetable, and the stores' places."""
+
+import argparse
+
+import msgspec
+
+from hushgrid.authority import chain
+from hushgrid.authority.deployment import Deployment
+from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
+from hushgrid.fleet.identity import AUDITOR_KEY_FILE
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.transport.config import DIRECTORY_FILE
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--period-s", type=float, help="only a new chain can have another")
+    add(
+        "--first-gate-at", type=float, metavar="UNIX_S", help="likewise; its default is the next whole period"
+    )
+    add("--deadline-s", type=float, help="default: the same share of the period as before")
+    add("--ledger", choices=("sqlite", "etcd"), help="default: as it is, or etcd with --etcd")
+    LEDGER_ETCD.add_to(parser)
+    AUDITOR_ETCD.add_to(parser)
+
+
+def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    chain.change(deployment, _wanted(deployment, arguments))
+    return _what_configs_must_say(deployment)
+
+
+def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    archive = chain.begin(deployment, _wanted(deployment, arguments))
+    etcd, log = deployment.settings.etcd, deployment.settings.auditor_etcd
+    listed = deployment.register.directory.chain
+    assert listed is not None
+    new_ledger = "" if etcd else " Move the coordinator's `data_dir`, with its ledger, to the archive."
+    new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
+    return (
+        f"Chain {listed.number} is signed. Keep {archive} with the old ledger, which verifies against it.\n"
+        f"{_what_configs_must_say(deployment)}\n"
+        f"Copy {deployment.folder / DIRECTORY_FILE} to every node.{new_ledger}\n"
+        f"Copy the new {AUDITOR_KEY_FILE} from its folder to each replica of the auditor, and {new_log}."
+    )
+
+
+def _wanted(deployment: Deployment, arguments: argparse.Namespace) -> chain.Wanted:
+    settings = deployment.settings
+    return chain.Wanted(
+        arguments.period_s,
+        arguments.first_gate_at,
+        arguments.deadline_s,
+        arguments.ledger,
+        LEDGER_ETCD.read(arguments, (settings.etcd or LedgerConfig()).prefix),
+        AUDITOR_ETCD.read(arguments, (settings.auditor_etcd or LedgerConfig()).prefix),
+    )
+
+
+def _what_configs_must_say(deployment: Deployment) -> str:
+    def lines(table: dict[str, object]) -> str:
+        return "".join(f"\n    {k} = {msgspec.json.encode(v).decode()}" for k, v in table.items() if v)
+
+    chain = deployment.register.directory.chain
+    assert chain is not None
+    log = (
+        f"\nUnder [log], each replica of the auditor needs:{lines(chain.log._asdict())}" if chain.log else ""
+    )
+    return (
+        f"Under [timetable], each host, coordinator and auditor needs this, or it stops:"
+        f"{lines(msgspec.structs.asdict(chain.timetable))}\n"
+        f"Under [ledger], each coordinator needs:{lines(chain.ledger._asdict())}{log}"
+    )

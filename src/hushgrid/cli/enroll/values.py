@@ -1,0 +1,39 @@
+"""Reads the nodes, agents and signing requests that the options of `hushgrid enroll` name."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+
+from hushgrid.authority.register import Register
+from hushgrid.fleet.authority import PublicKeys, requested_keys
+from hushgrid.fleet.names import Peer, parse_peer
+from hushgrid.market.units import Index
+from hushgrid.system.errors import BadInput
+
+
+def read_request(path: Path | None) -> PublicKeys | None:
+    try:
+        return None if path is None else requested_keys(path.read_bytes())
+    except (OSError, ValueError) as error:
+        raise BadInput(f"{path}: not a request made by `hushgrid enroll DIR request`: {error}") from error
+
+
+def named_peer(name: str) -> Peer:
+    try:
+        return parse_peer(name)
+    except ValueError as error:
+        raise BadInput(str(error)) from error
+
+
+def named_agents(register: Register, texts: list[str]) -> Index:
+    return np.unique(np.concatenate([_agents(register, text) for text in texts]))
+
+
+def _agents(register: Register, text: str) -> Index:
+    if text.startswith("host-"):
+        return register.agents_of(named_peer(text))
+    span, agents = re.fullmatch(r"([0-9]{1,9})(?:-([0-9]{1,9}))?", text), register.directory.fleet.agents
+    if span is None or not int(span[1]) <= int(span[2] or span[1]) < agents:
+        raise BadInput(f"{text!r} is not a host's name, or a number or range among agents 0-{agents - 1}")
+    return np.arange(int(span[1]), int(span[2] or span[1]) + 1, dtype=np.int32)

@@ -1,0 +1,173 @@
+"""After `recover`, keys made since the backup can be revoked, and used invitations stay used."""
+
+import shutil
+import time
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.authority.deployment import opened
+from hushgrid.authority.register import Register
+from hushgrid.fleet.authority import PublicKeys
+from hushgrid.fleet.identity import Identity, read_certificate
+from hushgrid.fleet.invitations import draw_number
+from hushgrid.fleet.names import parse_peer
+from hushgrid.ledger.signer import Signer
+from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.transport.config import load_config
+from hushgrid.transport.peers import objection
+from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.support import eventually, free_port
+
+CONCENTRATOR = "concentrator-0"
+
+
+@pytest.fixture
+def enrolled(tmp_path):
+    enrolled = Enrolled(tmp_path, 2, broker=True)
+    enrolled.enroll(f"concentrator --address 127.0.0.1:{free_port()}")
+    shutil.copytree(enrolled.grid, tmp_path / "backup")
+    return enrolled
+
+
+def _restore(enrolled):
+    """Returns the folder as it was before, and the command that recovers from its directory."""
+    lost = enrolled.grid.rename(enrolled.grid.with_name("lost"))
+    enrolled.grid.with_name("backup").rename(enrolled.grid)
+    return lost, f"recover --directory {lost / 'directory.signed'}"
+
+
+def _revoked(enrolled):
+    return Register.load(enrolled.grid / "authority").directory.revoked
+
+
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR])
+@pytest.mark.parametrize("is_complete", [True, False])
+@pytest.mark.parametrize("can_be_had", [True, False])
+def test_a_new_key_is_asked_for_and_can_be_revoked(enrolled, name, is_complete, can_be_had):
+    enrolled.enroll(f"renew {name} --new-key")
+    if is_complete:
+        enrolled.enroll(f"revoke {name} --superseded")
+    lost, recover = _restore(enrolled)
+    path = lost / "nodes" / name / "node.crt"
+    code, printed = hushgrid("enroll", enrolled.grid, *recover.split())
+    assert code == 2 and name in printed
+
+    enrolled.enroll(f"{recover} --certificate {path}" if can_be_had else f"{recover} --drop-unknown")
+    if can_be_had:
+        assert read_certificate(path).serial_number not in _revoked(enrolled)
+        enrolled.enroll(f"revoke {name}")
+    assert read_certificate(path).serial_number in _revoked(enrolled)
+
+
+def test_a_hosts_change_of_key_that_was_half_done_is_revoked(enrolled):
+    enrolled.enroll("renew host-1 --new-key")
+    lost, recover = _restore(enrolled)
+    assert "do not list, of: host-1." in enrolled.enroll(recover)
+    assert _revoked(enrolled) == {read_certificate(lost / "nodes/host-1/node.crt").serial_number}
+
+
+def test_a_used_invitation_stays_used_when_its_home_is_dropped(enrolled):
+    number = draw_number()
+    with opened(enrolled.grid) as deployment:  # as the enrolment service does
+        (home,) = deployment.add_hosts(1, 1, 10.0)
+        deployment.certify({home: PublicKeys.of(Ed25519PrivateKey.generate())}, 30, {home: number})
+        deployment.save()
+    _, recover = _restore(enrolled)
+    enrolled.enroll(f"{recover} --drop-unknown")
+    assert _revoked(enrolled) == {number}
+
+
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR, COORDINATOR, "host-1"])
+def test_a_renewal_that_has_superseded_the_backups_certificate_is_asked_for(enrolled, name):
+    """If `recover` revoked it or ended its key unasked, the market would stop."""
+    enrolled.enroll(f"renew {name}")
+    enrolled.enroll(f"revoke {name} --superseded")
+    lost, recover = _restore(enrolled)
+    path = lost / "nodes" / name / "node.crt"
+    code, printed = hushgrid("enroll", enrolled.grid, *recover.split())
+    assert code == 2 and name in printed
+    assert "no certificate" not in enrolled.enroll(f"{recover} --certificate {path}")
+    assert read_certificate(path).serial_number not in _revoked(enrolled)
+
+
+@pytest.mark.parametrize("name", [COORDINATOR, "host-1"])
+def test_a_node_that_was_revoked_outright_is_not_asked_for(enrolled, name):
+    enrolled.enroll(f"revoke {name}")
+    _, recover = _restore(enrolled)
+    assert f"--new-key: {name}." in enrolled.enroll(recover)
+
+
+def _objection(enrolled, name, folder):
+    """That of a node with the newest directory to the certificate in that folder."""
+    credential = Identity(folder / "nodes" / name, parse_peer(name)).credential
+    return objection(Register.load(enrolled.grid / "authority").directory, credential)
+
+
+def _forget_a_renewal(enrolled, name, options=""):
+    """No node hears of it. Returns the folder that has its certificate."""
+    enrolled.enroll(f"renew {name} {options}")
+    lost, _ = _restore(enrolled)
+    enrolled.enroll(f"recover --directory {enrolled.grid / 'directory.signed'}")
+    return lost
+
+
+@pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR, COORDINATOR, "host-1"])
+@pytest.mark.parametrize("options", ["", "--new-key"])
+def test_a_renewal_beside_the_backups_certificate_is_revoked_with_its_node(enrolled, name, options):
+    lost = _forget_a_renewal(enrolled, name, options)
+    assert _objection(enrolled, name, lost) is None
+    enrolled.enroll(f"revoke {name}")
+    assert _objection(enrolled, name, lost) == "revoked"
+    enrolled.enroll(f"renew {name} --new-key")
+    assert _objection(enrolled, name, enrolled.grid) is None
+
+
+def test_or_as_superseded(enrolled):
+    lost = _forget_a_renewal(enrolled, AUDITOR)
+    renewed_by = time.time()
+    eventually(lambda: int(time.time()) > renewed_by)  # certificates are dated to the second
+    enrolled.enroll(f"renew {AUDITOR} --new-key")
+    enrolled.enroll(f"revoke {AUDITOR} --superseded")
+    assert [_objection(enrolled, AUDITOR, folder) for folder in (lost, enrolled.grid)] == ["revoked", None]
+
+
+def test_and_stays_revoked_after_another_restore(enrolled):
+    lost = _forget_a_renewal(enrolled, AUDITOR).rename(enrolled.grid.with_name("first"))
+    shutil.copytree(enrolled.grid, enrolled.grid.with_name("backup"))
+    enrolled.enroll(f"revoke {AUDITOR}")
+    path = lost / "nodes" / AUDITOR / "node.crt"
+    assert f"--new-key: {AUDITOR}." in enrolled.enroll(f"{_restore(enrolled)[1]} --certificate {path}")
+    assert _objection(enrolled, AUDITOR, lost) == "revoked"
+
+
+@pytest.mark.parametrize("options", ["", "--new-key"])
+def test_what_is_posted_under_it_is_void_too(enrolled, options):
+    """Etcd and the brokers go by serial numbers, so they may go on letting its holder in."""
+    folder = _forget_a_renewal(enrolled, COORDINATOR, options) / "nodes" / COORDINATOR
+    thief = Signer.from_files(load_config(folder / "node.toml", CoordinatorConfig))
+    post, leader = thief.sign("grid", 0.0, b"a price"), Signer.from_files(enrolled.config(COORDINATOR))
+    assert leader.judge("grid", post) == "genuine"
+    enrolled.enroll(f"revoke {COORDINATOR}")
+    enrolled.copy("directory.signed")
+    assert leader.judge("grid", post) == "revoked"
+
+
+def test_n242_each_version_of_the_directory_is_dated(enrolled):
+    began_at = time.time()
+    enrolled.enroll(f"revoke {COORDINATOR} --compromised-since 0")
+    enrolled.copy("directory.signed")
+    assert began_at <= enrolled.membership(COORDINATOR).directory.signed_at <= time.time()
+
+
+def test_n384_every_file_counts_when_an_option_is_given_twice(enrolled):
+    for name in (COORDINATOR, "host-1"):
+        enrolled.enroll(f"renew {name}")
+        enrolled.enroll(f"revoke {name} --superseded")
+    lost, recover = _restore(enrolled)
+    given = " ".join(
+        f"--certificate {lost / 'nodes' / name / 'node.crt'}" for name in (COORDINATOR, "host-1")
+    )
+    older = enrolled.grid / "directory.signed"
+    assert "no certificate" not in enrolled.enroll(f"{recover} --directory {older} {given} --drop-unknown")
+    assert len(_revoked(enrolled)) == 2
