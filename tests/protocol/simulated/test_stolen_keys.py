@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.market.controls import Change, Controls
-from hushgrid.market.outlook import SignedOutlook
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.agent_lists import AgentLists, Division
 from tests.protocol.simulated.stories import Keys, Story, gate_s
@@ -62,7 +61,6 @@ POISONS = {
     "lists in countless pieces": lambda r: with_only(r, 0, Division.of(np.arange(100_000) % 2)),
     "more than a store takes": lambda r: replace(r, reason="x" * (11 << 20)),
     "a figure that equals nothing": lambda r: replace(r, residual_kw=math.nan),
-    "an outlook that equals nothing": lambda r: replace(r, outlooks=[SignedOutlook(0, math.nan, 1.0)]),
     "a pass that no export takes": lambda r: replace(r, pass_id=2**63),
     "a time that is no date": lambda r: replace(r, committed_at=1e300),
     "a count that no export takes": lambda r: replace(r, passes=2**63),

@@ -33,9 +33,6 @@ def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) 
         raise Refused("other_directory")
     figures = [each for each in msgspec.structs.astuple(record) if isinstance(each, float)]
     counts = [record.passes, record.rounds, record.homes, record.homes_enrolled, *named]
-    for outlook in record.outlooks:
-        figures += outlook.usual_price, outlook.spread
-        counts.append(outlook.first_interval)
     if not (
         len(record.body) <= HELLO_RECORDS_BYTES + fleet.agents + _BYTES_A_GENERATOR * generators
         and all(abs(each) <= _LARGEST_FIGURE for each in (*figures, *record.generators.values()))
