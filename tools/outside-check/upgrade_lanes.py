@@ -34,7 +34,8 @@ class Stored:
         newest_record(rig)
         self.ledger, self.pages = export(rig, rig.C[0].config), audit_pages(rig)[:-1]
         for record in self.ledger:
-            del record["packed_left_out"], record["packed_not_acted"]
+            for name in ("packed_left_out", "packed_not_acted"):
+                record.pop(name, None)
 
     def expect_whole(self):
         rig, ledger = self.rig, export(self.rig, self.rig.C[0].config)
@@ -51,6 +52,7 @@ class Stored:
 
 def install(rig):
     rig.bin = str(rig.repo / ".venv/bin/hushgrid")
+    rig.history["installed_at"] = now()
 
 
 def back_up(rig):
