@@ -55,6 +55,20 @@ They are about half as much again as the worst of 150 stories, in virtual second
 
 They hold today's waits, and should fall with the new pass. The ninth planted bug, which makes stragglers late three times later, was not brought in.
 
+## 400 new seeds
+
+170 from 10000, 100 from 11000 with `--cells`, and 130 from 12000 with `--grid`. Of their faults 4,141 struck, of 54 kinds, and 170 met nothing. Six failed, and none had a wrong price or setpoint.
+
+| seed | whose fault | cause |
+|---|---|---|
+| 10037, 11012 | the product's | The auditor signed a record and died before it answered. Its log was put back, and it then logged only that record's header. A blackout took the last whole copy, and the market stopped for good |
+| 12015 | the product's | The ratio is passed along two edges only. Both of a home's came from a generator that was taken out |
+| 11094, 12028 | the product's | Under 30% churn, the passes outlasted a deadline of 25 or 15 s, as in [N20](../N20-small-cells-run-out-of-passes.md) |
+| 12055 | the check's | A damaged disk had lost an earlier own price. Such an agent is now not counted, as in `hushgrid check` |
+
+Scripting an old seed found one more: a host with half of the homes that sends its neighbours nothing gets most of them named as isolated. It was not traced further.
+One rule was loosened before these seeds: a liar need not be named if the leader fails between the commit and the delivery.
+
 ## What ratings showed on real processes
 
 - With a liar in it, every pass is repaired, and **no** home works out its own price.

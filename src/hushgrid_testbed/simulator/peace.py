@@ -46,7 +46,8 @@ def amiss_in_peace(
 
 
 def _healthy(cluster: Cluster, interval: int) -> Flags:
+    """It leaves out the agents whose journal of that interval was later lost."""
     fleet = cluster.setup.fleet
     terms = Terms(fleet.generator, interval + 1, *fleet.limits)
     excuses = Excuses(terms, (msgspec.convert(note, Fault) for note in cluster.notes))
-    return excuses.stayed_up_and_healthy(interval)[1]
+    return excuses.stayed_up_and_healthy(interval)[1] & ~excuses.disk_lost(interval)
