@@ -115,10 +115,11 @@ class SunSpecLink:
     def _scan(self) -> _Scanned:
         """It is scanned again while it has a fault, since turning control on adds models."""
         scanned = self._scanned
-        if scanned is None or (self._port.fault and uptime() - scanned.at > _SCAN_EVERY_S):
+        is_due = scanned and self._port.fault and uptime() - scanned.at > _SCAN_EVERY_S
+        if scanned is None or is_due or scanned.registers.models.have_moved():
+            self._steering.forget_control()
             registers = Registers(Models(self._modbus, self._config.unit))
             self._scanned = scanned = _Scanned(registers, registers.is_hybrid(), uptime())
-            self._steering.forget_control()
         return scanned
 
     def _read(self, scanned: _Scanned) -> None:

@@ -8,6 +8,7 @@ import math
 import re
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache
@@ -20,6 +21,9 @@ from sunspec2.modbus.modbus import ModbusClientException, ModbusClientTCP
 from hushgrid.devices.adapters.port import DeviceProblem
 
 _TIMEOUT_S = 10.0
+_WAKING_S = 1.5
+"""Some devices fail a request that comes sooner than this after they were dialled."""
+_BUSY_FOR_S = 0.5
 _BASES = (40_000, 0, 50_000)
 _MARKER = b"SunS"
 _LAST_MODELS = (0xFFFF, 0)
@@ -36,17 +40,27 @@ class Refused(Exception):
     """The device answered that it does not serve that request."""
 
 
+class _Misfit(Refused):
+    """The answer is of another length than the request, so it may be that of an earlier one."""
+
+
 class Modbus:
-    """The one connection to an address, since many devices take no second. It dials when it is needed."""
+    """The one connection to an address, since many devices take no second. It dials when it is needed.
+
+    The library does not match answers to requests. So a connection that fails, or gives an answer that can't
+    be the right one, is closed. Unless it timed out, the request is then made on a new one, and at last on
+    one that has been left to wake.
+    """
 
     def __init__(self, host: str, port: int) -> None:
         self._client = ModbusClientTCP(ipaddr=host, ipport=port, timeout=_TIMEOUT_S)
         self._lock = threading.RLock()
+        self._waking_s = 0.0
+        self.dead_ends: set[tuple[int, int]] = set()
+        """Each unit and address at which a scan has failed twice, so that the next need wait only once."""
 
     def read(self, unit: int, address: int, count: int) -> bytes:
-        data: bytes = self._request(unit, self._client.read, address, count)
-        if len(data) != 2 * count:
-            raise Refused(f"it gave {len(data)} bytes for {count} registers")
+        data: bytes = self._request(unit, self._read_exactly, address, count)
         return data
 
     def write(self, unit: int, address: int, data: bytes) -> None:
@@ -61,20 +75,38 @@ class Modbus:
         with self._lock:
             self._client.disconnect()
 
+    def _read_exactly(self, address: int, count: int) -> bytes:
+        data: bytes = self._client.read(address, count)
+        if len(data) != 2 * count:
+            raise _Misfit(f"it gave {len(data)} bytes for {count} registers")
+        return data
+
     def _request(self, unit: int, send: Callable[..., Any], *arguments: object) -> Any:
         with self._lock:
+            if is_new := not self._client.is_connected():
+                self._dial()
+            is_last_try = is_new and self._waking_s > 0
             try:
-                if not self._client.is_connected():
-                    self._client.connect()
                 self._client.slave_id = unit
                 return send(*arguments)
             except ModbusClientException as error:
                 if _BUSY.match(str(error)):
                     raise
                 raise Refused(str(error)) from error
-            except Exception:
-                self.close()  # or a late answer would pass for that of the next request
-                raise
+            except Exception as error:
+                self.close()
+                self._waking_s = _WAKING_S if is_new else self._waking_s
+                if is_last_try or isinstance(error, TimeoutError):
+                    raise
+            return self._request(unit, send, *arguments)
+
+    def _dial(self) -> None:
+        try:
+            self._client.connect()
+        except Exception:
+            self.close()
+            raise
+        time.sleep(self._waking_s)
 
 
 class _Point(NamedTuple):
@@ -96,15 +128,15 @@ class Models:
 
     def __init__(self, modbus: Modbus, unit: int) -> None:
         self._modbus, self._unit = modbus, unit
-        self._places: dict[int, _Place] = {}
-        address = self._base() + len(_MARKER) // 2
-        with suppress(Exception):  # past the last model, a device may refuse, keep silent or hang up
-            for _ in range(_MAX_MODELS):
-                number, length = struct.unpack(">HH", modbus.read(unit, address, 2))
-                if number in _LAST_MODELS:
-                    break
-                self._places.setdefault(number, _Place(address, length + 2))
-                address += length + 2
+        self._places = self._scan(self._base() + len(_MARKER) // 2)
+
+    def have_moved(self) -> bool:
+        """New firmware, or a setting, may change a model's length, and so shift the last one."""
+        for number, place in list(self._places.items())[-1:]:
+            with suppress(Refused):
+                if self._header(place.address) == (number, place):
+                    return False
+        return True
 
     def read(self, model: int, *names: str) -> Values:
         """Those of the points that the device has, and lets us read."""
@@ -137,6 +169,40 @@ class Models:
                 runs.append((point.start, data))
         for start, data in runs:
             self._modbus.write(self._unit, self._places[model].address + start, data)
+
+    def _scan(self, address: int) -> dict[int, _Place]:
+        """Past the last model a device may refuse, keep silent or hang up. But so may one that is only busy.
+
+        So a header that can't be read ends the scan only if it is refused, or fails a second time.
+        """
+        places: dict[int, _Place] = {}
+        with suppress(Exception):
+            for _ in range(_MAX_MODELS):
+                number, place = self._header_with_patience(address)
+                if number in _LAST_MODELS:
+                    break
+                places.setdefault(number, place)
+                address += place.length
+        self._base()  # raises if the device has gone, which says nothing of its models
+        return places
+
+    def _header_with_patience(self, address: int) -> tuple[int, _Place]:
+        try:
+            return self._header(address)
+        except Refused:
+            raise
+        except Exception:
+            if (end := (self._unit, address)) in self._modbus.dead_ends:
+                raise
+        time.sleep(_BUSY_FOR_S)
+        self._modbus.dead_ends.add(end)
+        header = self._header(address)
+        self._modbus.dead_ends.discard(end)
+        return header
+
+    def _header(self, address: int) -> tuple[int, _Place]:
+        number, length = struct.unpack(">HH", self._modbus.read(self._unit, address, 2))
+        return number, _Place(address, length + 2)
 
     def _base(self) -> int:
         for base in _BASES:
