@@ -3,6 +3,8 @@
 Rules:
 - A setpoint becomes a default profile, which also holds the next car, and one for the transaction that is
   under way, since some chargers apply a default only when a transaction starts.
+- Some forget their limit as a charge resumes, so it is then sent again.
+- Some end their transaction at a limit of zero. We start another once the car may charge.
 - A charger that may be drawing is steered only once it has told its time, and we ask for that first.
 - A charger whose clock is slow would end a charge for part of an interval late, so a new profile ends it too.
 - Its readings are passed on whatever becomes of steering, and however long it takes to answer.
@@ -23,6 +25,7 @@ from hushgrid.devices.adapters.charging_profile import (
     CONFIGURATION_KEYS,
     DEFAULT_ID,
     TRANSACTION_ID,
+    Kind,
     Limit,
     forms,
     profile,
@@ -56,6 +59,7 @@ _METERING = {
 }
 _UNPLUGGED = "ev side disconnected"
 """What a charger should add to its status if the car leaves and its transaction goes on."""
+_RESTART_TAG = "hushgrid"
 _ACCEPTED = {"status": "Accepted"}
 _REFUSES = "the charger refuses charging profiles; turn on its smart charging"
 _IGNORES = "the charger does not answer charging profiles; turn on its smart charging"
@@ -67,6 +71,7 @@ class _Order(NamedTuple):
     command: Command
     transaction: int | None
     must_be_left_on: bool
+    resumed_at: float
 
 
 class _Sent(NamedTuple):
@@ -75,6 +80,8 @@ class _Sent(NamedTuple):
     again_at: float = math.inf
     """The uptime at which a charge for part of an interval ends, or a failure is tried again."""
     problem: str | None = None
+    limit: Limit | None = None
+    """The latest that was tried."""
 
 
 class Charger:
@@ -84,7 +91,7 @@ class Charger:
         self._session, self._clock, self._link = session, session.clock, link
         self._transactions = itertools.count(int(time.time()) % 2**30)
         self._needs_setting_up = True
-        self._forms = self._forms_to_try = forms({})
+        self._forms = self._forms_to_try = forms({}, config.connector)
         self._placed = {DEFAULT_ID, TRANSACTION_ID}
         """The ids of the profiles that it may have from us."""
         self._sent = _Sent()
@@ -118,10 +125,13 @@ class Charger:
         has_clock_moved = order is not None and self._clock.dial().differs_from(sent.dial)
         if order != sent.order or has_clock_moved or uptime() > sent.again_at:
             await self._follow(order)
-        tag = self._config.start_tag
-        if tag and self._session.status == "Preparing" and uptime() >= self._may_start_at:
+        tag, session = self._config.start_tag, self._session
+        must_start = (session.is_cut_off and not session.is_held) or (tag and session.status == "Preparing")
+        if must_start and uptime() >= self._may_start_at:
             self._may_start_at = uptime() + _RETRY_S
-            await self._try("RemoteStartTransaction", connectorId=self._config.connector, idTag=tag)
+            session.is_restarting = session.is_cut_off
+            asked = {"connectorId": self._config.connector, "idTag": tag or _RESTART_TAG}
+            await self._try("RemoteStartTransaction", **asked)
 
     def answer(self, action: str, fields: Fields) -> Fields | None:
         """Takes in one of the charger's calls."""
@@ -145,7 +155,7 @@ class Charger:
                     self._session.start_transaction(transaction, start_kwh, seconds(stamp))
                 return {"transactionId": transaction, "idTagInfo": _ACCEPTED}
             case "StopTransaction":
-                self._session.stop_transaction(whole_number(fields, "transactionId"))
+                self._session.stop_transaction(whole_number(fields, "transactionId"), word(fields, "reason"))
                 return {"idTagInfo": _ACCEPTED}
             case "MeterValues":
                 self._read_meter(fields, is_ours)
@@ -175,13 +185,13 @@ class Charger:
             return self._sent.problem
         if status in OUT_OF_ORDER:
             return f"the charger says that it is {status.lower()}"
-        if status in IN_A_TRANSACTION and not self._clock.is_known:
+        if status in IN_A_TRANSACTION and not (self._clock.is_known or self._session.is_cut_off):
             return "the charger has not told its time, so may ignore a profile; set its clock and time zone"
         if status == "Charging" and self._clock.seems_a_day_slow:
             return "the charger is over a day behind the time, so ignores profiles; set its clock"
         is_held_back = command is not None and self._car.current(command.setpoint_kw)[1] < 1
         if status == "SuspendedEV" and not is_held_back:
-            return "the car takes no charge: it is full, or on a timer of its own"
+            return "the car takes no charge: it is full, is on a timer of its own, or needs a higher min_amps"
         return None
 
     async def _set_up(self) -> None:
@@ -191,7 +201,7 @@ class Charger:
             await self._ask_for_setting_up("TriggerMessage", requestedMessage=message, connectorId=connector)
         answer = await self._ask_for_setting_up("GetConfiguration", key=[*CONFIGURATION_KEYS, *_METERING])
         settings = configuration(answer)
-        self._forms = self._forms_to_try = forms(settings)
+        self._forms = self._forms_to_try = forms(settings, connector)
         for key, value in _METERING.items():
             if settings.get(key.lower()) != value.lower():
                 await self._ask_for_setting_up("ChangeConfiguration", key=key, value=value)
@@ -213,25 +223,26 @@ class Charger:
         return {}
 
     def _order(self) -> _Order | None:
-        command = self._port.command
-        return command and _Order(command, self._session.transaction, self._session.must_be_left_on)
+        command, session = self._port.command, self._session
+        return command and _Order(command, session.transaction, session.must_be_left_on, session.resumed_at)
 
     async def _follow(self, order: _Order | None) -> None:
-        dial, problem = self._clock.dial(), self._sent.problem
+        dial, problem, tried = self._clock.dial(), self._sent.problem, self._sent.limit
         most_amps = float(self._car.max_amps)
         limit = self._limit(order) if order else None
         off_at = uptime() + limit.on_s if limit and limit.on_s > 0 else math.inf
-        if limit is None and problem and uptime() > self._sent.again_at:
-            # Full power for a second does no harm, and shows whether profiles are accepted again.
-            limit = Limit(most_amps, time.time(), math.inf, time.time() + 1)
+        if limit is None and problem and tried and uptime() > self._sent.again_at:
+            # The same limit for a second does no harm, and shows whether it is accepted now.
+            limit = tried._replace(made_at=time.time(), valid_until=time.time() + 1)
+        self._session.hold(limit.on_s if limit and order else math.inf)
         if limit is None:
             await self._clear(DEFAULT_ID, TRANSACTION_ID)
             again_at = self._sent.again_at if problem else math.inf
         else:
             problem = await self._place(limit, dial)
             again_at = uptime() + _RETRY_S if problem else off_at
-        self._sent = _Sent(order, dial, again_at, problem)
-        is_limited = limit is not None and limit.on_s > 0 and not problem
+        self._sent = _Sent(order, dial, again_at, problem, limit or tried)
+        is_limited = limit is not None and order is not None and limit.on_s > 0 and not problem
         self._session.allow(limit.amps if limit and is_limited else most_amps)
 
     def _limit(self, order: _Order) -> Limit:
@@ -242,27 +253,35 @@ class Charger:
         return Limit(amps, wall_s, on_s, command.valid_until)
 
     async def _place(self, limit: Limit, dial: Dial) -> str | None:
-        """Returns why the charger has neither profile, if it has neither."""
-        try:
-            has_default = await self._set_profile(limit, dial, None)
-            transaction = self._session.transaction
-            if transaction is not None and await self._set_profile(limit, dial, transaction):
-                return None
-        except TimeoutError:
-            return None if self._needs_setting_up else _IGNORES
+        """Returns why the charger has no profile, if it has none. A kind that it ignores goes last."""
+        has_default = False
+        for kind in dict.fromkeys(form.kind for form in self._forms_to_try):
+            try:
+                has_default = await self._set_profile(limit, dial, kind, None)
+                transaction = None if kind == Kind.STATION else self._session.transaction
+                if transaction is not None and await self._set_profile(limit, dial, kind, transaction):
+                    return None
+            except TimeoutError:
+                if self._needs_setting_up:
+                    return None
+                self._forms_to_try = sorted(self._forms_to_try, key=lambda form: form.kind == kind)
+                return _IGNORES
+            if has_default:
+                break
         await self._clear(TRANSACTION_ID)  # or an older one would outrank the default
         if has_default:
             return None
         self._forms_to_try = self._forms
         return _REFUSES
 
-    async def _set_profile(self, limit: Limit, dial: Dial, transaction: int | None) -> bool:
-        """Tries each form. Once one is accepted, its unit and its stack level are kept."""
-        for form in self._forms_to_try:
+    async def _set_profile(self, limit: Limit, dial: Dial, kind: Kind, transaction: int | None) -> bool:
+        """Tries each form of that kind. Once one is accepted, its kind, unit and stack level are kept."""
+        connector = 0 if kind == Kind.STATION else self._config.connector
+        for form in [form for form in self._forms_to_try if form.kind == kind]:
             made = profile(limit, self._car, form, dial, transaction)
             placed = self._placed
             self._placed = placed | {made["chargingProfileId"]}  # it may take one and never answer
-            asked = {"connectorId": self._config.connector, "csChargingProfiles": made}
+            asked = {"connectorId": connector, "csChargingProfiles": made}
             if word(await self._link.call("SetChargingProfile", asked), "status") == "accepted":
                 self._forms_to_try = [form._replace(is_plain=is_plain) for is_plain in (False, True)]
                 return True

@@ -3,7 +3,8 @@
 A session is one car's stay, and lasts across reconnections. We may not hear that a car has left, so anything
 that could mean another car starts a new one, as does our own start. The car may get more than it asked for,
 never less. But a reconnection or a restart does not put off the departure of a car that is still short,
-unless the charger then shows that it has another.
+unless the charger then shows that it has another. A transaction that ends under our limit of zero has been
+*cut off*: the stay goes on, as if the charger had only suspended it.
 """
 
 import math
@@ -11,7 +12,16 @@ import time
 
 from hushgrid.devices.adapters.charger_clock import ChargerClock
 from hushgrid.devices.adapters.energy_count import EnergyCount, Moment
-from hushgrid.devices.adapters.ocpp_fields import CURRENT, ENERGY, OUTLET, POWER, Fields, Meter, measured
+from hushgrid.devices.adapters.ocpp_fields import (
+    CURRENT,
+    ENERGY,
+    OUTLET,
+    POWER,
+    Fields,
+    Meter,
+    measured,
+    word,
+)
 from hushgrid.devices.adapters.port import Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.adapters.time_share import TimeShare
@@ -29,6 +39,11 @@ _LEAST_SPAN_S = 20.0
 _SHORTEST_TRIP_S = 60.0
 _POWER_KEPT_S = 60.0
 _STANDBY_KW = 0.5
+_NO_POWER_KW = 0.05
+_RESUMING_S = 2.0
+"""Its limit is sent again within that time. A cut for an earlier excess would stop it, again and again."""
+_CUT_OFF = "cut off"
+_OWNERS_REASONS = {"evdisconnected", "emergencystop", "unlockcommand", "remote"}
 
 
 class ChargingSession:
@@ -44,6 +59,12 @@ class ChargingSession:
         self._has_car = self._is_unplugged = self._is_at_zero = False
         self.must_be_left_on = False
         """Its car is away, and at a limit of zero the next would bring no new status."""
+        self.resumed_at = -math.inf
+        """The uptime at which it last went on charging, after it was suspended."""
+        self.is_restarting = False
+        """We have asked for a transaction in place of the one that was cut off."""
+        self._held_from = math.inf
+        """The uptime from which our limit is zero."""
         self._metered: tuple[float, float] | None = None
         """The charger's time, and the power that it gave then."""
         self._full_kw = port.ranges["power_kw"][1] / METER_SLACK
@@ -61,6 +82,18 @@ class ChargingSession:
     def transaction(self) -> int | None:
         return None if self._transaction is None else int(self._transaction)
 
+    @property
+    def is_held(self) -> bool:
+        return uptime() >= self._held_from
+
+    @property
+    def is_cut_off(self) -> bool:
+        return _CUT_OFF in self._port.kept
+
+    def hold(self, after_s: float) -> None:
+        """Call with each limit, before it is sent. It turns to zero after so long."""
+        self._held_from = uptime() + after_s
+
     def is_in(self, transaction: int | None) -> bool:
         return transaction is not None and transaction == self._transaction
 
@@ -69,6 +102,7 @@ class ChargingSession:
         self._allowed_kw = float(amps * self._car.kw_per_amp)
 
     def _start_afresh(self, at_s: float = math.inf, meter_start_kwh: float = 0.0) -> None:
+        self._port.kept.pop(_CUT_OFF, None)
         self._keep_the_stay(is_short=False)
         self._count_afresh(at_s, meter_start_kwh)
 
@@ -99,6 +133,10 @@ class ChargingSession:
 
     def hear_status(self, status: str, says_unplugged: bool, wall_s: float) -> None:
         """Some keep their transaction while the car is away, and only add a note to their status."""
+        if status == "Finishing" and self._transaction is not None and self._may_be_cut_off():
+            self._port.kept[_CUT_OFF] = 1.0
+        if self.is_cut_off and (status == "Finishing" or (status == "Preparing" and self.is_restarting)):
+            status = "SuspendedEVSE"
         self._is_at_zero = is_at_zero = says_unplugged and status == "SuspendedEVSE"
         self._is_unplugged = (says_unplugged and status == "SuspendedEV") or (
             is_at_zero and self._is_unplugged
@@ -119,6 +157,8 @@ class ChargingSession:
             elif status in _PLUGGED_IN and self._may_have_been_away(wall_s):
                 self._count_afresh()
             self._status_since = wall_s
+            if status == "Charging" and self.status in IN_A_TRANSACTION:
+                self.resumed_at = uptime()
         self.status = status
         self._has_car = status in _PLUGGED_IN
         self._set_departure(wall_s)
@@ -135,15 +175,24 @@ class ChargingSession:
         return 0 < self._leaves_at <= wall_s or (has_had_all and was_long)
 
     def start_transaction(self, transaction: int, meter_start_kwh: float, at_s: float) -> None:
-        self._start_afresh(at_s, meter_start_kwh)
-        self._transaction = transaction
+        if not (self._port.kept.pop(_CUT_OFF, None) and self.is_restarting):
+            self._start_afresh(at_s, meter_start_kwh)
+        self._transaction, self.is_restarting = transaction, False
         self._has_car = True
 
-    def stop_transaction(self, transaction: int | None) -> None:
+    def stop_transaction(self, transaction: int | None, reason: str = "") -> None:
         """It may be another connector's."""
         if self.is_in(transaction):
-            self._start_afresh()
+            if reason not in _OWNERS_REASONS and (self.is_cut_off or self._may_be_cut_off()):
+                self._port.kept[_CUT_OFF], self._transaction = 1.0, None
+            else:
+                self._start_afresh()
         self._has_car = self.status in _PLUGGED_IN
+
+    def _may_be_cut_off(self) -> bool:
+        """Any limit with a zero in it counts, since the charger's clock may come to that before ours."""
+        is_short = self._count.delivered_kwh(surely=True) < self._config.energy_kwh
+        return is_short and self._held_from < math.inf
 
     def read_register(self, register_kwh: float, meter: Meter = OUTLET, at_s: float | None = None) -> None:
         if self._has_car:
@@ -152,13 +201,17 @@ class ChargingSession:
 
     def read_meter(self, samples: list[Fields], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
+        is_closing = any(word(sample, "context") == "transaction.end" for sample in samples)
+        if is_closing and not self.is_in(transaction):  # they may come after the next has begun
+            return
         if transaction is not None and transaction > 0:  # chargers put 0 or -1 for none
             if self._transaction not in (None, transaction):
                 self._start_afresh()
             self._transaction = transaction
         before_kwh, was_metered = self._count.delivered_kwh(), self._is_metered
         if (power_kw := self._sampled_kw(samples)) is not None:
-            self._metered = at_s, power_kw
+            is_put_right = uptime() - self.resumed_at < _RESUMING_S and power_kw > self._allowed_kw
+            self._metered = None if is_put_right else (at_s, power_kw)
         registers_kwh = measured(samples, ENERGY)
         for meter, register_kwh in registers_kwh.items():
             self.read_register(register_kwh, meter, at_s)
@@ -191,9 +244,11 @@ class ChargingSession:
         return self.status in ("Charging", None) or uptime() - self._drew_at <= _POWER_KEPT_S
 
     def _power_kw(self, at_s: float) -> float:
-        """Power and energy may come in separate messages, and a charger may stop giving power."""
+        """Power and energy may come in separate messages. A charger may stop giving power, or give 0."""
         if self._metered is not None and abs(at_s - self._metered[0]) <= _POWER_KEPT_S:
-            return self._metered[1]
+            is_belied = self._metered[1] < _NO_POWER_KW and (self._average_kw or 0.0) > _STANDBY_KW
+            if self.is_held or not is_belied:
+                return self._metered[1]
         return self._allowed_kw if self._average_kw is None else self._average_kw
 
     def _set_departure(self, wall_s: float) -> None:

@@ -75,10 +75,10 @@ def measured(samples: list[Fields], measurand: str) -> dict[Meter, float]:
     """In kW, kWh or A, at one location. Chargers give a total, or each phase, or both.
 
     An inlet may be the whole house's connection to the grid, so it says nothing of the car.
-    A total of zero gives way to the phases.
+    A total of zero gives way to the phases, and a value from the transaction's start to a later one.
     """
     values: dict[Meter, float] = {}
-    for sample in samples:
+    for sample in sorted(samples, key=lambda sample: word(sample, "context") == "transaction.begin"):
         meter = Meter(word(sample, "location") or OUTLET.location, word(sample, "phase").removesuffix("-n"))
         is_wanted = (word(sample, "measurand") or ENERGY) == measurand and meter.phase in _PHASES
         is_of_use = meter.location != "inlet" and word(sample, "format") != "signeddata"
