@@ -34,11 +34,13 @@ class Heard(NamedTuple):
     """Unix seconds, if the message says."""
 
 
-def read(payload: bytes, path: str | None = None, time_path: str | None = None) -> Heard | None:
+def read(
+    payload: bytes, path: str | None = None, time_path: str | None = None, unit: str = ""
+) -> Heard | None:
     """None for a message about something else, which lacks `path`.
 
     With no path, a message is a number, or else `{"value": 1.5, "at": TIME}`. A time is in Unix seconds or
-    milliseconds, or in ISO 8601, where one with no zone is local.
+    milliseconds, or in ISO 8601, where one with no zone is local. A number in text may end in `unit`.
     """
     if len(payload) > MAX_PAYLOAD_BYTES:
         return Heard(math.nan)
@@ -49,11 +51,11 @@ def read(payload: bytes, path: str | None = None, time_path: str | None = None) 
     except (ValueError, RecursionError):
         message = text
     if not isinstance(message, dict | list):
-        return Heard(_number(message) if path is None else math.nan)
+        return Heard(_number(message, unit) if path is None else math.nan)
     if not (values := _at((path or "value").split("."), message)):
         return None if path else Heard(math.nan)
     times = _at((time_path or "at").split("."), message) if time_path or not path else []
-    return Heard(_number(values[0]), _time(times[0]) if times else None)
+    return Heard(_number(values[0], unit), _time(times[0]) if times else None)
 
 
 async def subscribe(client: aiomqtt.Client, topics: Iterable[str]) -> list[str]:
@@ -85,7 +87,9 @@ def _at(keys: list[str], found: object) -> list[object]:
     return []
 
 
-def _number(value: object) -> float:
+def _number(value: object, unit: str = "") -> float:
+    if unit and isinstance(value, str):
+        value = value.strip().removesuffix(unit).rstrip(" *°")
     with suppress(ValueError):
         if isinstance(value, float | str) and math.isfinite(number := float(value)):
             return number

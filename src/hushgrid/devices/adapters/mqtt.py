@@ -26,8 +26,9 @@ from hushgrid.devices.adapters.discovery import announcements, command_topic
 from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import Device, MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
-from hushgrid.devices.adapters.sources import Source
+from hushgrid.devices.adapters.sources import Source, Sum
 from hushgrid.devices.choices import Choices
+from hushgrid.devices.trace import Sample
 from hushgrid.system.errors import BadInput
 from hushgrid.system.mqtt_readings import MAX_PAYLOAD_BYTES, refusal, subscribe
 
@@ -121,10 +122,13 @@ class Bridge:
         self._relays = [Relays(wired, device.port) for device in devices if (wired := device.wiring.sg_ready)]
         self._relay_states = {topic: relays for relays in self._relays for topic in relays.state_topics}
         self._timeless: set[Source] = set()
-        self._listeners: dict[str, list[tuple[Port, str, Source]]] = {}
+        self._listeners: dict[str, list[tuple[Port, str, Source, Sum]]] = {}
         for device in devices:
+            topics = device.wiring.topics.items()
+            sums = {reading: Sum(len(parts)) for reading, parts in topics if isinstance(parts, tuple)}
             for reading, source in (*device.sources, *_own_sources(config, device)):
-                self._listeners.setdefault(source.topic, []).append((device.port, reading, source))
+                listener = device.port, reading, source, sums.get(reading, Sum())
+                self._listeners.setdefault(source.topic, []).append(listener)
 
     async def run(self, stop: asyncio.Event) -> None:
         """Serve until `stop`, then send the last commands and sign off."""
@@ -187,14 +191,18 @@ class Bridge:
     async def _listen(self, client: aiomqtt.Client, backlog: _Backlog) -> None:
         async for message in client.messages:
             age_s = backlog.take()
-            for port, reading, source in self._listeners.get(message.topic.value, ()):
+            for port, reading, source, whole in self._listeners.get(message.topic.value, ()):
                 if (heard := source.read(reading, message.payload)) is None:
                     continue
                 if heard.taken_at is not None:
-                    port.report_if_newer(reading, heard.value, max(age_s, time.time() - heard.taken_at))
+                    report, own_age_s = port.report_if_newer, max(age_s, time.time() - heard.taken_at)
                 elif not message.retain:
-                    port.report(reading, heard.value, age_s)
+                    report, own_age_s = port.report, age_s
                     self._miss_the_time(source)
+                else:
+                    continue
+                if total := whole.hear(source, Sample(heard.value, uptime() - own_age_s)):
+                    report(reading, total.value, uptime() - total.at)
             if relays := self._relay_states.get(message.topic.value):
                 relays.hear(message.topic.value, message.payload, uptime())
             if not message.retain and (key := self._controls.get(message.topic.value)):

@@ -22,6 +22,11 @@ _LAST_POWER_KEPT_S = 3600.0
 _CLOCK_NOISE_S = 0.1
 _AT_REST_KW = 0.05
 """The meter of a device that only draws may show this much below zero."""
+_MOST_OVERLOAD = 5
+_MOST_OVERLOAD_KW = 25.0
+"""Such a device may really draw far more than its range, as a heat pump does with its backup heater."""
+_MOST_PERCENT = 110
+"""A battery that counts its charge may run past 100 before it finds that it is full."""
 
 
 def uptime() -> float:
@@ -146,13 +151,22 @@ class Port:
         """Take a reading that may be as old as that. NaN stands for one that was not a number."""
         if name == "power_kw" and self.ranges[name][0] == 0 and -_AT_REST_KW <= value < 0:
             value = 0.0
+        if name == "soc_percent" and 100 < value <= _MOST_PERCENT:
+            value = 100.0
         self._samples[name] = sample = Sample(value, self._now() - age_s)
-        if name == "power_kw" and self.ranges[name][0] <= value <= self.ranges[name][1]:
+        if name == "power_kw" and self._could_be_drawn(value):
             self.powers.add(sample)
             if self.sun:
                 self.report(
                     "available_kw", self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at), age_s
                 )
+
+    def _could_be_drawn(self, power_kw: float) -> bool:
+        """An overload is reported as a problem. But it is still bid, and other devices make room for it."""
+        low_kw, high_kw = self.ranges["power_kw"]
+        if low_kw == 0:
+            high_kw = min(_MOST_OVERLOAD * high_kw, high_kw + _MOST_OVERLOAD_KW)
+        return low_kw <= power_kw <= high_kw
 
     def report_if_newer(self, name: str, value: float, age_s: float) -> None:
         """For a reading that says when it was taken. A broker may bring it after a later one."""
@@ -182,6 +196,11 @@ class Port:
                 raise DeviceProblem(f"silent: no {name} reading yet")
             if self._now() - sample.at > self._silent_after_s:
                 raise DeviceProblem(f"silent: no {name} reading for over {self._silent_after_s:g} s")
+            if name == "power_kw" and sample.value > high and self._could_be_drawn(sample.value):
+                raise DeviceProblem(
+                    f"overload: it draws {sample.value:g} kW, which is well above its rating in your file, "
+                    "and is bid so; check that rating and the reading's unit"
+                )
             if not low <= sample.value <= high:
                 problem = f"nonsense: {name} is {sample.value:g}, not from {low:g} to {high:g}"
                 raise DeviceProblem(problem + "; check its unit and sign" * math.isfinite(sample.value))

@@ -13,7 +13,7 @@ import msgspec
 
 from hushgrid.devices.adapters.plausible import Doubt, doubts
 from hushgrid.devices.adapters.port import Port
-from hushgrid.devices.adapters.sources import PRESETS, Source
+from hushgrid.devices.adapters.sources import PRESETS, Source, check_parts
 from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
@@ -117,7 +117,8 @@ class Wiring(msgspec.Struct, frozen=True):
     kind: str
     silent_after_s: Annotated[float, msgspec.Meta(gt=0, le=86400)] = 600.0
     fallback_kw: Annotated[float, msgspec.Meta(ge=-MAX_AGENT_KW, le=MAX_AGENT_KW)] = 0.0
-    topics: dict[str, Topic | Source] = {}
+    topics: dict[str, Topic | Source | Annotated[tuple[Source, ...], msgspec.Meta(min_length=1)]] = {}
+    """By reading. Several are added up."""
     preset: str | None = None
     ocpp: ChargerConfig | None = None
     sunspec: SunSpecConfig | None = None
@@ -207,12 +208,12 @@ def _check_kind(wiring: Wiring, where: str) -> None:
 def _sources(wiring: Wiring, where: str) -> tuple[tuple[str, Source], ...]:
     sources = []
     for reading, given in wiring.topics.items():
-        source = Source(given) if isinstance(given, str) else given
+        parts = given if isinstance(given, tuple) else (Source(given) if isinstance(given, str) else given,)
         try:
-            source.check(reading)
+            check_parts(parts, reading)
         except ValueError as error:
             raise BadInput(f"{where}: topics.{reading}: {error}") from error
-        sources.append((reading, source))
+        sources += [(reading, part) for part in parts]
     if wiring.preset is not None:
         if wiring.preset not in PRESETS:
             raise BadInput(f"{where}: preset must be {' or '.join(PRESETS)}, not {wiring.preset}")

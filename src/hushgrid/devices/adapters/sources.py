@@ -1,9 +1,11 @@
 """Where a reading comes from over MQTT, and how to turn what is published there into our unit and sign."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 
+from hushgrid.devices.trace import Sample
 from hushgrid.system.mqtt_readings import FieldPath, Heard, Topic, read
 
 UNITS: dict[str, dict[str, tuple[float, float]]] = {
@@ -36,10 +38,36 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def read(self, reading: str, payload: bytes) -> Heard | None:
         """In our unit and sign. None if the message is about something else."""
-        if (heard := read(payload, self.path, self.time)) is None:
+        if (heard := read(payload, self.path, self.time, self.unit or "")) is None:
             return None
         factor, offset = UNITS[_quantity(reading)][self.unit] if self.unit else (1, 0)
         return heard._replace(value=self.sign * heard.value * factor + offset)
+
+
+def check_parts(parts: Sequence[Source], reading: str) -> None:
+    """Raises `ValueError`."""
+    for part in parts:
+        part.check(reading)
+    if len(parts) > 1 and _quantity(reading) not in _NEVER_GUESSED:
+        raise ValueError("only a power or an energy can be a list of parts to add up")
+    if len({(part.topic, part.path) for part in parts}) < len(parts):
+        raise ValueError("two of its parts have the same topic and path")
+
+
+class Sum:
+    """A reading that a device gives in parts, such as one for each phase, or its import and its export."""
+
+    def __init__(self, parts: int = 1) -> None:
+        self._parts = parts
+        self._latest: dict[Source, Sample] = {}
+
+    def hear(self, part: Source, sample: Sample) -> Sample | None:
+        """Returns the sum, once every part has been heard. It is as old as its oldest part."""
+        self._latest[part] = sample
+        if len(self._latest) < self._parts:
+            return None
+        values, times = zip(*self._latest.values(), strict=True)
+        return Sample(sum(values), min(times))
 
 
 PRESETS: dict[str, dict[str, list[tuple[str, Source]]]] = {
