@@ -25,8 +25,8 @@ EVENING = datetime.datetime(2027, 1, 4, 22).timestamp()
 FLAT_OUT = 32
 
 
-def dial(port, name="garage", **options):
-    headers = {"Authorization": build_authorization_basic(name, PASSWORD)}
+def dial(port, name="garage", password=PASSWORD, **options):
+    headers = {"Authorization": build_authorization_basic(name, password)}
     url = f"ws://127.0.0.1:{port}/{name}"
     return connect(url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None, **options)
 

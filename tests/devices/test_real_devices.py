@@ -4,13 +4,12 @@ import contextlib
 import datetime
 import json
 import shutil
-import threading
 import time
 
 import pytest
 
 from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedHybrid, SimulatedInverter
-from tests.devices.chargers import Box, dial
+from tests.devices.odd_devices import Charger
 from tests.devices.support import listening
 from tests.devices.test_adapters import PASSWORD
 from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
@@ -20,50 +19,6 @@ HOME = "host-1"
 OTHERS_KW = 10
 DEAR = 600
 """At that price a car waits if it can, and a battery gives all that it can."""
-
-
-class Charger(Box):
-    """A 16 A charger whose car takes 10 A at most. Keywords replace what is below."""
-
-    boot_fields = more_samples = ()
-    unit, ignored_purpose, has_register = "A", None, True
-
-    def __init__(self, port, stack, name, **quirks):
-        super().__init__(port, stack, dial=lambda port: dial(port, name))
-        vars(self).update(quirks)
-        self.takes = lambda profile: profile["chargingSchedule"]["chargingRateUnit"] == self.unit
-        self._stopped = threading.Event()
-        thread = threading.Thread(target=self._run, daemon=True)
-        thread.start()
-        stack.callback(thread.join, 30)
-        stack.callback(self._stopped.set)
-
-    @property
-    def power_kw(self):
-        obeyed = [each for each in self.profiles if each["chargingProfilePurpose"] != self.ignored_purpose]
-        if not obeyed or time.time() > self._seconds(obeyed[-1]["validTo"]):
-            return 2.3
-        limit = obeyed[-1]["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"]
-        return min(2.3, limit * (0.23 if self.unit == "A" else 0.001))
-
-    def _answer(self, link, key, action, payload):
-        if action == "ClearChargingProfile":
-            self.profiles = [each for each in self.profiles if each["chargingProfileId"] != payload["id"]]
-        super()._answer(link, key, action, payload)
-
-    def _run(self):
-        self.call(
-            "BootNotification", chargePointVendor="any", chargePointModel="any", **dict(self.boot_fields)
-        )
-        self.start(register_wh := 81_000)
-        while not self._stopped.wait(0.3):
-            power_kw = self.power_kw
-            register_wh += power_kw * 0.3 / 3.6
-            self.say("Charging" if power_kw else "SuspendedEVSE")
-            power = {"measurand": "Power.Active.Import", "value": f"{1000 * power_kw:.0f}"}
-            samples = [{"value": f"{register_wh * self.has_register:.0f}"}, power, *self.more_samples]
-            values = [{"timestamp": self.stamp(), "sampledValue": samples}]
-            self.call("MeterValues", connectorId=1, transactionId=self.transaction, meterValue=values)
 
 
 class Home:
