@@ -15,6 +15,7 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_genuine, is_requested, sign_record
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.auditor_keys import FileAuditorKeys
+from hushgrid.transport.peers import objection
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.ledger.support import contents
 from tests.support import eventually, free_port
@@ -333,7 +334,7 @@ def test_a_revoked_key_signs_nothing_in_a_new_chain(tmp_path):
     thief = enrolled.membership(COORDINATOR)
     enrolled.enroll(f"revoke {COORDINATOR} --superseded")
     take_directory(enrolled, new_chain(enrolled), COORDINATOR, AUDITOR, "host-0")
-    assert enrolled.membership(AUDITOR).directory.has_revoked(thief.identity.credential)
+    assert objection(enrolled.membership(AUDITOR).directory, thief.identity.credential) == "revoked"
     assert not is_genuine(
         sign_record(stale(0), 0, enrolled.membership(COORDINATOR)), enrolled.membership("host-0")
     )

@@ -370,7 +370,8 @@ class Judge:
             )
         for r in self.ledger:
             t, directory = self.gate(r["interval"]), self.h["directory"]
-            self.hold("D17", records.is_countersigned(r, directory), "the auditor has signed each record", t)
+            is_signed = records.is_countersigned(r, directory, is_newest=r is self.ledger[-1])
+            self.hold("D17", is_signed, "the auditor has signed each record", t)
             self.hold("D17", records.is_requested(r, directory), "a coordinator has signed each record", t)
         logged = {page["interval"]: page for page in self.h["last_audit"]}
         lost_until = max((f["over"] for f in self.faults if f["lost_log"]), default=0)

@@ -110,15 +110,19 @@ def is_signed(keys, text, signature):
     return False
 
 
-def is_countersigned(record, directory):
-    """By any key that the auditor has had. Before version 6, a stale record needs none."""
+def is_countersigned(record, directory, is_newest=False):
+    """By any key that the auditor has had, but the newest record by one that may sign its interval.
+
+    Before version 6, a stale record needs none.
+    """
     is_earlier = record["version"] < 6
     if is_earlier and record["status"] == "stale":
         return True
     unsigned = hashed_bytes(
         record | {"countersignature": None} | ({"committed_at": 0.0} if is_earlier else {})
     )
-    keys = [key for key, _ in msgspec.msgpack.decode(directory[64:])[20][1]]
+    listed = msgspec.msgpack.decode(directory[64:])[20][1]
+    keys = [key for key, last in listed if not is_newest or last is None or record["interval"] <= last]
     return is_signed(keys, b"hushgrid countersignature 1\0" + unsigned, record["countersignature"])
 
 

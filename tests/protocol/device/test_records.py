@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import Record, parse_record
+from hushgrid.services.host.journal_entry import wrap
 from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
 from tests.records import with_lists
@@ -84,6 +85,18 @@ def test_a_host_keeps_its_record_although_a_new_directory_ends_the_keys_that_sig
     assert head_hash(host) == host.cluster.ledger.records[0].hash
     host.restart()
     assert head_hash(host) == host.cluster.ledger.records[0].hash
+
+
+def test_a_forged_record_in_a_hosts_journal_moves_no_device_after_a_restart() -> None:
+    host = Stopped(m.Acted)
+    genuine = parse_record(host.all(m.Commit)[0].records[0])
+    forged = replace(genuine, price=genuine.price + 50)
+    disk = host.cluster.disks[HOST]
+    disk.become(disk.entries | {("record", 0): wrap("record/0", forged.body)})
+    host.restart()
+    host.play_for(30)
+    told = [act.setpoints for act in host.cluster.acts if act.host == HOST.number]
+    assert not any(each.hash == forged.hash or each.price == forged.price for each in told)
 
 
 def test_a_leader_does_not_restore_a_forged_record_that_a_host_hands_it() -> None:

@@ -187,7 +187,7 @@ def test_excerpts_cannot_heal_a_ledger_but_they_stop_a_fork(wiped):
         cluster.disks[cluster.hosts[host]].become({})
     play_until(cluster, 4 * PERIOD_S)
     if wiped is not KEEPERS:
-        assert (cluster.ledger.records[:2], outcomes(cluster)) == (confirmed, [FRESH] * 3)
+        assert (cluster.ledger.records[:2], outcomes(cluster), audit(cluster)) == (confirmed, [FRESH] * 3, [])
     else:
         assert cluster.ledger.records == confirmed[:1]
         assert "restore a backup" in health(cluster).problem

@@ -105,7 +105,7 @@ def test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader(write
     term = town.cluster.audit_log.ends[-1].term
     monkeypatch.setattr(SharedAuditLog, "append", slowly)
     town.play_to(INTERVALS + 0.2)
-    assert len(town.ledger.records) == INTERVALS
+    assert [record.status for record in town.ledger.records] == ["fresh"] * INTERVALS
     assert stalls or town.cluster.audit_log.ends[-1].term == term
 
 

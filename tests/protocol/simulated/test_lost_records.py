@@ -46,6 +46,24 @@ def test_more_than_a_batch_come_back(layout, log_too, monkeypatch):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.parametrize("kind", [m.AskRecords, m.KeptRecords])
+def test_they_come_back_although_the_first_questions_or_answers_are_lost(kind):
+    story, lost = Story(), []
+    story.play_to(3.5)
+
+    def alter(_, said):
+        if not isinstance(said, kind) or len(lost) == 3:
+            return said
+        lost.append(said)
+        return replace(said, nonce=0)
+
+    story.alter = alter
+    story.wipe(story.hosts)
+    story.put_back(1)
+    story.assert_one_chain_that_clears()
+    assert len(lost) == 3
+
+
 @in_any_layout
 @pytest.mark.parametrize("hosts", ["wiped", "put back", "whole"])
 def test_nothing_is_written_while_the_auditor_is_away(layout, hosts):
@@ -185,8 +203,8 @@ def test_if_every_copy_in_reach_is_put_back_the_fork_is_named_and_its_hosts_hold
 
 
 @pytest.mark.parametrize("host", [None, ONE_HAS_MOST], ids=["of one home", "with most of the agents"])
-@with_or_without_the_log
-def test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back(host, log_too):
+@pytest.mark.parametrize("also", ["nothing", "an old log", "the other hosts away", "the auditor away too"])
+def test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back(host, also):
     story = Story(host=host)
     story.play_to(2.5)
     story.stop(story.hosts[-1:], until=4.6)
@@ -196,7 +214,8 @@ def test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back(
     story.override(1, "meant")
     story.play_to(4.7)
     acted_on = list(story.ledger.records)
-    story.put_back(1, auditor_too=log_too)
+    story.stop(story.hosts[:-1] * ("away" in also) + story.auditors * ("auditor" in also), until=5.8)
+    story.put_back(1, auditor_too=also == "an old log")
     story.play_to(7.5)
     assert story.ledger.records[: len(acted_on)] == acted_on
     assert (len(acted_on), story.statuses[7]) == (5, "fresh")
@@ -354,6 +373,19 @@ def test_a_coordinators_key_and_a_few_hosts_neither_reach_the_ledger_nor_stop_it
     forged = story.forgery(**fields)
     story.show(story.hosts[:hosts], [forged, story.forgery(interval=4, prev_hash=forged.hash)])
     story.put_back(3, auditor_too=True)
+    story.assert_one_chain_that_clears()
+
+
+@pytest.mark.parametrize("kept", [1, 3])
+def test_nor_do_that_key_and_every_host_while_the_log_is_whole(kept):
+    story = Story()
+    story.play_to(2.6)
+    forged = story.forgery()
+    story.show(story.hosts, [forged, story.forgery(interval=4, prev_hash=forged.hash)])
+    story.put_back(kept)
+    story.play_to(4.95)
+    assert len(story.ledger.records) == 5 and "forged" not in story.statuses
+    story.alter = lambda _, said: said
     story.assert_one_chain_that_clears()
 
 
