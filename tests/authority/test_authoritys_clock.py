@@ -1,5 +1,6 @@
 """A wrong clock at the authority withdraws no record, and starts no terms on another day than was meant."""
 
+import shutil
 import socket
 import time
 from datetime import date, timedelta
@@ -9,11 +10,12 @@ import pytest
 
 from hushgrid.authority.register import Register
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import is_requested, sign_record
+from hushgrid.protocol.signing import is_genuine, was_genuine
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually
 
 DAY_S = 86_400
+RECORD = Record(interval=1000, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
 
 
 @pytest.fixture
@@ -59,12 +61,34 @@ def start_the_auditor(enrolled):
     ],
 )
 def test_by_a_slow_clock_and_with_no_auditor_a_key_or_a_place_ends_and_its_records_stand(enrolled, line):
-    record = Record(interval=1000, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
-    record = sign_record(record, 0, enrolled.membership(COORDINATOR))
+    record = enrolled.committed(RECORD)
     assert off_by(-2, enrolled, line)[0] == 0
     enrolled.copy("directory.signed", "host-0")
     host = enrolled.membership("host-0")
-    assert is_requested(record, host) and bool(host.revoked_keys) == line.startswith("revoke")
+    assert is_genuine(record, host) and bool(host.revoked_keys) == line.startswith("revoke")
+
+
+def test_so_does_the_auditors_key_and_the_records_that_are_held_stand(enrolled):
+    record = enrolled.committed(RECORD)
+    enrolled.enroll("replace-auditor-key")
+    assert off_by(-2, enrolled, "revoke-auditor-keys")[0] == 0
+    enrolled.copy("directory.signed", "host-0")
+    host = enrolled.membership("host-0")
+    assert was_genuine(record, host) and not is_genuine(record, host)
+
+
+def test_so_does_a_key_that_a_restored_authority_does_not_know(enrolled, tmp_path):
+    backup = shutil.copytree(enrolled.grid, tmp_path / "backup")
+    enrolled.enroll(f"renew {COORDINATOR} --new-key")
+    for file in ("directory.signed", "node.key", "node.crt"):
+        enrolled.copy(file)
+    record, key = enrolled.committed(RECORD), enrolled.membership(COORDINATOR).identity.key.public_key()
+    held = enrolled.grid.rename(tmp_path / "lost") / "directory.signed"
+    backup.rename(enrolled.grid)
+    assert off_by(-2, enrolled, f"recover --directory {held} --drop-unknown")[0] == 0
+    enrolled.copy("directory.signed", "host-0")
+    host = enrolled.membership("host-0")
+    assert is_genuine(record, host) and key.public_bytes_raw() in host.revoked_keys
 
 
 @pytest.mark.parametrize("days", [-4, -2, 0])

@@ -386,6 +386,7 @@ def test_nor_do_that_key_and_every_host_while_the_log_is_whole(kept):
     story.play_to(4.95)
     assert len(story.ledger.records) == 5 and "forged" not in story.statuses
     story.alter = lambda _, said: said
+    story.stop(story.hosts, until=4.98)  # each has said that it is far ahead, so it is left out
     story.assert_one_chain_that_clears()
 
 
