@@ -17,7 +17,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.jobs import AppendToLog
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import pack_flags
-from hushgrid.protocol.step import Done, Tick
+from hushgrid.protocol.step import Disconnected, Done, Tick
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
     LADDER,
@@ -232,6 +232,16 @@ def test_a_pass_is_first_opened_under_the_newest_directory(exact):
     auditor.fleet = fleet_of(200, version=2, gone=[7])
     assert refused(auditor.open(outdated, EVERYONE, 0, exact)) == "other_directory"
     assert auditor.sent[-2] == m.NewDirectory(auditor.signed)
+
+
+def test_a_leader_that_keeps_asking_is_sent_the_directory_once_on_each_link():
+    auditor, outdated = begun()
+    auditor.fleet = fleet_of(200, version=2, gone=[7])
+    for links in 1, 2:
+        for _ in range(3):
+            assert refused(auditor.open(outdated, EVERYONE)) == "other_directory"
+        assert auditor.sent.count(m.NewDirectory(auditor.signed)) == links
+        auditor.step(Disconnected(Peer("coordinator", 0)))
 
 
 @pytest.mark.parametrize("changed", [fleet_of(200, 2, gone=[7]), fleet_of(201, 2)], ids=["leaves", "joins"])

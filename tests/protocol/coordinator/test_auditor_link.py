@@ -118,6 +118,15 @@ def test_one_replicas_own_trouble_does_not_end_the_request(reason):
     assert link.take(m.AuditStanding) == STANDING
 
 
+def test_a_replica_that_keeps_refusing_is_sent_the_directory_once_on_each_link():
+    link = asking(0)
+    for _ in range(2):
+        for _ in range(3):
+            link.receive(0, m.AuditRefusal(1, "other_directory"))
+        assert link.sent(m.NewDirectory(b"directory")) == [0]
+        link.note_link(0, is_up=True)
+
+
 def test_a_refusal_by_the_rules_is_final_and_shows_until_the_next_request():
     link = asking(0, 1)
     link.receive(0, m.AuditRefusal(1, "log_lost"))

@@ -174,7 +174,9 @@ class ConcentratorMachine:
         self._offset_s = -math.inf
         """Of the market's time, by the last orders that it obeyed."""
         self._leader: Peer | None = None
-        self._ordered_at = self._reported_at = self._directory_at = -math.inf
+        self._ordered_at = self._reported_at = -math.inf
+        self._versions_sent: dict[Peer, int] = {}
+        """Of the directory, by coordinator, on its present link. Copies would hold up the cells' states."""
 
     def step(self, event: Event) -> Step:
         if self._heads.takes(event):
@@ -198,6 +200,8 @@ class ConcentratorMachine:
                     self.concentrator.follow_directory()
                 case Received(Peer("host")) | Connected(Peer("host")) | Disconnected(Peer("host")):
                     self.concentrator.step(event)
+                case Disconnected(peer):
+                    self._versions_sent.pop(peer, None)
                 case Received():
                     raise Rejected("unexpected_message")
                 case Tick():
@@ -214,11 +218,9 @@ class ConcentratorMachine:
         self._leader, self._ordered_at = leader, now
         if orders.life != self.concentrator.life:
             return self._context.send([leader], self.concentrator.states(with_health=False))
-        if (
-            orders.version < self._membership.fleet.version
-            and now - self._directory_at > timeouts.ORDERS_STAND_S
-        ):
-            self._directory_at = now
+        version = self._membership.fleet.version
+        if orders.version < version and self._versions_sent.get(leader) != version:
+            self._versions_sent[leader] = version
             self._context.send([leader], m.NewDirectory(self._membership.signed))
         self._offset_s = orders.offset_s
         self.concentrator.obey(orders)

@@ -148,8 +148,12 @@ class AuditorLink:
 
     def spread_directory(self) -> None:
         """It may revoke a coordinator. Only between intervals: a replica opens no pass of an older one."""
+        self._send_directory(self.replicas)
+
+    def _send_directory(self, replicas: set[int]) -> None:
+        """Each gets it once on a link, since copies of a large one would hold up the requests."""
         version = self._membership.fleet.version
-        lacking = sorted(replica for replica in self.replicas if self._versions_sent.get(replica) != version)
+        lacking = sorted(replica for replica in replicas if self._versions_sent.get(replica) != version)
         self._versions_sent |= dict.fromkeys(lacking, version)
         if lacking:
             self._context.send(
@@ -167,7 +171,7 @@ class AuditorLink:
         if isinstance(reply, m.AuditRefusal):
             self._refusal = reply.reason
             if reply.reason == "other_directory":
-                self._context.send([Peer("auditor", replica)], m.NewDirectory(self._membership.signed))
+                self._send_directory({replica})
             another_may_vouch = reply.reason == "log_in_doubt" and self._membership.auditors > 1
             if reply.reason in _MAY_PASS or another_may_vouch:
                 return
