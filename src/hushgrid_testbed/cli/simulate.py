@@ -39,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def main(arguments: argparse.Namespace) -> int:
     logging.disable(logging.WARNING)  # a story reads the errors
+    logging.getLogger().addHandler(logging.NullHandler())
     with BUGS[arguments.plant]() if arguments.plant else nullcontext():
         return _simulate(arguments)
 
