@@ -30,6 +30,7 @@ A test that is not listed is unchanged, but for its xfail mark.
 | `test_a_generator_whose_host_lost_its_disk_follows_its_line`, `test_it_holds_that_line_if_the_records_since_are_stale`, `test_w3_*::test_devices_whose_newest_setpoints_are_lost_*` | With no source, homes get nothing and a generator its line | The same tests restart the leader too, so that the cell's copy is lost |
 | `test_w13_old_*::test_setpoints_that_the_equipment_refused_are_offered_again_while_they_are_fresh[*-True]` | As named. It counted one act after the restart | The same test counts two, of the same setpoints: one on the head, and one on the record |
 | `test_wiped_host.py::test_its_devices_are_told_nothing_that_contradicts_the_record` | As named. It expected the generator's line alone | The same test, without the cell's copy. With it, every device gets what it had |
+| The simulator's rule that every device works out the price in peace | As named | The same rule skips a row with no time of acting, which the cell returned after a later loss of the disk. The judge still finds a healthy device that never acted |
 | `test_n680_*::test_a_generator_that_keeps_its_hold_after_late_records_is_not_blamed` | The saved rows are what was told. It pinned a seed, which passed once this was built | `test_the_rows_that_are_saved_for_late_records_are_what_was_told_at_each_deadline` |
 
 ## A clock that has jumped moves no device

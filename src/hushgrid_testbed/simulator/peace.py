@@ -40,7 +40,8 @@ def amiss_in_peace(
         limit_s += _GOSSIP_S
     if took_s > limit_s:
         yield f"it took {took_s:.1f} s until the last healthy device had acted, and {limit_s:g} s are allowed"
-    without_a_price = awaited & np.isnan(acts.own_price)
+    # A row that came back from the cell, after a later loss of the disk, has neither its time nor its price.
+    without_a_price = awaited & ~np.isnan(acts.acted_at) & np.isnan(acts.own_price)
     if story.severity == "mild" and without_a_price.any():
         yield f"agent {acts.agent[without_a_price][0]} did not work out the price, though nothing was lost"
 
