@@ -28,3 +28,5 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | `findings/test_n71_...::gives_false_receipts_in_every_interval`, its claim that the cheat is never left out | false receipts raise no alarm, cost no pass and cost no other home its place | the same test. The cheat counts as silent, so whether it keeps its own place follows from the graph's draw |
 | `findings/test_p10_...[own_chain]`, its claim that the victim says `another outlook` | a home that is sent altered records is not counted, and says why | the same test. It now refuses those records, and says that none has come |
 | `S/test_commit.py::an_auditor_with_a_slow_disk...`, which paused the whole process to stand for a slow disk | a slow auditor signs every record, and a slow disk costs no leader | `a_slow_auditor_signs_every_record...`, with a slow disk and with the pauses. Pauses may move the lead |
+| both tests of `chaos/test_runbook.py` | a lost ledger waits for a backup; a forked host is named | the same tests, with worse faults: the auditor's log and memory must now be lost as well |
+| `chaos/test_auditor.py::with_no_replica...`, whose outage lasted three records | intervals with no auditor are stale, and say why | the same test. The outage lasts three deadlines, since no record comes meanwhile |

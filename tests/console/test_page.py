@@ -40,7 +40,8 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             assert browser.execute_script("return document.cookie") == ""
             shown = text(".tiles")
             assert all(part in shown for part in ("Fresh", "85.25", "98.0%", "100 homes left out", "2.75 s"))
-            assert (count(".chart.js-plotly-plot"), count("#hosts i"), count("#hosts .gone")) == (5, 1000, 1)
+            eventually(lambda: count(".chart.js-plotly-plot") == 5)
+            assert (count("#hosts i"), count("#hosts .gone")) == (1000, 1)
             assert "1 slow: 7" in text("#hosts-in-trouble")
             browser.find_element(By.ID, "verify").click()
             eventually(lambda: text("#verdict") == "20 records, chain intact")

@@ -58,7 +58,7 @@ def test_with_three_replicas_no_single_loss_costs_an_interval(tmp_path: Path) ->
 
 def test_with_no_replica_intervals_are_stale_and_say_why(tmp_path: Path) -> None:
     with small_campaign(tmp_path, 8, Options(3, deadline_s=3.0)) as campaign:
-        one_by_one(campaign, [Blow("kill", of_role(campaign.names, "auditor"), lasts_intervals=3)])
+        one_by_one(campaign, [Blow("kill", of_role(campaign.names, "auditor"), lasts_s=9.0)])
         report = campaign.finish()
     assert report.ok, report.findings
     assert "no_auditor" in report.check.stale.values()

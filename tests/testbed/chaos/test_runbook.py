@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+from hushgrid.services.auditor.note import note_of
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.storms import Blow
 from hushgrid_testbed.cluster.prepare import Options
@@ -18,6 +19,11 @@ _COORDINATOR = ("coordinator-0",)
 def status_says(campaign: Campaign, words: str) -> bool:
     health = json.loads(hushgrid("status", campaign.launcher.run.config("coordinator-0"), "--json").stdout)
     return any(words in problem["message"] for problem in health["problems"])
+
+
+def boot_the_auditors_machine(campaign: Campaign) -> None:
+    """While it is down. Otherwise it remembers its newest record, whatever becomes of its disk."""
+    note_of(campaign.launcher.run.config("auditor-0")).unlink()
 
 
 def clears_with_everyone(campaign: Campaign, after: int) -> None:
@@ -44,7 +50,8 @@ def test_a_lost_ledger_is_healed_from_hosts_or_else_waits_for_a_backup(tmp_path:
 
         for host in range(launcher.hosts):  # as a bounded journal does in time
             (launcher.run.journal(host) / "record" / "0").unlink()
-        campaign.strike(Blow("wipe", _COORDINATOR))
+        campaign.strike(Blow("wipe", (*_COORDINATOR, "auditor-0")))  # its log has every record too
+        boot_the_auditors_machine(campaign)
         campaign.heal()
         campaign.wait_until(lambda: status_says(campaign, "but not 0; restore a backup"))
         campaign.strike(Blow("kill", _COORDINATOR, lasts_s=1e9))
@@ -64,6 +71,7 @@ def test_a_host_on_another_chain_is_named_and_kept_out_until_its_journal_is_set_
         clears_with_everyone(campaign, after=campaign.clients.newest + 2)
         campaign.strike(Blow("kill", ("host-0",), lasts_s=1e9))
         campaign.strike(Blow("rollback", others))
+        boot_the_auditors_machine(campaign)
         forgotten = campaign.clients.newest
         campaign.wait_until(lambda: campaign.clients.newest > forgotten + 2)
         launcher.records.clear()
