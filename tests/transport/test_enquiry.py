@@ -3,7 +3,11 @@
 import contextlib
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+from hushgrid.authority.certificates import Certificates
+from hushgrid.authority.enquiry import ask_for_directories
+from hushgrid.authority.register import Register
 from hushgrid.fleet.authority import certificate_pem, key_pem
 from hushgrid.fleet.identity import tls_context
 from hushgrid.transport.framing import HEADER_BYTES
@@ -28,3 +32,16 @@ def test_a_node_tells_the_time_behind_an_offer_that_fills_its_socket(tmp_path):
     net.until(has_ended)
     net.close()
     assert not auditor.dropped and abs(int.from_bytes(received[-8:]) - time.time()) < 600
+
+
+def test_the_authority_waits_longer_for_a_large_directory_than_for_a_small_one(tmp_path):
+    net = Network(tmp_path / "fleet")
+    register = Register(net.made.authority, net.made.directory, Certificates())
+    register.save(tmp_path)
+    auditor = net.start(AUDITOR)
+    auditor.membership.take_offer = lambda _: time.sleep(5.5)  # as on a slow line
+    with ThreadPoolExecutor(1) as thread:
+        asking = thread.submit(ask_for_directories, tmp_path, register, [AUDITOR], bytes(32 << 20))
+        net.until(asking.done)
+    net.close()
+    assert AUDITOR in asking.result()

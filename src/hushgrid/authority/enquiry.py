@@ -12,6 +12,7 @@ import ssl
 import time
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
+from typing import NamedTuple
 
 from hushgrid.authority.register import Register
 from hushgrid.authority.storage import AUTHORITY_KEY_FILE
@@ -25,6 +26,31 @@ from hushgrid.transport.link import MOST_DIRECTORY_BYTES
 
 _NOT_YET_VALID = 9  # OpenSSL's code for such a certificate
 _ANSWER_WITHIN_S = 5.0
+_LEAST_BYTES_A_SECOND = 1 << 20
+"""A call has a second more for so many bytes, since a directory grows with the fleet."""
+
+
+class _Call(NamedTuple):
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    timeout: asyncio.Timeout
+
+    def send(self, frame: bytes) -> None:
+        self._allow_for(len(frame))
+        self.writer.writelines(pieces(frame))
+
+    async def receive(self) -> bytes:
+        """A node gains time only by sending, and not by announcing a large frame."""
+        size = min(int.from_bytes(await self.reader.readexactly(HEADER_BYTES)), MOST_DIRECTORY_BYTES)
+        parts = []
+        for start in range(0, size, _LEAST_BYTES_A_SECOND):
+            parts.append(await self.reader.readexactly(min(size - start, _LEAST_BYTES_A_SECOND)))
+            self._allow_for(len(parts[-1]))
+        return b"".join(parts)
+
+    def _allow_for(self, size: int) -> None:
+        if (ends_at := self.timeout.when()) is not None and not self.timeout.expired():
+            self.timeout.reschedule(ends_at + size / _LEAST_BYTES_A_SECOND)
 
 
 def ask_for_directories(
@@ -50,12 +76,12 @@ def ask_for_clocks(folder: Path, register: Register, peers: Iterable[Peer]) -> l
     async def ask(peer: Peer) -> float | None:
         address = register.directory.addresses(peer.role)[peer.number]
         try:
-            async with asyncio.timeout(_ANSWER_WITHIN_S), _call(context, address, peer) as (reader, writer):
-                await _read_frame(reader)
+            async with _call(context, address, peer) as call:
+                await call.receive()
                 asked_at = int(time.time())  # as the answer is in whole seconds
-                writer.writelines(pieces(b""))
-                await _read_frame(reader)
-                told = int.from_bytes(await _read_frame(reader))
+                call.send(b"")
+                await call.receive()
+                told = int.from_bytes(await call.receive())
                 return max(told - time.time(), float(asked_at - told), 0.0)
         except ssl.SSLCertVerificationError as error:  # a clock that is far behind gets no further
             return BACKDATED.total_seconds() if error.verify_code == _NOT_YET_VALID else None
@@ -76,9 +102,8 @@ def _context(folder: Path) -> ssl.SSLContext:
 async def _ask(context: ssl.SSLContext, register: Register, peer: Peer, offer: bytes) -> Directory | None:
     authority = register.authority.key.public_key()
     try:
-        async with asyncio.timeout(_ANSWER_WITHIN_S):
-            address = register.directory.addresses(peer.role)[peer.number]
-            signed, waiting = await _read_answer(context, address, peer, offer)
+        address = register.directory.addresses(peer.role)[peer.number]
+        signed, waiting = await _read_answer(context, address, peer, offer)
         held = open_directory(signed, authority)
     except (OSError, EOFError, ValueError, BadDirectory):
         return None
@@ -92,27 +117,21 @@ async def _ask(context: ssl.SSLContext, register: Register, peer: Peer, offer: b
 async def _read_answer(
     context: ssl.SSLContext, address: str, peer: Peer, offer: bytes
 ) -> tuple[bytes, bytes]:
-    async with _call(context, address, peer) as (reader, writer):
-        held = await _read_frame(reader)
+    async with _call(context, address, peer) as call:
+        held = await call.receive()
         if offer == held:
             return held, b""
-        writer.writelines(pieces(offer))
-        return held, await _read_frame(reader)
+        call.send(offer)
+        return held, await call.receive()
 
 
 @contextlib.asynccontextmanager
-async def _call(
-    context: ssl.SSLContext, address: str, peer: Peer
-) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-    reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
-    try:
-        if read_credential(writer.get_extra_info("peercert")).peer != peer:
-            raise ValueError("another node is at that address")
-        yield reader, writer
-    finally:
-        writer.transport.abort()
-
-
-async def _read_frame(reader: asyncio.StreamReader) -> bytes:
-    size = int.from_bytes(await reader.readexactly(HEADER_BYTES))
-    return await reader.readexactly(min(size, MOST_DIRECTORY_BYTES))
+async def _call(context: ssl.SSLContext, address: str, peer: Peer) -> AsyncIterator[_Call]:
+    async with asyncio.timeout(_ANSWER_WITHIN_S) as timeout:
+        reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
+        try:
+            if read_credential(writer.get_extra_info("peercert")).peer != peer:
+                raise ValueError("another node is at that address")
+            yield _Call(reader, writer, timeout)
+        finally:
+            writer.transport.abort()
