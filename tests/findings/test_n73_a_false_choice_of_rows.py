@@ -9,6 +9,7 @@ from hushgrid.consensus.ratio import own_totals
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.market.bracket import Bracket, bracket_between
 from hushgrid.market.units import UNITS_PER_KW
+from hushgrid.protocol.auditor import record_limits
 from hushgrid.protocol.cell.cell_pass import CellPass
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.unsealing import Unsealing
@@ -102,6 +103,8 @@ def forged_bracket(unsealing, found, true, cell_pass):
 
 def forged_by_a_choice_of_rows(monkeypatch):
     alter_the_leader(monkeypatch)
+    # These totals are too large for a record. One choice in some hundreds is not, but takes a longer search.
+    monkeypatch.setattr(record_limits, "_LARGEST_FIGURE", 1e13)
     cluster = cluster_for(MARKET, hosts=4)
     cluster.run()
     play_until(cluster, cluster.network.now + 5)
