@@ -1,6 +1,6 @@
 # F2: a restored ledger went by one host that had been away
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md), but for what no design can tell. The rest is what came before.
 
 **How it showed.** A ledger was restored, or empty. One host answered, and those that held the lost records were 25 s late. The leader wrote stale records over intervals that devices had acted on.
 

@@ -1,6 +1,6 @@
 # F3: a standby on another ledger leads beside the true leader
 
-Status: partly fixed. Two leaders with no witness in common still fork the ledger.
+Status: fixed by [the auditor's commit](design/commit.md), but for what no design can tell. The rest is what came before.
 
 **How it showed.** A standby's `prefix` lacked its last slash. It found an empty ledger with no leader, healed it from the hosts, and led. Devices followed records that the true ledger lacks.
 A move to a new etcd cluster did the same, since `enroll coordinator` went on writing the old endpoints.

@@ -1,6 +1,6 @@
 # H2: revoking the leader did nothing, and a revoked coordinator could write the ledger
 
-Status: partly fixed. It is fixed where each coordinator has its own key to etcd, which is now the only set-up with TLS that the commands make.
+Status: fixed by [signed posts](design/signed-posts.md). The rest is what came before.
 
 **How it showed.** The new directory was given to a follower, and not to the stolen leader. The leader went on committing, and devices
 acted. Even a coordinator that had stood down kept the key to etcd that all shared, and could write or delete records.

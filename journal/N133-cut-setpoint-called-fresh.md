@@ -1,6 +1,6 @@
 # N133: a setpoint that was cut after a restart was called fresh
 
-Status: partly fixed
+Status: fixed by [limits and measured bids](design/limits-and-measured-bids.md). The rest is what came before.
 
 **How it showed.** The outside check found it on real processes. An agent was killed just after a record, and was back in 2 s. Its car was scheduled 4.0 kW, and was told 3.77 kW, marked fresh.
 

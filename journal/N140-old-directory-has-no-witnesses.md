@@ -1,6 +1,6 @@
 # N140: a leader on an old directory took "no hosts" for proof, and wrote over confirmed records
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md), but for what no design can tell. The rest is what came before.
 
 **How it showed.** An independent tester, on real processes. Homes had joined by invitation, so the given `directory.signed` of the coordinator and of the auditor listed none. Both lost their `data_dir`, and a backup was restored.
 The leader wrote stale records over three fresh ones, while all eight homes were up and held them.

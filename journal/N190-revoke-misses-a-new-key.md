@@ -1,6 +1,6 @@
 # N190: after `recover`, `revoke` missed a certificate for a new key
 
-Status: partly fixed
+Status: fixed by [counters and stated dates](design/counters-and-dates.md). The rest is what came before.
 
 **How it showed.** An independent tester found it on real processes. A replica of the auditor changed its key after the authority's backup. After the restore, `recover` asked for nothing. `revoke auditor-0` then reported success, and the replica went on countersigning. A concentrator's new key was missed too, and so was a host's before step 3 of its change.
 

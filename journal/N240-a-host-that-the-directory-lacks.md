@@ -1,6 +1,6 @@
 # N240: a leader that had lost everything wrote over the records of hosts that its directory lacked
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md), but for what no design can tell. The rest is what came before.
 
 **How it showed.** An independent tester, on real processes, at the limit of [N140](N140-old-directory-has-no-witnesses.md). The given directory listed only the generator's host, and eight homes joined by invitation.
 That host, the coordinator and the auditor lost their `data_dir`. The leader wrote stale records over all five, while every home was up and held them. With the host's disk spared, it restored them.

@@ -1,6 +1,6 @@
 # N360: a new or rebuilt etcd cluster let a revoked coordinator back in
 
-Status: partly fixed
+Status: fixed by [signed posts](design/signed-posts.md). The rest is what came before.
 
 **How it showed.** An independent tester, on real processes. A revoked coordinator was left running, and all three members lost their `data_dir`. It took the lead of the new cluster, which blocked the restore.
 Its console posted a price of 9000, and every later record was cleared with that. After a move to another cluster, its key could read and write there too.

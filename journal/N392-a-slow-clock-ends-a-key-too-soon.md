@@ -1,6 +1,6 @@
 # N392: an authority whose clock was behind withdrew true records
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** An independent tester, on real processes. A coordinator's key was changed as documented, and the authority's clock was an hour slow at `revoke --superseded`.
 Every host went back from interval 3 to 2, and set its records aside. The ledger was then put back, and no host could return them. With the clock right, all were returned.

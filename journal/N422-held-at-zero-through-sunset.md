@@ -1,6 +1,6 @@
 # N422: an inverter that is held at zero goes on offering sun that has gone
 
-Status: partly fixed
+Status: fixed by [limits and measured bids](design/limits-and-measured-bids.md). The rest is what came before.
 
 **How it showed.** An independent tester found it on real processes. At a price of -200, a SunSpec inverter with 5 kW of sun was held at zero. The sun went, and it was still bid at 5 kW.
 When the price rose to 95 it was scheduled 5 kW, marked fresh, and had none to give. The next bid was right. An inverter whose sun stayed was bid rightly throughout.

@@ -1,6 +1,6 @@
 # N423: an owner's own model that hangs stops every device of its home
 
-Status: partly fixed
+Status: fixed by [limits and measured bids](design/limits-and-measured-bids.md), but for a limit that the manual states. The rest is what came before.
 
 **How it showed.** An independent tester found it on real processes. A model's `bid` blocked for seven intervals. Its home was left out of each, and its status stood still, marked fresh.
 Its battery's command lapsed on time, and the home then showed `offline`. It took part again once the call had returned. A model that raised cost only its own device.

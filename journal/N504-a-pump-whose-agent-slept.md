@@ -1,6 +1,6 @@
 # N504: a sleep of the agent's machine short-cycled an SG-Ready pump
 
-Status: partly fixed
+Status: fixed by [limits and measured bids](design/limits-and-measured-bids.md), but for a limit that the manual states. The rest is what came before.
 
 **How it showed.** An independent tester saw it by reading the fix of [N376](N376-relays-open-without-a-broker.md). A developer then showed it with fake clocks.
 The machine sleeps for 35 s, and the relays open by themselves. On waking, the agent closes them again at once.

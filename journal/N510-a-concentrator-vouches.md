@@ -1,6 +1,6 @@
 # N510: an altered concentrator vouched for a ledger that had lost records
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** A developer found it by reading, while [N451](N451-a-concentrators-votes.md) was being fixed, and run in the simulator. The ledger and the auditor's log were put back, and most hosts held the lost records.
 The concentrators said that they held nothing newer, and the leader wrote those intervals again. It did the same when they kept back the claim that their hosts had granted.

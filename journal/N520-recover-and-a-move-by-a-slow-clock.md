@@ -1,6 +1,6 @@
 # N520: by a slow clock, `recover` ended keys too soon, and a move the ledger's old place
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** The developer suspected it while fixing [N392](N392-a-slow-clock-ends-a-key-too-soon.md), and tests confirmed it. The market was in interval 3, and the authority's clock in interval 1.
 `recover` moved the end of a revoked key back from 3 to 1. With `--drop-unknown` it ended an unknown key at 1. A move of the ledger let the old place sign only up to 1. None of these can be undone.

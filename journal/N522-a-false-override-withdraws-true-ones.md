@@ -1,6 +1,6 @@
 # N522: a thief's false override withdraws the true ones
 
-Status: open
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** An independent tester suspected it from [N22](N22-false-word-of-an-override.md)'s fix, and the simulator confirmed it. The operator had overridden a leader at interval 1, and one large host still held the records that were given up.
 A thief of a coordinator's key then named a false override in a claim, and the key was revoked. The ledger was put back to before interval 1, while only that host was up. The leader restored the records that had been given up, in place of those that devices had acted on.

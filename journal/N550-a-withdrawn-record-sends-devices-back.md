@@ -1,6 +1,6 @@
 # N550: revoking a coordinator sent devices back an interval, and started a generator that was out
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** An independent tester, on real processes, with documented commands only. A directory ended the key of a host's newest records: by `--compromised-since`, or because it was copied two gates late.
 Every device's row went back an interval, and was marked stale until the next record. A generator that was out was told its least output, 10 kW. The next record said that nobody had acted.

@@ -1,6 +1,6 @@
 # N551: after `--compromised-since`, hosts could no longer heal the ledger
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** An independent tester, on real processes. A coordinator's key was changed, and later ended from interval 3 on. The ledger's disk was then lost, and an older backup restored.
 Every host held all 11 records, but only 3 came back, and the market stopped for good. `revoke-auditor-keys --compromised-since` did the same.

@@ -1,6 +1,6 @@
 # N552: after `--compromised-since`, a restored ledger wrote over records that hosts held
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** An independent tester, on real processes. A coordinator's key was ended from over 64 intervals back. The ledger and the auditor's log were then lost, and an old backup restored.
 Every host was up and held all 89 records. The leader wrote stale records in place of confirmed fresh ones, with no override.

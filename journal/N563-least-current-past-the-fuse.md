@@ -1,6 +1,6 @@
 # N563: a car's least current passed the main fuse for part of each interval
 
-Status: partly fixed
+Status: fixed by [limits and measured bids](design/limits-and-measured-bids.md). The rest is what came before.
 
 **How it showed.** An independent tester found it on real processes, through `ocpp-rpc`. With 2.5 kW of room under a fuse of 17 kW, a three-phase car that could wait took the house to 18.6 kW for 60% of each interval.
 

@@ -1,6 +1,6 @@
 # N571: by a wrong clock, a new fee took the homes' envelopes away
 
-Status: partly fixed
+Status: fixed by [counters and stated dates](design/counters-and-dates.md). The rest is what came before.
 
 **How it showed.** N392's developer suspected it, and an independent tester showed it on real processes. Envelopes of 2 kW had applied since midnight, and the board ran `terms --fee 10`.
 With the authority's clock an hour slow, homes were then told 7 kW. So they were with it a day fast, if another change was waiting for midnight. With the clock right they stayed at 2 kW.

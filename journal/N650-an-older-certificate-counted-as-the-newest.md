@@ -1,6 +1,6 @@
 # N650: an older certificate that was given to a second `recover` counted as the newest
 
-Status: partly fixed
+Status: fixed by [counters and stated dates](design/counters-and-dates.md). The rest is what came before.
 
 **How it showed.** One independent tester suspected it, and another showed it on real processes. A host was renewed twice, and the authority was then restored. `recover` got the newer certificate, and a second `recover` the older.
 `revoke --superseded` spared the older, and revoked the one in use. The host was cut off, and every interval was stale.

@@ -1,6 +1,6 @@
 # N672: a thief could keep the market stopped after its key had ended
 
-Status: partly fixed
+Status: fixed by [the auditor's commit](design/commit.md). The rest is what came before.
 
 **How it showed.** An independent tester found it in the simulator and then on real processes, while attacking [N552](N552-withdrawn-is-not-empty.md), whose fix caused it.
 A thief of a coordinator's key gave hosts a stale record, and claimed an old interval at the auditor. Its key was ended. The ledger and the auditor's log were whole, but the leader waited for an override.

@@ -2,6 +2,15 @@
 
 What went wrong, what was tried, and what it cost.
 
+## Design decisions
+
+Where one of these differs from an older page below, it supersedes that.
+
+- **The commit:** [The auditor's signature is the commit](design/commit.md); [A record holds all that is needed to read it](design/record-lists.md); [Signing what is posted beside the ledger](design/signed-posts.md); [What the authority's clock still decides](design/counters-and-dates.md); [Reissuing the schedule when no record comes](design/reissue-at-the-deadline.md).
+- **Hosts, homes and devices:** [What devices are told](design/what-devices-are-told.md); [A home keeps its limits, and bids what it measures](design/limits-and-measured-bids.md); [Chargers: take what is needed, and steer only what has told its time](design/chargers.md); [SunSpec: read first, and steer second](design/sunspec.md); [The Home Assistant blueprints: write only a change](design/blueprints.md); [More real devices: public reports that the rewrite had not seen](design/more-real-devices.md); [A check for each bid](design/a-check-for-each-bid.md); [One reader for CSV files, and what it will not guess](design/one-csv-reader.md).
+- **The next pass:** [A safety net that outlives the pass](design/safety-net.md); [A commitment and a proof with each bid](design/proof-of-a-bid.md); [A review of the proof of a bid](design/proof-review.md).
+- **Tests that those replaced,** and [a review of them](tests-replaced/).
+
 ## Bugs
 
 The README's [known issues](../README.md#known-issues) say what to do about those that are not fixed.
@@ -9,8 +18,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | id | what happened | status |
 |---|---|---|
 | [F1](F1-snapshot-before-a-key-change.md) | a coordinator from before its key change committed other records | fixed |
-| [F2](F2-silence-taken-for-proof.md) | a restored ledger went by one host that had been away | partly fixed |
-| [F3](F3-another-ledger.md) | a standby on another ledger leads beside the true leader | partly fixed |
+| [F2](F2-silence-taken-for-proof.md) | a restored ledger went by one host that had been away | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
+| [F3](F3-another-ledger.md) | a standby on another ledger leads beside the true leader | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
 | [F4](F4-wrong-timetable.md) | a wrong timetable uses up the future | fixed |
 | [F5](F5-new-chain.md) | the runbook's new start did not work | fixed |
 | [F6](F6-intact-disk-given-up.md) | an intact etcd disk was given up for one that held less | fixed |
@@ -24,15 +33,15 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
 | [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | fixed |
 | [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | [fixed](design/what-devices-are-told.md), but for what no host can tell |
-| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | partly fixed |
+| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | fixed by [the new charger link](design/chargers.md) |
 | [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
 | [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
 | [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |
 | [W21](W21-extreme-prices.md) | rows with prices very near zero, or very far from it | fixed |
-| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | partly fixed |
+| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | fixed by [the lists of version 6](design/record-lists.md) |
 | [W23](W23-clock-set-back-and-rating.md) | a clock that was set back lengthened commands, and a home over its rating held | fixed |
 | [H1](H1-fresh-without-a-bid.md) | a home with no sound bid took a fresh setpoint | fixed |
-| [H2](H2-revoked-leader.md) | revoking the leader did nothing, and a revoked coordinator could write the ledger | partly fixed |
+| [H2](H2-revoked-leader.md) | revoking the leader did nothing, and a revoked coordinator could write the ledger | fixed by [signed posts](design/signed-posts.md) |
 | [H3](H3-revocations-that-did-nothing.md) | revocations that reported success, and did nothing | fixed |
 | [H4](H4-closing-the-route.md) | one home closes the route between two brokers | partly fixed |
 | [H5](H5-filling-a-line.md) | one home fills a generator's line, and an aggregator can't shut it out | fixed |
@@ -137,15 +146,15 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N130](N130-curtailment-ends.md) | a new connection or a restart ended an inverter's curtailment | fixed |
 | [N131](N131-restart-forgets-the-envelope.md) | after a restart, a home's devices could pass its envelope | fixed |
 | [N132](N132-restart-frees-a-generator-that-is-out.md) | a restart handed back a generator that was out, if it was paused or silent | fixed |
-| [N133](N133-cut-setpoint-called-fresh.md) | a setpoint that was cut after a restart was called fresh | partly fixed |
+| [N133](N133-cut-setpoint-called-fresh.md) | a setpoint that was cut after a restart was called fresh | fixed by [limits and measured bids](design/limits-and-measured-bids.md) |
 | [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
 | [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |
-| [N140](N140-old-directory-has-no-witnesses.md) | a leader on an old directory took "no hosts" for proof, and wrote over confirmed records | partly fixed |
+| [N140](N140-old-directory-has-no-witnesses.md) | a leader on an old directory took "no hosts" for proof, and wrote over confirmed records | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
 | [N141](N141-claims-in-a-key-change.md) | during a change of key a leader's claims counted for nothing, and two stores forked | fixed |
 | [N142](N142-standby-misses-the-directory.md) | a standby that missed one directory never got it, and could not take over | fixed |
 | [N143](N143-host-forgets-its-brokers.md) | after a change of brokers, a host that lost its `data_dir` never rejoined | partly fixed |
 | [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
-| [N151](N151-meter-values.md) | lawful OCPP meter values held a car at 0 A, far short of its energy | partly fixed |
+| [N151](N151-meter-values.md) | lawful OCPP meter values held a car at 0 A, far short of its energy | fixed by [the new charger link](design/chargers.md) |
 | [N152](N152-clock-forward-at-the-act.md) | a clock that stepped forward just after the act lost the new command | fixed |
 | [N153](N153-mistyped-interval.md) | a mistyped `interval` column added up the rows of all intervals | fixed |
 | [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
@@ -161,13 +170,13 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
 | [N180](N180-a-pass-for-each-cell.md) | one home with no neighbour in each of many cells made every interval stale | fixed |
 | [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | partly fixed |
-| [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | partly fixed |
+| [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | fixed by [counters and stated dates](design/counters-and-dates.md) |
 | [N191](N191-finished-without-its-keys.md) | `enroll list` finished an interrupted change without its keys | fixed |
 | [N192](N192-a-replica-with-a-log-of-its-own.md) | a replica of the auditor with a mistyped `[log]` served from a log of its own | fixed |
 | [N193](N193-five-weeks-of-log.md) | the auditor's log kept 10,000 intervals, and not five weeks | fixed |
 | [N194](N194-an-invitation-used-twice.md) | `recover --drop-unknown` made a used invitation usable again | fixed |
 | [N195](N195-another-chains-backup.md) | `ledger restore` accepted another chain's backup | fixed |
-| [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | partly fixed |
+| [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | fixed by [the lists of version 6](design/record-lists.md) |
 | [N210](N210-new-leader-and-a-cut-concentrator.md) | a new leader wrote no record while a concentrator was cut off from its brokers | fixed |
 | [N211](N211-cells-never-move.md) | with a deadline near the period, a concentrator that was cut off kept its cells | fixed |
 | [N212](N212-dead-cell-holds-up-the-gates.md) | with a short period, a cell whose hosts were all down made intervals stale | fixed |
@@ -175,11 +184,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | fixed |
 | [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
 | [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
-| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | partly fixed |
+| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed by [the new charger link](design/chargers.md), but for what no design can tell |
 | [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
 | [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
 | [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
-| [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | partly fixed |
+| [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
 | [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
 | [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | fixed |
 | [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | partly fixed |
@@ -188,7 +197,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
 | [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
 | [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |
-| [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | partly fixed |
+| [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | fixed by [the new charger link](design/chargers.md) |
 | [N270](N270-one-host-down-in-a-cell-that-moves.md) | with a short deadline, one host that was down made an interval stale whenever its cell moved | fixed |
 | [N280](N280-the-end-of-a-body.md) | a chunked request that held back only its end outlived its token | fixed |
 | [N281](N281-recover-ends-a-renewed-key.md) | `recover` ended the key of a renewed coordinator or host, unasked | fixed |
@@ -208,7 +217,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | fixed |
 | [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
 | [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
-| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | partly fixed |
+| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed by [signed posts](design/signed-posts.md) |
 | [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
 | [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
 | [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
@@ -229,7 +238,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
 | [N390](N390-a-revocation-dated-ahead.md) | after a revocation by a fast clock, the node could not come back | fixed |
 | [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
-| [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | partly fixed |
+| [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | fixed by [the auditor's commit](design/commit.md) |
 | [N400](N400-slow-disk-after-an-outage.md) | after a long outage, a host with a slow disk stayed out for up to an hour | fixed |
 | [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
 | [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
@@ -239,8 +248,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | partly fixed |
 | [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
 | [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
-| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | partly fixed |
-| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | partly fixed |
+| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | fixed by [limits and measured bids](design/limits-and-measured-bids.md) |
+| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed by [limits and measured bids](design/limits-and-measured-bids.md), but for a limit that the manual states |
 | [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
 | [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
 | [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | fixed |
@@ -254,27 +263,27 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |
 | [N502](N502-forgiven-too-soon.md) | a cell that had lost most of its hosts got backup neighbours only in the fourth pass | fixed |
 | [N503](N503-a-server-that-slept-too.md) | a server that resumed with its clock behind told a host that the old time was right | fixed |
-| [N504](N504-a-pump-whose-agent-slept.md) | a sleep of the agent's machine short-cycled an SG-Ready pump | partly fixed |
+| [N504](N504-a-pump-whose-agent-slept.md) | a sleep of the agent's machine short-cycled an SG-Ready pump | fixed by [limits and measured bids](design/limits-and-measured-bids.md), but for a limit that the manual states |
 | [N505](N505-a-moment-of-wrong-time.md) | a host whose clock seemed wrong for a moment got no records for half a period | fixed |
-| [N510](N510-a-concentrator-vouches.md) | an altered concentrator vouched for a ledger that had lost records | partly fixed |
+| [N510](N510-a-concentrator-vouches.md) | an altered concentrator vouched for a ledger that had lost records | fixed by [the auditor's commit](design/commit.md) |
 | [N511](N511-a-made-up-lost-record.md) | an altered concentrator put an unsigned record into the ledger | fixed |
 | [N512](N512-a-false-trace.md) | an altered concentrator had a record restored that was given up | fixed |
 | [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | partly fixed |
 | [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | partly fixed |
 | [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
-| [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | partly fixed |
+| [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed by [the auditor's commit](design/commit.md) |
 | [N521](N521-a-second-revocation-dated-too-early.md) | after a revocation by a fast clock, a restored authority's next one missed a certificate | fixed |
-| [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | open |
+| [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | fixed by [the auditor's commit](design/commit.md) |
 | [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
 | [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |
 | [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | fixed |
-| [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | partly fixed |
-| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | partly fixed |
-| [N552](N552-withdrawn-is-not-empty.md) | after `--compromised-since`, a restored ledger wrote over records that hosts held | partly fixed |
+| [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | fixed by [the auditor's commit](design/commit.md) |
+| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | fixed by [the auditor's commit](design/commit.md) |
+| [N552](N552-withdrawn-is-not-empty.md) | after `--compromised-since`, a restored ledger wrote over records that hosts held | fixed by [the auditor's commit](design/commit.md) |
 | [N560](N560-a-spike-makes-duties.md) | after a price spike, homes passed their envelope and main fuse | fixed |
 | [N561](N561-a-solar-plant-that-is-out.md) | a solar plant that was out gave power when the sun came back | fixed |
 | [N562](N562-an-absent-car-was-scheduled.md) | a car that had left was scheduled in every other interval | fixed |
-| [N563](N563-least-current-past-the-fuse.md) | a car's least current passed the main fuse for part of each interval | partly fixed |
+| [N563](N563-least-current-past-the-fuse.md) | a car's least current passed the main fuse for part of each interval | fixed by [limits and measured bids](design/limits-and-measured-bids.md) |
 | [N564](N564-a-second-meter-stood-in.md) | a home took part with a dead meter, if it had a second one | fixed |
 | [N565](N565-two-slips-with-the-fee.md) | with a fee, panels exported below their price, and a generator's battery bid too high | fixed |
 | [N566](N566-parquet-checksums.md) | a damaged page of bids.parquet cleared, though it had a checksum | fixed |
@@ -282,7 +291,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
 | [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
 | [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |
-| [N571](N571-terms-by-a-wrong-clock.md) | by a wrong clock, a new fee took the homes' envelopes away | partly fixed |
+| [N571](N571-terms-by-a-wrong-clock.md) | by a wrong clock, a new fee took the homes' envelopes away | fixed by [counters and stated dates](design/counters-and-dates.md) |
 | [N572](N572-members-that-knew-the-revocations-waited.md) | members that had lost only `data_dir` waited for a new `coordinators.crt` | fixed |
 | [N580](N580-a-moved-cell-had-acted.md) | when a cell moved at a gate, the record said that its homes had not acted | fixed |
 | [N581](N581-a-far-home-in-the-inspection.md) | a home with a round trip of 600 ms was left out in the inspection | fixed |
@@ -301,13 +310,13 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N641](N641-a-slow-clock-hid-a-suspension.md) | a host whose clock was far behind took an old record as fresh, after it slept with its leader | fixed |
 | [N642](N642-a-slow-auditor-cost-a-cell.md) | with a slow auditor, a jump of a concentrator's clock cost its cells again | fixed |
 | [N643](N643-a-replica-that-is-behind.md) | one replica of the auditor whose clock was behind hid a leader's suspension | fixed |
-| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | partly fixed |
+| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | fixed by [counters and stated dates](design/counters-and-dates.md) |
 | [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
 | [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
 | [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
 | [N670](N670-a-concentrator-says-withdrawn.md) | one concentrator could stop the market by saying that records were withdrawn | fixed |
 | [N671](N671-every-replica-is-behind.md) | with every replica's clock behind, a host whose clock had jumped was never told the time | fixed |
-| [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | partly fixed |
+| [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | fixed by [the auditor's commit](design/commit.md) |
 | [N680](N680-a-hold-that-the-journal-lacks.md) | the judge blamed a generator for a hold that the saved rows did not show | [fixed](design/what-devices-are-told.md) |
 | [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
 | [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
@@ -320,7 +329,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 Suspected, and tried without harm: anonymous handshakes have no limit on CPU. Two processes replayed a TLS greeting as fast as they could, from one address or 5,000, at the coordinator, a host or the auditor of 300 homes
 on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fresh with nobody left out, even when a host was restarted during the flood.
 
-## Design and measurements
+## Earlier designs and measurements
 
 - [Attacks that won, and attacks that lost](attacks.md)
 - [Where the auditor keeps its log](auditor-log.md)
