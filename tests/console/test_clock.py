@@ -1,4 +1,6 @@
+import sqlite3
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -41,4 +43,19 @@ def test_a_record_that_was_there_at_its_start_and_one_that_is_appended_late_do_n
     time.sleep(1)
     site.commit(committed_at=board.records.recent.head.committed_at + time.monotonic() - began_at)
     site.refresh(board)
+    assert board.records.clock.now() == pytest.approx(time.time(), abs=60)
+
+
+def test_lost_records_that_come_back_at_their_own_pace_do_not_set_its_clock(tmp_path: Path) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 2000))
+    records = [site.commit(committed_at=time.time() - 600 + 2 * n) for n in range(3)]
+    board = site.board()
+    site.refresh(board)
+    with closing(sqlite3.connect(site.ledger_file)) as database, database:
+        database.execute("DELETE FROM records WHERE interval > 0")
+    site.refresh(board)
+    time.sleep(2)
+    site.ledger.append(records[1])
+    site.refresh(board)
+    assert board.records.recent.head == records[1]
     assert board.records.clock.now() == pytest.approx(time.time(), abs=60)

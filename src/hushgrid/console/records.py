@@ -60,7 +60,7 @@ class Records:
             head = self._reader.head()
             if before.error is None and head == before.head:
                 return
-            if head and before.error is None:  # or else it may have been there for long
+            if head and self._has_just_come(head):
                 self.clock.see(head)
             records = self._chain_up_to(head) if head else ()
             self.recent = Recent(records, None, self._lost_interval(head))
@@ -87,6 +87,11 @@ class Records:
         if records[-1] != head or not _is_chain(records):
             raise Unavailable("its newest records do not form a chain; run `hushgrid ledger verify`")
         return records
+
+    def _has_just_come(self, head: Record) -> bool:
+        """One that was written while the ledger could not be read has not, nor has one that is put back."""
+        seen = self._newest_seen
+        return self.recent.error is None and (seen is None or head.interval > seen.interval)
 
     def _lost_interval(self, head: Record | None) -> int | None:
         seen = self._newest_seen
