@@ -123,9 +123,9 @@ class Enrolled(contextlib.AbstractContextManager):
             role = name.split("-")[0]
             self.run(name, role, "nats.conf" if role == "broker" else "node.toml")
 
-    def run(self, name: str, *words: str) -> None:
+    def run(self, name: str, *words: str, program: tuple[str, str] = ("-m", "hushgrid.cli")) -> None:
         with (self.machine(name) / "log").open("a") as log:
-            command = [sys.executable, "-m", "hushgrid.cli", *words]
+            command = [sys.executable, *program, *words]
             self._running[name] = subprocess.Popen(command, cwd=self.machine(name), stdout=log, stderr=log)
 
     def stop(self, name: str) -> None:

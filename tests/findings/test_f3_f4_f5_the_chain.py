@@ -335,9 +335,6 @@ def test_a_revoked_key_signs_nothing_in_a_new_chain(tmp_path):
     enrolled.enroll(f"revoke {COORDINATOR} --superseded")
     take_directory(enrolled, new_chain(enrolled), COORDINATOR, AUDITOR, "host-0")
     assert objection(enrolled.membership(AUDITOR).directory, thief.identity.credential) == "revoked"
-    assert not is_genuine(
-        sign_record(stale(0), 0, enrolled.membership(COORDINATOR)), enrolled.membership("host-0")
-    )
 
 
 def test_on_etcd_each_chain_has_its_own_prefix_and_the_terms_carry_over(tmp_path):

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from hushgrid.fleet import fleet as fleets
 from hushgrid.protocol import messages as m
-from tests.protocol.simulated.stories import INTERVALS, LEADER, PERIOD_S, Story, lie_about_cells
-from tests.signed import countersigned
+from tests.protocol.simulated.stories import INTERVALS, LEADER, PERIOD_S, Keys, Story, lie_about_cells
+from tests.signed import committed, countersigned
 
 
 @pytest.fixture
@@ -100,6 +100,23 @@ def test_it_cannot_make_up_a_lost_record(forgery):
         forged = countersigned(replace(forged, signature=None))
     shown = b"none" if forgery == "no record" else forged.header
     lie_about_cells(story, lambda _, state: replace(state, heads=[shown]))
+    story.put_back(3, auditor_too=True)
+    story.assert_one_chain_that_clears()
+    assert story.statuses == ["fresh"] * INTERVALS
+
+
+def test_nor_with_both_keys_once_they_have_ended(monkeypatch):
+    keys, story = Keys(monkeypatch), Story("concentrators")
+    story.play_to(2.6)
+    forged = committed(story.forgery())
+    keys.change("coordinator", "auditor")
+    keys.end("coordinator", "auditor")
+
+    def lie(_, state):
+        reply = m.Traced([forged.body]) if isinstance(state.reply, m.Traced) else state.reply
+        return replace(state, heads=[forged.header], reply=reply)
+
+    lie_about_cells(story, lie)
     story.put_back(3, auditor_too=True)
     story.assert_one_chain_that_clears()
     assert story.statuses == ["fresh"] * INTERVALS
