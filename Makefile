@@ -2,7 +2,7 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 # Many tests start a cluster of their own, so each worker gets several cores.
-WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : n / 4)))
+WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : n / 3)))
 PORT ?= 8470
 LINGER_S ?= 10
 

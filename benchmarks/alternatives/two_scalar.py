@@ -14,6 +14,7 @@ It has no stopping rule, so it plays a fixed number of rounds and an outside wit
 `two_scalar_study` compares it with hushgrid, and `two_scalar_leak` reads homes from its messages.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -28,7 +29,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.messages import FIRST_OPEN_ROUND, Message, Ping, Shares, pack, view
 from hushgrid.protocol.world import World
-from hushgrid_testbed.faults.injection import Faults, _LossyWire
+from hushgrid_testbed.faults.injection import Faults, _Dice, _LossyWire
 from hushgrid_testbed.simulator.machines import Network, Process
 
 _PRICE_MASK = 10.0
@@ -127,7 +128,7 @@ class TwoScalarHost:
         """After each round, of the live agents: the lowest and highest price, net power and demand."""
         self.first_said_kw = self.all_said_kw = self.last_said_kw = np.zeros(len(devices.wiring.out))
         """What the listener on each out-edge was told of the mismatch."""
-        self._lossy = _LossyWire(world, faults, faults.generator(5, number))
+        self._lossy = _LossyWire(world, _Dice(faults, faults.generator(5, number), Counter()))
         self._draw = np.random.default_rng(int.from_bytes(world.entropy(16)))
         self._rounds_heard = dict.fromkeys(devices.wiring.into.links, 0)
         self._inbox: list[tuple[int, Index, Floats]] = []

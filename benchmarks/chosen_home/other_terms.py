@@ -92,7 +92,7 @@ class _Game(Game):
         super().__init__(fleet, bids, agents < 0, seed, period_s=300.0)
         self._memberships[Peer("host", self.victim)].fleet = fleet
         self.wait(0.0)
-        frozen = [self._nodes[peer]._store._frozen.sound for peer in self._disks]
+        frozen = [self._nodes[peer]._bidding._frozen.sound for peer in self._disks]
         self.truth = replace(self.truth, bids=functools.reduce(Bids.joined, frozen))
 
     def restart(self, peer: Peer) -> None:
@@ -101,11 +101,13 @@ class _Game(Game):
             self._memberships[peer].fleet = self._before
         super().restart(peer)
         if peer.role == "host":
-            store, equipment = self._nodes[peer]._store, _Planning(self.seed)
-            store._equipment, store._take_outlook = equipment, equipment.take_outlook
+            bidding, equipment = self._nodes[peer]._bidding, _Planning(self.seed)
+            bidding._equipment, bidding._take_outlook = equipment, equipment.take_outlook
             outlooks = [self._shown if is_victim else self.outlook]
             times = {"gate_closed_at": 0.0, "committed_at": 0.0}
-            store._head = Record(interval=0, status="stale", outlooks=outlooks, prev_hash=None, **times)
+            head = Record(interval=0, status="stale", outlooks=outlooks, prev_hash=None, **times)
+            outlook_for = bidding._outlook_for
+            bidding._outlook_for = lambda interval, _: outlook_for(interval, head)
 
 
 def _bids(seed: int, outlook: Outlook) -> Bids:

@@ -30,3 +30,4 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | `S/test_commit.py::an_auditor_with_a_slow_disk...`, which paused the whole process to stand for a slow disk | a slow auditor signs every record, and a slow disk costs no leader | `a_slow_auditor_signs_every_record...`, with a slow disk and with the pauses. Pauses may move the lead |
 | both tests of `chaos/test_runbook.py` | a lost ledger waits for a backup; a forked host is named | the same tests, with worse faults: the auditor's log and memory must now be lost as well |
 | `chaos/test_auditor.py::with_no_replica...`, whose outage lasted three records | intervals with no auditor are stale, and say why | the same test. The outage lasts three deadlines, since no record comes meanwhile |
+| `S/test_crashes.py::a_leader_that_is_deposed_as_it_appends...`, its planted bug `ignore-the-fencing` | a deposed leader sends nothing | the same test, which now looks at the devices themselves. Such a record is signed and stands, so that bug forks nothing; `deliver-before-appending` is still planted |

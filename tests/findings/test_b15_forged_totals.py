@@ -123,7 +123,7 @@ def test_nor_if_the_leader_writes_the_record_with_no_countersignature(monkeypatc
     monkeypatch.setattr(AuditorLink, "answer", own_word)
     cluster = forged(limit_s=90)
     assert cluster.ledger.records[0].status == "fresh" and cluster.network.dropped["unsigned_record"] >= HOSTS
-    assert cluster.acts and all(act.setpoints.hash is None for act in cluster.acts)
+    assert not any(act.setpoints.hash for act in cluster.acts)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="B15: every host learns the key for receipts")

@@ -4,7 +4,6 @@ import pytest
 
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
-from hushgrid_testbed.simulator.planted import BUGS
 from tests.protocol.simulated.support import cluster_for
 
 # Homes with their own solar, twice over: it clears without any one host.
@@ -114,19 +113,19 @@ def test_a_leader_that_wakes_up_deposed_appends_nothing(asking, tries):
     assert audit(cluster) == []
 
 
-def test_a_leader_that_is_deposed_as_it_appends_sends_nothing_unless_it_ignores_the_fencing():
-    def findings():
-        cluster, rival = cluster_for(MARKET, hosts=3, coordinators=3), object()
+def test_a_leader_that_is_deposed_as_it_appends_sends_nothing_and_its_record_stands():
+    cluster, rival, acts_meanwhile = cluster_for(MARKET, hosts=3, coordinators=3), object(), []
 
-        def depose_once(_peer, name):
-            if name == "before appending":
-                cluster.ledger.lease = rival, cluster.network.now + 1.0
-                cluster.on_moment = lambda *_: None
+    def depose_once(_peer, name):
+        if name == "before appending":
+            cluster.ledger.lease = rival, cluster.network.now + 1.0
+            cluster.network.after(
+                0.9, lambda: acts_meanwhile.append(list(cluster.acts))
+            )
+            cluster.on_moment = lambda *_: None
 
-        cluster.on_moment = depose_once
-        cluster.run(limit_s=60.0)
-        return audit(cluster)
-
-    assert findings() == []
-    with BUGS["ignore-the-fencing"]():
-        assert any("acted on a record that was not committed" in finding for finding in findings())
+    cluster.on_moment = depose_once
+    cluster.run(limit_s=60.0)
+    assert len(acts_meanwhile) == 1 and not any(act.setpoints.hash for act in acts_meanwhile[0])
+    assert cluster.ledger.records[0].status == "fresh"
+    assert audit(cluster) == []

@@ -9,6 +9,7 @@ import msgspec
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.controls import MOST_CHANGES, Controls
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor.rules import Refused
 from hushgrid.protocol.merkle import MAX_LEAVES
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES
@@ -18,7 +19,6 @@ _BYTES_A_GENERATOR = 14
 _LARGEST_FIGURE = 1e11
 """As a time, that is still a date with a year of four digits."""
 _LARGEST_COUNT = 2**31 - 1
-_CENTURY_S = 100 * 365 * 86400
 
 
 def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) -> None:
@@ -48,7 +48,7 @@ def _can_be_changed_again(controls: Controls | None, last: Controls | None, now:
     if controls is None or controls == last:
         return True
     highest = (last.number if last else 0) + MOST_CHANGES
-    latest = max(now + _CENTURY_S, last.changes[-1].at + 1 if last else 0)
+    latest = max(now + timeouts.CHANGES_DATED_WITHIN_S, last.changes[-1].at + 1 if last else 0)
     are_agents = all(0 <= agent < MAX_AGENTS for agent in controls.generators_out)
     return are_agents and all(
         0 <= each.number <= highest and 0 <= each.at <= latest for each in controls.changes
