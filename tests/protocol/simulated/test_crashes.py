@@ -119,9 +119,7 @@ def test_a_leader_that_is_deposed_as_it_appends_sends_nothing_and_its_record_sta
     def depose_once(_peer, name):
         if name == "before appending":
             cluster.ledger.lease = rival, cluster.network.now + 1.0
-            cluster.network.after(
-                0.9, lambda: acts_meanwhile.append(list(cluster.acts))
-            )
+            cluster.network.after(0.9, lambda: acts_meanwhile.append(list(cluster.acts)))
             cluster.on_moment = lambda *_: None
 
     cluster.on_moment = depose_once
