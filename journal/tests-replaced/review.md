@@ -10,7 +10,8 @@ Old tests with no near successor were read in full where they were about lost re
 Each test that was expected to fail at 2374d0c, for a wrong answer or lost data in limits, bids, restarts, the commit, records or keys, was traced to its successor, which was run.
 
 The product was then broken in nine places, one at a time: revocation at the link, the auditor's terms, a head from the auditor, a head from a concentrator, the count of hosts that vouch,
-a jump of the clock, the signed head, the check of bids, and a car's peak power. Seven failed a successor. The first and the fourth needed the new tests below.
+a jump of the clock, the signed head, the check of bids, and a car's peak power. Seven failed a successor.
+The fourth passed the ten tests of thieves and ended keys that were run, and fails a new one. The first was run only against its new test, which fails.
 
 ## What was weaker, and is mended
 
@@ -18,8 +19,8 @@ None of these showed a fault in the product. `S` is `protocol/simulated`.
 
 | old test | what its successor had lost | what guards that now |
 |---|---|---|
-| `test_n141_*::but_not_once_its_key_is_revoked`, `test_f3_*::a_revoked_key_signs_nothing_in_a_new_chain` | Only the auditor's refusal of the link now stops a revoked leader, and no test ran that. The second successor refused a record that no key could have made genuine | `services/test_shut_out_coordinator.py`, with real processes and a leader that takes no directory |
-| `test_n511_*[by a replaced key]` | The case was dropped. The leader's check that the auditor's key has not ended could be removed unnoticed | `S/test_altered_concentrator.py::test_nor_with_both_keys_once_they_have_ended` |
+| `test_n141_*::but_not_once_its_key_is_revoked`, `test_f3_*::a_revoked_key_signs_nothing_in_a_new_chain` | Only the auditor's refusal of the link now stops a revoked leader, and only the links' own tests ran that, with no auditor. The second successor refused a record that no key could have made genuine | `services/test_shut_out_coordinator.py`, with real processes and a leader that takes no directory |
+| `test_n511_*[by a replaced key]` | The case was dropped. An honest cell checks first that a head's key has not ended, so only an altered one reaches the leader's own check | `S/test_altered_concentrator.py::test_nor_with_both_keys_once_they_have_ended` |
 | `S/test_claims.py::a_slow_auditors_grant_is_waited_for` | It asked for fresh records, and its successor only counted them | The successor asks for fresh ones |
 | `nor_do_its_records_win`, `nor_by_one_host_that_still_holds`, `a_true_override_outlasts` | The other hosts, or the auditor too, were away | Those cases, in `test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back` |
 | `a_thiefs_record_does_not_come_in_with_them[14]`, `hosts_that_say_so_falsely` | Most or all hosts lied | `S/test_lost_records.py::test_nor_do_that_key_and_every_host_while_the_log_is_whole` |
