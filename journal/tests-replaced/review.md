@@ -38,7 +38,10 @@ None of these showed a fault in the product. `S` is `protocol/simulated`.
 | `test_audit_log.py::the_newest_claim_is_kept_beside_the_entries...` | Replicas can't both write | `test_the_chains_end_is_kept_beside_the_entries...` |
 | `S/test_crashes.py::a_leader_that_wakes_up_deposed_commits_nothing...` | As named | `test_a_leader_that_wakes_up_deposed_appends_nothing` |
 | `protocol/test_signing.py`, three tests | Forged records, and a host's signature, are refused | `test_any_forged_record_is_rejected` |
-| `test_b15_*::nor_if_the_leader_writes_the_record_with_no_countersignature` | No device acts on it | The same test. Hosts now drop that record |
+| `test_b15_*::nor_if_the_leader_writes_the_record_with_no_countersignature` | No device acts on it | The same test. Hosts now drop that record, and with no timetable they tell devices nothing, where they once told them to hold |
+| `chaos/test_auditor.py::with_no_replica_intervals_are_stale_and_say_why` | As named | The same test. The auditor is down for 9 s in place of three intervals, since no record is written meanwhile |
+| `chaos/test_runbook.py`, two tests of a lost ledger and another chain | The runbook's steps work | The same tests. The auditor's machine boots too, and the first wipes its log, which would otherwise heal the ledger |
+| `test_n73_*`, its forgery by a choice of rows | Devices raise the alarm | The same test, with the auditor's limit on a record's figures lifted, so that the forgery reaches them |
 | `test_auditor_link.py::a_record_that_devices_would_hold_on_is_not_taken`, for a standing | The leader takes no forged record from the auditor | A standing has none now. `test_the_auditor_cannot_make_up_a_lost_record` |
 | `test_enroll.py::a_replaced_auditors_key_countersigns_only...` | An ended key signs nothing new | The same for outlooks, and `test_an_auditors_key_signs_nothing_new_once_it_has_ended_whatever_the_date` |
 | The lane `upgrade`, from 567e67d | A live upgrade loses nothing | `upgrade_lanes.py`, from 2374d0c, with two excuses fewer |
