@@ -2,6 +2,45 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-08, seed 41077
+
+The first check of [the auditor's commit](../docs/commit.md), by someone who had not written it. Only the lanes on restores, two stores, stolen keys, the commit, the auditor and the upgrade were run,
+five to nine at once, with storms of 240 s. Other work kept the load between 20 and 80 on 32 cores. A lane that ended as `ERROR` for full cores was run again; a `BROKEN` one only after a fix.
+
+| result | lanes |
+|---|---|
+| kept at 5105cbc | `storm_commit`, `storm_changes`, `failover`, `power_cut`, `power_cut_sqlite`, `outage`, `lost_members`, `old_snapshot`, `late_holders`, `stolen_keys`, `two_stores`, `moved_back`, `upgrade`, `upgrade_sqlite`, `upgrade_cells`, `upgrade_opened`, `upgrade_behind`. `control` was caught |
+| kept at 37fb7ef | `etcd_thief`, `wrong_prefix`, `wrong_timetable`, `rot`, `auditor`, `lost_ledger`, `storm_cells` |
+| kept a little earlier, and not run again | `upgrade_append` |
+| BROKEN | `all_put_back`, which is M1 and forks. `lone_auditor`: a power cut in mid-clearing costs that interval (N70). `twin`: in two of three runs since its fix, an honest host was named for flooding while the copy ran (D20). It never forked |
+
+An upgrade between two gates cost no interval, on SQLite, on etcd and in cells. One in mid-clearing cost that interval. On a ledger that was behind, the leader waited until the backup was restored.
+
+### What it found
+
+| found by | what happened | cause, and the fix |
+|---|---|---|
+| reading, then the simulator | **A fork, with every host in reach.** The coordinator and the auditor ran elsewhere, and moved back to machines that had not booted | The auditor's note was as old as its log, so it vouched, and the hosts' records were ignored. A host's later genuine record now always counts |
+| the same | **One stale record from a stolen coordinator's key stopped the market for good:** agent 2²⁵ in its lists, 10⁹ homes enrolled, or generator -10¹² taken out | The auditor checked only the schedule, and nothing is withdrawn any more. It now holds each record to `record_limits.py`. Those also bound its size, figures and controls, for harms that were argued and not played |
+| the same | **An ended auditor's key and a coordinator's moved a whole log's head,** to a made-up record or to interval 1,000 | `with_head` took any key that the auditor had ever had. Lesser proof now moves only a log in doubt that has no better |
+| the simulator's seed 10037 | **A stop for good:** signed, never answered, the log put back, and then a power cut | The log kept only the header of the record that the auditor remembered. It now keeps it whole |
+| `upgrade` | Every upgraded host crashed at its start | Its journal's drafts had entries of the kind `grants` |
+| `twin` | One host was left out for ever, even once the copy was gone | Both had answered its hello, and the original dropped all that followed as forged. It now resets such a session |
+| `storm_commit`, `power_cut`, `etcd_thief` | For one poll, `/api/schedule` showed an old fresh record with no reissue | A late or restored record set the console's clock back. The first fix covered only a record that was there at the console's start, and `etcd_thief` then showed the rest |
+| every lane with a real home | D1: told -2 kW for a bid of -1 | The rig: its devices ignored commands, and homes now notice that |
+| `lost_members` | D20: `ledger_diverged` 0.3 s after the restore | The checker: a console's health is up to two polls old. It now allows 1 s |
+
+`etcd_thief` first expected the market to heal by itself. All three members take deleted records for damage and stop, so it now follows the runbook. That is a known issue.
+
+### What did not fork it
+
+675 random stories in the simulator, with one to three replicas of the auditor, in each layout. Beside restores, cuts and crashes in mid-commit, they had the log or the store put back under running nodes, boots,
+pauses, clocks from a day behind to 400 days ahead, overrides, leaders that reach different replicas, and moves back to old machines. Three forked within M1, and none outside it. No device acted on a record that was not committed.
+One stopped: the ledger and the log were both lost, and hosts held only excerpts of one record, so the leader asked for a backup.
+
+By reading only: altered concentrators and hosts can't make a head up, and terms can't be used to sign twice. But only the leader asks the hosts, so a thief who leads just after the auditor's log is lost can fork it.
+That is now part of M1. To close it, the auditor would have to check the hosts' signed hellos itself.
+
 ## 2027-01-06, seed 150001
 
 Commit 70d93a2, which adds the fixes of N670 to N672 and the last of N567 to the run below. Only eight lanes, run by a developer beside other load.
