@@ -44,3 +44,8 @@ All that the vote bought was stale records on time while the auditor is away. De
 - A fresh record can be appended after its deadline. Nobody acts on it, as when a leader died just after its append.
 - If the auditor's key has ended, its log is empty and the ledger is lost before the next record, the leader waits for a backup.
 - A forged record at the end of the store stops the leader until a backup is restored. It reaches no host.
+
+## What an independent attempt to fork it left open
+
+While its log is in doubt, the auditor trusts the leader to have asked the hosts. So a thief of a coordinator's key who leads just then gets a second record. That is not M1, since the hosts are in reach.
+The cure has two halves, and neither is built. The auditor checks the sample's signed hellos itself, bound to the term. And an override is given at the auditor, since today a coordinator's key can give one.

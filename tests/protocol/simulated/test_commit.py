@@ -133,3 +133,28 @@ def test_a_thief_of_a_coordinators_key_holds_nothing_up_once_it_is_shut_out(tric
     story.assert_one_chain_that_clears()
     assert story.statuses[2:4] == ["thief's" if trick == "has a record signed" else "deadline", "fresh"]
     assert story.ledger.records[2].generators == story.ledger.records[1].generators
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the leader asks the hosts")
+def test_a_thief_gets_no_second_record_from_an_auditor_that_has_just_lost_its_log():
+    story, replies = Story(coordinators=2), []
+    story.play_to(2.6)
+    (standby,) = set(story.cluster.coordinators) - {story.leader}
+    story.stop([story.leader])
+    del story.ledger.records[2:]
+    second = story.forgery(signer=standby.number)
+    thief = story.cluster.network.processes[standby]
+
+    def silence_the_honest_software(sender, said):
+        replies.extend([said] * (sender in story.auditors))
+        return m.Ping() if sender == standby else said
+
+    story.alter = silence_the_honest_software
+    story.put_the_log_back(2)
+    story.play_to(2.9)
+    thief.send(story.auditors, m.AskTerm(1, 0, None))
+    story.play_to(2.92)
+    (term,) = (each for each in replies if isinstance(each, m.Term))
+    thief.send(story.auditors, m.AskCountersignature(2, 2, second.body, term.number))
+    story.play_to(2.95)
+    assert not any(isinstance(each, m.Countersignature) for each in replies)
