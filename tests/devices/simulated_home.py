@@ -96,6 +96,9 @@ class Interval(NamedTuple):
 class SimulatedHome:
     """Its meter shows `load_kw`, and the devices that are named in `behind_meter`."""
 
+    fuse = None
+    """To be kept by the phase."""
+
     def __init__(
         self, load_kw=0.5, fuse_kw=math.inf, terms=NO_TERMS, behind_meter=(), includes=None, **devices
     ):
@@ -105,6 +108,7 @@ class SimulatedHome:
         models = {name: parse_device(name, table, "test").port.model for name, table in tables.items()}
         self.ports = {name: Port(model, 600, now=lambda: self.now) for name, model in models.items()}
         for name, device in devices.items():
+            self.ports[name].phases = device.table.get("phases")
             self.ports[name].sun = Sunlight(seed=0) if isinstance(device, Inverter) else None
         self._includes, self._fuse_kw = {} if includes is None else {"base": includes}, fuse_kw
         self.restart()
@@ -120,6 +124,7 @@ class SimulatedHome:
             main_fuse_kw=self._fuse_kw,
             limits=LIMITS,
             includes=self._includes,
+            main_fuse=self.fuse,
         )
         self.household.take_outlook(FIRST_OUTLOOK, self._terms)
 

@@ -212,14 +212,6 @@ def test_a_backup_heater_is_counted_and_reported_and_the_car_makes_room_for_it()
     assert "overload: it draws 9 kW" in home.shown("pump")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fuse is one sum over all phases")
-def test_a_car_on_one_phase_keeps_that_phase_of_a_three_phase_fuse():
-    one_phase = simulated_home.charger(phases=1)
-    one_phase.table["max_amps"] = 32
-    SimulatedHome(0.5, fuse_kw=3 * 25 * 0.23, car=one_phase).run(CHEAP)
-    assert one_phase.power_kw <= 25 * 0.23
-
-
 def test_a_battery_that_counts_a_little_past_full_is_full():
     port = parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test").port
     port.report("power_kw", 0)

@@ -18,6 +18,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.authority.storage import AUTHORITY_KEY_FILE
+from hushgrid.devices.phases import Fuse
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE, answer_subject, beacon_subject
 from hushgrid.fleet.directory import BadDirectory, open_directory
 from hushgrid.fleet.identity import (
@@ -31,7 +32,7 @@ from hushgrid.fleet.identity import (
 from hushgrid.fleet.invitations import GRACE_S, Credentials, Invitation, Refusal, Request, invited_name
 from hushgrid.fleet.key_files import own_key
 from hushgrid.fleet.names import peer_name
-from hushgrid.services.home.first_file import HOME_FILE, first_file
+from hushgrid.services.home.first_file import HOME_FILE, first_file, parse_fuse
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, sync
@@ -44,6 +45,7 @@ from hushgrid.transport.nats import trusting
 
 _BEACON_WITHIN_S = 2 * BEACON_EVERY_S
 _SAY_INCLUDES = 'Then write includes = ["car"] under [devices.base], or the agent will find it out.'
+_ASK_FUSE = "The house's main fuse, as phases x amps, such as 3x25 or 1x63, or Enter to skip: "
 _AGAIN = "Run the same command again later"
 
 
@@ -68,6 +70,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DEVICE",
         help="the devices that the house's meter also measures, such as car (default: ask or find out)",
     )
+    add("--fuse", metavar="PHASESxAMPS", help="the house's main fuse, such as 3x25 (default: ask)")
     add("--page", nargs="?", const="0.0.0.0:8480", metavar="HOST:PORT", help="serve the home's own page")
     add("--wait-s", type=float, default=60.0, help="for the board's answer (default %(default)g)")
 
@@ -76,7 +79,8 @@ def main(arguments: argparse.Namespace) -> int:
     invitation, folder = _read_invitation(arguments.invitation), arguments.dir
     had_file = os.path.exists(folder / HOME_FILE)  # noqa: PTH110, which raises if the folder is another's
     ask_includes = partial(_ask_includes, arguments.meter_includes)
-    home_file = "" if had_file else first_file(arguments.sunspec, arguments.page, ask_includes)
+    fuse = None if had_file else _ask_fuse(arguments.fuse)
+    home_file = "" if had_file else first_file(arguments.sunspec, arguments.page, ask_includes, fuse)
     try:
         with _own_folder(folder):
             _refuse_anothers_folder(folder, invitation)
@@ -101,6 +105,19 @@ def main(arguments: argparse.Namespace) -> int:
         print(f"The page's password is in {folder / HOME_FILE}.")
     print(f"Start: hushgrid home {folder / HOME_FILE}")
     return 0
+
+
+def _ask_fuse(given: str | None) -> Fuse | None:
+    """Only somebody at a terminal is asked, and is asked again after a slip."""
+    if given is not None:
+        return parse_fuse(given)
+    with contextlib.suppress(EOFError):
+        while sys.stdin.isatty() and (text := input(_ASK_FUSE).strip()):
+            try:
+                return parse_fuse(text)
+            except BadInput as error:
+                print(error)
+    return None
 
 
 def _ask_includes(given: list[str] | None, found: list[str], has_a_meter: bool) -> list[str] | None:

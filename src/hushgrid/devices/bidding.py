@@ -5,7 +5,7 @@ Rules:
 - So is every device while its owner has paused the home. The home still takes part, so nobody can tell.
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
-- At any price the devices keep the main fuse and the envelope, at every instant (`limits`).
+- At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
 - No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
   their offers: see `generator`.
@@ -21,16 +21,20 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.limits import SAME_KW, Rank, Room, capped, granted_duties_kw
+from hushgrid.devices.limits import SAME_KW, Rank, Room, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
-from hushgrid.market.bids import NO_LIMITS, Bids
-from hushgrid.market.rewriting import clipped, is_base
+from hushgrid.devices.phases import Fuse, Phases
+from hushgrid.devices.rooms import Limit, Rooms
+from hushgrid.market.bids import Bids
+from hushgrid.market.rewriting import is_base
 from hushgrid.market.units import Index, Limits
 
+FUSE_SHARE_TO_PLAN_ON = 0.6
+"""The rest is for the load that nobody steers."""
 _LEAST_SETTLE_S = 1.5
 _LONGEST_LAG_S = 10.0
 
@@ -45,6 +49,7 @@ class Bidder:
         main_fuse_kw: float,
         limits: Limits,
         includes: Mapping[str, Sequence[str]],
+        fuse: Fuse | None,
     ) -> None:
         self.devices = [Appliance(name, port) for name, port in ports.items()]
         self.settle_s = max(_LEAST_SETTLE_S, period_s / 4)
@@ -54,18 +59,21 @@ class Bidder:
         self.meters = meters_of(self.devices, includes, self.lag_s)
         self.counted = [device for device in self.devices if not device.is_meter]
         """The devices that share the room."""
-        self.main_fuse_kw, self._limits = main_fuse_kw, limits
+        self.main_fuse_kw = min(main_fuse_kw, fuse.total_kw) if fuse else main_fuse_kw
+        self._phases = Phases(fuse, self.devices, self.meters) if fuse and fuse.phases > 1 else None
+        self._limits = limits
         self.agent: Index = np.full(1, -1, np.int32)
-        self.room = Room()
+        self.rooms = Rooms()
         """Of the latest bid."""
 
     def rest_kw(self) -> float:
         """What the house draws now, besides the devices that share the room."""
         return sum(meter.rest_kw() for meter in self.meters.values())
 
-    def present_room(self, envelope: Room) -> Room:
+    def present_rooms(self, envelope: Room) -> Rooms:
         rest_kw, fuse_kw = self.rest_kw(), self.main_fuse_kw
-        return Room(min(envelope.import_kw, fuse_kw - rest_kw), min(envelope.export_kw, fuse_kw + rest_kw))
+        total = Room(min(envelope.import_kw, fuse_kw - rest_kw), min(envelope.export_kw, fuse_kw + rest_kw))
+        return Rooms((self._phases.limit(), Limit(total)) if self._phases else (Limit(total),))
 
     def has_readings(self) -> bool:
         """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard.
@@ -86,7 +94,7 @@ class Bidder:
         """`imbalance_kw` is that of a shortage or a surplus that lasts."""
         for meter in self.meters.values():
             meter.watch()
-        self.room = self.present_room(envelope)
+        self.rooms = self.present_rooms(envelope)
         outlook = outlook._replace(room_kw=0.0)
         for device in self.devices:
             self._rebid_one(device, outlook, is_new_interval)
@@ -96,8 +104,10 @@ class Bidder:
         for meter in self.meters.values():
             if is_new_interval and (tried := meter.on_trial()):
                 _halve(tried)
-        self._cut_duties()
-        self._hold_back_cars()
+        for limit in self.rooms.limits:
+            self._cut_duties(limit)
+        for limit in self.rooms.limits:
+            self._hold_back_cars(limit)
 
     def bid_of(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """Raises `DeviceProblem`. It also renews the device's `own_bid`."""
@@ -114,13 +124,14 @@ class Bidder:
             physical_kw = bids.physical_limits_kw
             physical_kw[np.unique(bids.device, return_index=True)[1], 1] += may_hold_kw
             bids = replace(bids, physical_kw=physical_kw)
-        limits = self._room_for_means_kw(), self.room.export_kw
-        import_kw, export_kw = (np.full(len(bids.agent), limit_kw) for limit_kw in limits)
-        return clipped(bids, import_kw, export_kw, NO_LIMITS)
+        for limit in self.rooms.limits:
+            room = limit.room._replace(import_kw=self._room_for_means_kw(limit))
+            bids = rows_within(bids, [limit.share(device) for device in self.devices], room)
+        return bids
 
-    def _room_for_means_kw(self) -> float:
-        claims = (device.claim for device in self.counted)
-        return self.room.import_kw - sum(claim.peak_kw(claim.least_kw) - claim.least_kw for claim in claims)
+    def _room_for_means_kw(self, limit: Limit) -> float:
+        claims = (limit.share(device).of_claim(device.claim) for device in self.counted)
+        return limit.room.import_kw - sum(claim.peak_kw(claim.least_kw) - claim.least_kw for claim in claims)
 
     def _rebid_one(self, device: Appliance, outlook: Outlook, is_new_interval: bool) -> None:
         try:
@@ -160,7 +171,10 @@ class Bidder:
         cars = [device for device in self.counted if isinstance(device.port.model, Car)]
         needs_kwh = {device: device.port.latest("needed_kwh") or 0.0 for device in cars}
         share = needs_kwh[car] / sum(needs_kwh.values()) if needs_kwh[car] else 1.0
-        return min(share * max(0.0, min(import_kw, self.room.import_kw)), car.response.draws.most_kw)
+        room_kw = min(import_kw, self.rooms.left_for(car).import_kw)
+        if phases := self._phases:
+            room_kw = min(room_kw, FUSE_SHARE_TO_PLAN_ON * phases.fuse.phase_kw / phases.share(car).part)
+        return min(share * max(0.0, room_kw), car.response.draws.most_kw)
 
     def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
         """Only into the room that fuse and envelope leave."""
@@ -171,7 +185,8 @@ class Bidder:
                 continue
             rows = self.rows(narrowed=True)
             duty_kw = rows.power_kw(-np.inf if is_short else np.inf, self._limits)[~is_base(rows)].sum()
-            room_kw = max(0.0, self.room.export_kw + duty_kw if is_short else self.room.import_kw - duty_kw)
+            room = self.rooms.left_for(device)
+            room_kw = max(0.0, room.export_kw + duty_kw if is_short else room.import_kw - duty_kw)
             with suppress(DeviceProblem):  # it fell silent a moment ago
                 narrowed = self._as_measured(device, self._own_bid(device, outlook._replace(room_kw=room_kw)))
                 device.narrowed = None if narrowed == device.bid else narrowed
@@ -184,38 +199,44 @@ class Bidder:
         """For "charge now", which is no duty. Every car bids again, or timing would show who chose it."""
         for device in self.counted:
             if isinstance(device.port.model, Car) and not device.is_let_go:
-                claims = (each.claim for each in self.counted if not (each is device and each.is_unsteered))
-                taken_kw = sum(max(0.0, claim.least_kw) for claim in claims)
-                room_kw = max(0.0, min(self.room.import_kw, float(outlook.import_kw)) - taken_kw)
+                left, import_kw = self.rooms, float(outlook.import_kw)
+                for each in self.counted:
+                    if not (each is device and each.is_unsteered):
+                        duty_kw = max(0.0, each.claim.least_kw)
+                        left, import_kw = left.less(each, duty_kw), import_kw - duty_kw
+                room_kw = max(0.0, min(left.left_for(device).import_kw, import_kw))
                 with suppress(DeviceProblem):  # it fell silent a moment ago
                     device.bid = self.bid_of(device, outlook._replace(room_kw=room_kw))
 
-    def _cut_duties(self) -> None:
+    def _cut_duties(self, limit: Limit) -> None:
+        shares = [limit.share(device) for device in self.counted]
         claims = [device.claim for device in self.counted]
-        for k, power_kw in granted_duties_kw(claims, self.room.import_kw).items():
-            self.counted[k].bid = [fixed(power_kw)]
-        for k, given_kw in granted_duties_kw(
-            [claim.mirrored for claim in claims], self.room.export_kw
-        ).items():
-            self.counted[k].bid = [fixed(0.0 - given_kw)]
+        for sign, room_kw in zip((1, -1), limit.room, strict=True):
+            loads = [share.of_claim(claim) for share, claim in zip(shares, claims, strict=True)]
+            for k, load_kw in granted_duties_kw(loads, room_kw).items():
+                self.counted[k].bid = [fixed(0.0 + sign * load_kw / shares[k].part)]
+            claims = [claim.mirrored for claim in claims]
 
-    def _hold_back_cars(self) -> None:
+    def _hold_back_cars(self, limit: Limit) -> None:
         """A car that could wait does, if it would get less than its least current and that would not fit.
 
         One car waits at a time, since its room then goes to the next.
         """
-        claims = [device.claim for device in self.devices]
+        shares = [limit.share(device) for device in self.devices]
+        claims = [share.of_claim(device.claim) for share, device in zip(shares, self.devices, strict=True)]
         may_wait = [
             claim.rank in (Rank.CAR, Rank.CAR_ON_CHARGE_NOW) and not claim.least_kw for claim in claims
         ]
         least_kw = np.where(may_wait, [claim.least_on_kw for claim in claims], 0.0)
         for _ in range(sum(may_wait)):
             rows = self.rows()
-            most_kw = np.bincount(rows.device, rows.p_max_kw * ~is_base(rows), len(claims))
+            powers_kw = np.bincount(rows.device, rows.p_max_kw * ~is_base(rows), len(claims))
+            most_kw = np.array([share.of(kw) for share, kw in zip(shares, powers_kw, strict=True)])
             beyond_kw = np.where(most_kw > SAME_KW, np.maximum(least_kw - most_kw, 0), 0) * may_wait
-            if beyond_kw.sum() > max(0.0, self._room_for_means_kw() - most_kw.sum()) + SAME_KW:
+            if beyond_kw.sum() > max(0.0, self._room_for_means_kw(limit) - most_kw.sum()) + SAME_KW:
                 device = self.devices[beyond_kw.argmax()]
-                device.may_hold_kw = device.claim.within(device.claim.most_kw, max(0.0, self.room.import_kw))
+                room_kw = max(0.0, self.rooms.left_for(device).import_kw)
+                device.may_hold_kw = device.claim.within(device.claim.most_kw, room_kw)
                 device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
 
 

@@ -13,10 +13,11 @@ from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
-from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, peak_kw, within_room_kw
+from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, within_room_kw
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.rooms import Limit, Rooms
 
 _EASED_AFTER_S = 60.0
 _OBEYS_WITHIN_S = 10.0
@@ -56,11 +57,12 @@ class Guard:
         self._bidder = bidder
         self._eased_after_s = min(_EASED_AFTER_S, period_s)
         self._settle_s = min(bidder.settle_s, _OBEYS_WITHIN_S)
-        self._tightest = [_Tightest(), _Tightest()]
+        self._tightest: dict[tuple[int, int], _Tightest] = {}
+        """By limit and direction."""
 
     def ease(self) -> None:
         """Forget how tight the room has been."""
-        self._tightest = [_Tightest(), _Tightest()]
+        self._tightest = {}
 
     def steer(
         self, wanted_kw: Mapping[Appliance, float], envelope: Room, now: float, sun_room_kw: SunRoom
@@ -72,11 +74,14 @@ class Guard:
             device: wanted_kw.get(device, _own_kw(device)) for device in counted if device not in steered
         }
         loose_kw = {device: power_kw for device, power_kw in own_kw.items() if power_kw is not None}
-        room = self._lasting(self._measured_room(envelope, steered, loose_kw), now)
-        room = room.less(sum(device.port.fixed_kw() for device in loose_kw))
-        claims = [device.claim for device in steered]
-        powers_kw = within_room_kw(claims, [wanted_kw[device] for device in steered], room)
-        left = Room(room.import_kw - peak_kw(claims, powers_kw), room.export_kw + sum(powers_kw))
+        left = self._lasting(self._measured_rooms(envelope, steered, loose_kw), now)
+        for device in loose_kw:
+            left = left.less(device, device.port.fixed_kw())
+        claims, powers_kw = [device.claim for device in steered], [wanted_kw[device] for device in steered]
+        for limit in left.limits:
+            powers_kw = within_room_kw(claims, list(map(limit.share, steered)), powers_kw, limit.room)
+        for device, claim, power_kw in zip(steered, claims, powers_kw, strict=True):
+            left = left.less(device, claim.peak_kw(power_kw), power_kw)
         steerings = {meter: Steering(wanted_kw[meter]) for meter in self._bidder.meters if meter in wanted_kw}
         for device in sorted(loose_kw, key=lambda each: each.is_an_idle_car):
             steering, left = _should_it_obey(device, loose_kw[device], left)
@@ -84,50 +89,53 @@ class Guard:
                 steerings[device] = steering
         panels = sum(isinstance(device.port.model, Solar) for device in steered)
         for device, power_kw in zip(steered, powers_kw, strict=True):
-            spare_kw = left.import_kw
+            spare_kw, export_kw = left.left_for(device)
             if isinstance(model := device.port.model, Solar):
-                spare_kw = min(left.export_kw, sun_room_kw(device, model) + sum(powers_kw)) / panels
+                spare_kw = min(export_kw, sun_room_kw(device, model) + sum(powers_kw)) / panels
             steerings[device] = Steering(power_kw, max(0.0, spare_kw), abs(power_kw - wanted_kw[device]))
         return _with_a_probe_of_the_sun(steerings, left)
 
-    def _measured_room(self, envelope: Room, steered: list[Appliance], loose: Container[Appliance]) -> Room:
+    def _measured_rooms(self, envelope: Room, steered: list[Appliance], loose: Container[Appliance]) -> Rooms:
         """Less what steered devices do beyond their commands, and what those do that nothing can limit."""
-        room = self._bidder.present_room(envelope)
+        rooms = self._bidder.present_rooms(envelope)
         for device in self._bidder.counted:
             if device not in steered:
-                room = room if device in loose else room.less(device.port.fixed_kw())
+                rooms = rooms if device in loose else rooms.less(device, device.port.fixed_kw())
             elif (sample := device.port.powers.last) and (seen := device.expected(sample, self._settle_s)):
                 more_kw, less_kw = seen.did_kw - seen.high_kw, seen.low_kw - seen.did_kw
-                room = Room(
-                    room.import_kw - _past_noise_kw(more_kw), room.export_kw - _past_noise_kw(less_kw)
-                )
-        return room
+                rooms = rooms.less(device, _past_noise_kw(more_kw), -_past_noise_kw(less_kw))
+        return rooms
 
-    def _lasting(self, room: Room, now: float) -> Room:
-        """The tightest that it has lately been."""
-        self._tightest = [
-            _Tightest(kw, now) if kw <= tightest.kw or now - tightest.at > self._eased_after_s else tightest
-            for kw, tightest in zip(room, self._tightest, strict=True)
-        ]
-        return Room(*(tightest.kw for tightest in self._tightest))
+    def _lasting(self, rooms: Rooms, now: float) -> Rooms:
+        """The tightest that each has lately been."""
+        limits = []
+        for k, (room, shares) in enumerate(rooms.limits):
+            for direction, kw in enumerate(room):
+                tightest = self._tightest.get((k, direction), _Tightest())
+                if kw <= tightest.kw or now - tightest.at > self._eased_after_s:
+                    self._tightest[k, direction] = _Tightest(kw, now)
+            limits.append(Limit(Room(self._tightest[k, 0].kw, self._tightest[k, 1].kw), shares))
+        return Rooms(tuple(limits))
 
 
-def _with_a_probe_of_the_sun(steerings: dict[Appliance, Steering], left: Room) -> dict[Appliance, Steering]:
+def _with_a_probe_of_the_sun(steerings: dict[Appliance, Steering], left: Rooms) -> dict[Appliance, Steering]:
     """An inverter that is probed may fill the export limit, and batteries stop giving to make room."""
     if not (probed := [device for device in steerings if device.port.sun and device.port.sun.is_probed]):
         return steerings
-    import_kw, export_kw = (max(0.0, kw) for kw in left)
     wanted_kw = sum(steerings[device].power_kw - device.port.ranges["power_kw"][0] for device in probed)
+
+    def export_kw() -> float:
+        return max(0.0, min(left.left_for(device).export_kw for device in probed))
+
     for device, steering in steerings.items():
-        freed_kw = min(-steering.power_kw, wanted_kw - export_kw, import_kw)
+        freed_kw = min(-steering.power_kw, wanted_kw - export_kw(), left.left_for(device).import_kw)
         if isinstance(device.port.model, Battery) and not device.is_unsteered and freed_kw > SAME_KW:
             steerings[device] = Steering(steering.power_kw + freed_kw, 0.0, steering.cut_kw + freed_kw)
-            import_kw, export_kw = import_kw - freed_kw, export_kw + freed_kw
+            left = left.without(device, -freed_kw)
     for device, steering in steerings.items():
         if isinstance(device.port.model, Solar):
-            steerings[device] = steering._replace(
-                spare_kw=(export_kw / len(probed)) if device in probed else 0.0
-            )
+            spare_kw = export_kw() / len(probed) if device in probed else 0.0
+            steerings[device] = steering._replace(spare_kw=spare_kw)
     return steerings
 
 
@@ -146,12 +154,12 @@ def _own_kw(device: Appliance) -> float | None:
     return None
 
 
-def _should_it_obey(device: Appliance, wanted_kw: float, left: Room) -> tuple[Steering, Room]:
+def _should_it_obey(device: Appliance, wanted_kw: float, left: Rooms) -> tuple[Steering, Rooms]:
     """A device that is bid as fixed load is told no more than would fit. Also returns what is then left."""
     drawn_kw = device.port.fixed_kw()
-    own, claim = left.less(-drawn_kw), Claim(0.0, 0.0, Rank.OTHER, device.least_on_kw)
+    left, claim = left.without(device, drawn_kw), Claim(0.0, 0.0, Rank.OTHER, device.least_on_kw)
+    own = left.left_for(device)
     power_kw = max(claim.within(wanted_kw, max(0.0, own.import_kw)), min(0.0, -own.export_kw))
-    peak_kw = max(drawn_kw, claim.peak_kw(power_kw))
-    left = Room(own.import_kw - peak_kw, own.export_kw + min(drawn_kw, power_kw))
-    spare_kw = 0.0 if isinstance(device.port.model, Solar) else max(0.0, left.import_kw)
+    left = left.less(device, max(drawn_kw, claim.peak_kw(power_kw)), min(drawn_kw, power_kw))
+    spare_kw = 0.0 if isinstance(device.port.model, Solar) else max(0.0, left.left_for(device).import_kw)
     return Steering(power_kw, spare_kw, abs(power_kw - wanted_kw)), left

@@ -31,12 +31,13 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import PAUSED_S, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.bidding import Bidder
+from hushgrid.devices.bidding import FUSE_SHARE_TO_PLAN_ON, Bidder
 from hushgrid.devices.commanding import GRACE_S, Commander, Lapse, Orders
 from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, power_at, to_bids
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.phases import Fuse
 from hushgrid.devices.plans import plan_kw
 from hushgrid.devices.reports import CUT, HouseholdStatus, LateCars, status_of
 from hushgrid.market.bids import Bids
@@ -51,8 +52,6 @@ _GATE_OVERDUE_S = 5.0
 _PROMPT_CLEARING_S = GRACE_S / 2
 _BUSY_S = 0.25
 _MAX_BIDS_KEPT = 8
-_FUSE_SHARE_TO_PLAN_ON = 0.6
-"""The rest is for the load that nobody steers."""
 _HURRIED = "hurried"
 """Kept by a car's port while the setpoint that it holds came from "charge now"."""
 _NO_READINGS = "no device has reported its power lately, or the meter has not; it joins once that has"
@@ -74,13 +73,15 @@ class Household:
         hosts_time: Callable[[], float] | None = None,
         pays_fee: Callable[[Index], bool] = lambda _: True,
         includes: Mapping[str, Sequence[str]] = {},
+        main_fuse: Fuse | None = None,
     ) -> None:
         """`objection` says why the host will leave out those bids, if it will.
 
         `includes` names the devices that each meter also measures, where the home's file says so.
+        `main_fuse` is kept on each phase, and `main_fuse_kw` only as a sum.
         """
         self._objection, self._pays_fee = objection, pays_fee
-        self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes)
+        self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes, main_fuse)
         self._commander = Commander(self._bidder, period_s)
         self._devices = self._bidder.devices
         self._period_s, self._wall = period_s, wall
@@ -285,7 +286,7 @@ class Household:
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
         awaited = len(resuming_kw)
-        self._bidder.room = self._bidder.present_room(self._envelope())
+        self._bidder.rooms = self._bidder.present_rooms(self._envelope())
         outlook = self._outlook_over(max(1.0, self._bid_left_s()))._replace(room_kw=0.0)
         for device in self._devices:
             if device.label not in resuming_kw:
@@ -378,7 +379,7 @@ class Household:
     def _outlook_over(self, seconds: float) -> Outlook:
         outlook = Outlook.of(self._outlook, self._interval, self._period_s / 3600)
         outlook = outlook._replace(starts_at=self._bid_at + self._period_s - seconds)
-        import_kw = min(self._envelope().import_kw, _FUSE_SHARE_TO_PLAN_ON * self._bidder.main_fuse_kw)
+        import_kw = min(self._envelope().import_kw, FUSE_SHARE_TO_PLAN_ON * self._bidder.main_fuse_kw)
         return outlook._replace(interval_h=seconds / 3600, fee=self._fee(), import_kw=import_kw)
 
     def _fee(self) -> float:

@@ -8,13 +8,14 @@ Each rule is written for power that is drawn. For power that is given, it is app
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
 
 from hushgrid.devices.models.model import Segment, fixed, limits_kw, to_bids
-from hushgrid.market.bids import NO_LIMITS
+from hushgrid.market.bids import NO_LIMITS, Bids
 from hushgrid.market.rewriting import clipped
 
 SAME_KW = 0.001
@@ -25,10 +26,6 @@ class Room(NamedTuple):
 
     import_kw: float = math.inf
     export_kw: float = math.inf
-
-    def less(self, power_kw: float) -> "Room":
-        """What is left beside a device that draws that."""
-        return Room(self.import_kw - power_kw, self.export_kw + power_kw)
 
 
 class Rank(IntEnum):
@@ -68,6 +65,20 @@ class Claim(NamedTuple):
         return Claim(-self.most_kw, -self.least_kw, self.rank)
 
 
+class Share(NamedTuple):
+    """How a device's power counts against a limit. Against one on the home's sum, it counts whole."""
+
+    part: float = 1.0
+    is_on_every_phase: bool = True
+    """Otherwise what it gives makes no room, since it may be on another phase than the one that is full."""
+
+    def of(self, power_kw: float) -> float:
+        return self.part * (power_kw if self.is_on_every_phase else max(0.0, power_kw))
+
+    def of_claim(self, claim: Claim) -> Claim:
+        return Claim(self.of(claim.least_kw), self.of(claim.most_kw), claim.rank, self.of(claim.least_on_kw))
+
+
 def granted_duties_kw(claims: Sequence[Claim], room_kw: float) -> dict[int, float]:
     """What is left of each duty that does not fit, by its place. Of equal ranks, the first comes first."""
     duties = [k for k, claim in enumerate(claims) if claim.least_kw > 0 and claim.rank != Rank.PHYSICAL]
@@ -98,15 +109,45 @@ def cut_kw(claims: Sequence[Claim], powers_kw: Sequence[float], room_kw: float) 
     return powers_kw
 
 
-def within_room_kw(claims: Sequence[Claim], powers_kw: Sequence[float], room: Room) -> list[float]:
+def within_room_kw(
+    claims: Sequence[Claim], shares: Sequence[Share], powers_kw: Sequence[float], room: Room
+) -> list[float]:
     """Cut in both directions."""
-    powers_kw = cut_kw(claims, powers_kw, room.import_kw)
-    given_kw = cut_kw([claim.mirrored for claim in claims], [-kw for kw in powers_kw], room.export_kw)
-    return [0.0 - kw for kw in given_kw]
+    for room_kw in room:
+        loads_kw = list(map(Share.of, shares, powers_kw))
+        cuts_kw = cut_kw(list(map(Share.of_claim, shares, claims)), loads_kw, room_kw)
+        powers_kw = [
+            0.0 - (power_kw if cut == load_kw else cut / share.part)
+            for share, power_kw, load_kw, cut in zip(shares, powers_kw, loads_kw, cuts_kw, strict=True)
+        ]
+        claims = [claim.mirrored for claim in claims]
+    return list(powers_kw)
 
 
 def peak_kw(claims: Sequence[Claim], powers_kw: Sequence[float]) -> float:
     return sum(map(Claim.peak_kw, claims, powers_kw))
+
+
+def rows_within(bids: Bids, shares: Sequence[Share], room: Room) -> Bids:
+    """One home's rows, cut so that at any price they fit the room. `shares` are by device."""
+    part, is_on_every_phase = np.array(shares, np.float64)[bids.device].T
+    unlimited = np.full(len(part), np.inf)
+    for counts, limits_by_row in (
+        (bids.p_max_kw > 0, (np.full(len(part), room.import_kw), unlimited)),
+        (bids.p_min_kw < 0, (unlimited, np.full(len(part), room.export_kw))),
+    ):
+        counts |= is_on_every_phase > 0
+        loads = replace(bids, p_max_kw=bids.p_max_kw * part * counts, p_min_kw=bids.p_min_kw * part * counts)
+        cut = clipped(replace(loads, physical_kw=None), *limits_by_row, NO_LIMITS)
+        bids = replace(
+            bids,
+            p_max_kw=np.where(counts, cut.p_max_kw / part, bids.p_max_kw),
+            p_min_kw=np.where(counts, cut.p_min_kw / part, bids.p_min_kw),
+            price_lo=np.where(counts, cut.price_lo, bids.price_lo),
+            price_hi=np.where(counts, cut.price_hi, bids.price_hi),
+            physical_kw=bids.physical_kw if cut.physical_kw is None else bids.physical_limits_kw,
+        )
+    return bids
 
 
 def capped(bid: list[Segment], least_kw: float, most_kw: float) -> list[Segment]:

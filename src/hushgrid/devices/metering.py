@@ -75,13 +75,13 @@ class Meter:
         port, included = self._own.port, self.included
         if (sample := port.powers.last) is None or not port.knows_power:
             return port.fixed_kw()
-        spans_kw = [self._span_kw(device, sample.at) for device in included]
+        spans_kw = [self.span_kw(device, sample.at) for device in included]
         likely_kw = sample.value - sum(device.port.fixed_kw() for device in included)
         if (steady := self._steady) and all(device in steady.devices_kw for device in included):
             likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
             for device, steady_kw in steady.devices_kw.items():
                 if device in self._others and not self._is_described and _is_in_doubt(device):
-                    low_kw, high_kw = self._span_kw(device, sample.at)
+                    low_kw, high_kw = self.span_kw(device, sample.at)
                     spans_kw.append((min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)))
         least_kw = sample.value - sum(high_kw for _, high_kw in spans_kw)
         return min(max(likely_kw, least_kw), sample.value - sum(low_kw for low_kw, _ in spans_kw))
@@ -114,7 +114,7 @@ class Meter:
         turn, place = divmod(self._intervals - _FIRST_TRIAL, _TRIAL_EVERY)
         return doubted[turn % len(doubted)] if doubted and place == 0 else None
 
-    def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
+    def span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""
         samples = device.port.powers.around(at - self._lag_s, at + self._lag_s)
         if not samples or not device.port.knows_power:

@@ -9,6 +9,7 @@ from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
 from hushgrid.devices.limits import SAME_KW, Rank, Room
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.rooms import Rooms
 
 CUT = "it is held back for now, to keep the main fuse or the envelope"
 _SHORT_KWH = 0.05
@@ -51,28 +52,29 @@ class LateCars:
 
     def look(self, envelope: Room) -> None:
         """Call often. The log has each warning once in a car's stay, since the room comes and goes."""
-        room_kw = self._bidder.present_room(envelope).import_kw
-        limit = "the envelope" if room_kw == envelope.import_kw else "the main fuse"
-        self.warnings = _late_cars(self._bidder.counted, room_kw, limit)
+        rooms = self._bidder.present_rooms(envelope)
+        limit = "the envelope" if rooms.total.import_kw == envelope.import_kw else "the main fuse"
+        self.warnings = _late_cars(self._bidder.counted, rooms, limit)
         for device in self.warnings.keys() - self._logged:
             log.warning("%s: %s", device.name, self.warnings[device])
         self._logged = {device for device in self._logged | self.warnings.keys() if not device.is_an_idle_car}
 
 
-def _late_cars(devices: Sequence[Appliance], room_kw: float, limit: str) -> dict[Appliance, str]:
+def _late_cars(devices: Sequence[Appliance], rooms: Rooms, limit: str) -> dict[Appliance, str]:
     """A warning for each car that can't be ready, if the others' duties and that room stay as they are.
 
-    `limit` names what sets the room. Cars that leave sooner are taken to have it first.
+    `limit` names what sets the room for their sum. Cars that leave sooner are taken to have it first.
     """
     cars = [(device, model) for device in devices if isinstance(model := device.port.model, Car)]
-    others = (device.claim for device in devices if not isinstance(device.port.model, Car))
-    room_kw -= sum(max(0.0, claim.least_kw) for claim in others if claim.rank != Rank.BATTERY)
+    for device in devices:
+        if not isinstance(device.port.model, Car) and device.claim.rank != Rank.BATTERY:
+            rooms = rooms.less(device, max(0.0, device.claim.least_kw))
     warnings, taken_kwh = {}, 0.0
     for device, car in sorted(cars, key=lambda each: each[0].port.latest("leaves_in_h") or 0.0):
         needed_kwh, left_h = device.port.latest("needed_kwh"), device.port.latest("leaves_in_h")
         if not needed_kwh or left_h is None or device.port.paused:
             continue
-        left_h = max(0.0, left_h)
+        left_h, room_kw = max(0.0, left_h), rooms.left_for(device).import_kw
         full_kw = device.response.limits_kw(0.0, float(car.max_amps * car.kw_per_amp))[1]
         fits = room_kw >= device.least_on_kw - SAME_KW
         shared_kwh = max(0.0, room_kw * left_h - taken_kwh) if fits and left_h else 0.0
@@ -81,7 +83,8 @@ def _late_cars(devices: Sequence[Appliance], room_kw: float, limit: str) -> dict
         if needed_kwh - gets_kwh > _SHORT_KWH:
             cause = f"it charges at {full_kw:.1f} kW at most"
             if shared_kwh < full_kw * left_h:
-                cause = f"{limit} leaves {max(0.0, room_kw):.1f} kW for charging"
+                tightest = limit if room_kw == rooms.total.import_kw else "the main fuse's fullest phase"
+                cause = f"{tightest} leaves {max(0.0, room_kw):.1f} kW for charging"
                 cause += "" if fits else ", which is less than its least current"
             warnings[device] = (
                 f"as things stand it will be late, about {needed_kwh - gets_kwh:.1f} kWh short: "

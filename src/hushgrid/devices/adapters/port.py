@@ -18,7 +18,11 @@ POLL_S = 0.1
 """How often adapters look for a new command."""
 PAUSED_S = 2.0
 """An adapter that has not run for this long may have old readings waiting in its socket."""
+PHASE_AMPS, PHASE_KW = ("l1_amps", "l2_amps", "l3_amps"), ("l1_kw", "l2_kw", "l3_kw")
+"""Readings that a meter may give besides its power."""
 _LAST_POWER_KEPT_S = 3600.0
+_PHASES_KEPT_S = 60.0
+"""A phase's reading counts for this long, while the meter's power goes on being reported."""
 _CLOCK_NOISE_S = 0.1
 _AT_REST_KW = 0.05
 """The meter of a device that only draws may show this much below zero."""
@@ -93,6 +97,8 @@ class Port:
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self.paused = False
+        self.phases: int | None = None
+        """How many it is wired to, if its file says."""
         self.spare_kw = 0.0 if isinstance(model, Solar) else math.inf
         """How far it may pass its setpoint, within its home's limits: solar by giving, others by drawing."""
         self.sun: Sunlight | None = None
@@ -217,6 +223,21 @@ class Port:
         if sample is None or self._now() - sample.at > self._silent_after_s:
             return None
         return sample.value if low <= sample.value <= high else None
+
+    def phases_kw(self, count: int, volts: float) -> list[Sample] | None:
+        """A meter's first so many phases, by current if it gives that. None if one is old or nonsense."""
+        if (power := self.powers.last) is None:
+            return None
+        for names, factor in (PHASE_AMPS, volts / 1000), (PHASE_KW, 1.0):
+            samples = filter(None, map(self._samples.get, names[:count]))
+            phases = [
+                Sample(factor * value, at)
+                for value, at in samples
+                if at >= power.at - _PHASES_KEPT_S and abs(factor * value) <= self.ranges["power_kw"][1]
+            ]
+            if len(phases) == count:
+                return phases
+        return None
 
     def fixed_kw(self) -> float:
         """The best guess at what a device with a problem is drawing."""

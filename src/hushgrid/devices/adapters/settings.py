@@ -1,6 +1,7 @@
 """The tables of a home's TOML file that describe its devices and how to reach them."""
 
 import datetime
+import inspect
 import logging
 import pkgutil
 import re
@@ -12,7 +13,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from hushgrid.devices.adapters.plausible import Doubt, doubts
-from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW, Port
 from hushgrid.devices.adapters.sources import PRESETS, Source, check_parts
 from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.base_load import BaseLoad
@@ -125,6 +126,8 @@ class Wiring(msgspec.Struct, frozen=True):
     sg_ready: SgReadyConfig | None = None
     includes: tuple[Name, ...] | None = None
     """Of a meter: the listed devices that it also measures."""
+    phases: Annotated[int, msgspec.Meta(ge=1, le=3)] | None = None
+    """How many it is wired to. A model that has such a setting, as a car's does, is given it too."""
 
     @property
     def steered_over_mqtt(self) -> bool:
@@ -158,11 +161,13 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
         wiring = msgspec.convert(table, Wiring)
         model_class = _model_class(wiring.kind, where)
         _check_kind(wiring, where)
+        if wiring.phases and "phases" in inspect.signature(model_class).parameters:
+            settings["phases"] = wiring.phases
         model: Model = msgspec.convert(settings, SwitchedHeatPump if wiring.sg_ready else model_class)
     except msgspec.ValidationError as error:
         raise BadInput(f"{where}: {error}") from error
     report(doubts(model), where)
-    readings = model.readings()
+    readings = [*model.readings(), *(PHASE_AMPS + PHASE_KW if isinstance(model, BaseLoad) else ())]
     if "power_kw" not in readings:
         raise BadInput(f"{where}: the readings of {wiring.kind} must include power_kw")
     if unknown := sorted(set(wiring.topics) - set(readings)):
@@ -177,6 +182,7 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
     if wiring.includes is not None and not isinstance(model, BaseLoad):
         raise BadInput(f'{where}: only a meter, of kind = "base", can have includes')
     port = Port(model, wiring.silent_after_s, wiring.fallback_kw)
+    port.phases = wiring.phases
     if abs(wiring.fallback_kw) > (most_kw := max(map(abs, port.ranges["power_kw"]))):
         raise BadInput(
             f"{where}: fallback_kw is beyond the {most_kw:g} kW that it could show. Is it in watts?"

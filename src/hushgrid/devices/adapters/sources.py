@@ -10,6 +10,7 @@ from hushgrid.system.mqtt_readings import FieldPath, Heard, Topic, read
 
 UNITS: dict[str, dict[str, tuple[float, float]]] = {
     "kw": {"W": (1e-3, 0), "kW": (1, 0), "MW": (1e3, 0)},
+    "amps": {"A": (1, 0), "mA": (1e-3, 0)},
     "kwh": {"Wh": (1e-3, 0), "kWh": (1, 0)},
     "percent": {"%": (1, 0), "fraction": (100, 0)},
     "c": {"C": (1, 0), "F": (5 / 9, -160 / 9), "K": (1, -273.15)},

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from hushgrid.devices.adapters.port import POLL_S, DeviceProblem, uptime
+from hushgrid.devices.adapters.port import PHASE_AMPS, POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, SunSpecConfig
 from hushgrid.devices.adapters.sunspec_models import Modbus, Models, in_short
 from hushgrid.devices.adapters.sunspec_registers import Registers
@@ -130,7 +130,10 @@ class SunSpecLink:
                 self._port.report(reading, value, uptime() - asked_at)  # we may have been paused since
 
         if self._kind == "base":
-            report("power_kw", registers.metered_kw() * (self._config.sign or registers.meter_sign()))
+            power_kw = registers.metered_kw() * (self._config.sign or registers.meter_sign())
+            for reading, amps in zip(PHASE_AMPS, registers.metered_amps(), strict=True):
+                report(reading, amps)
+            report("power_kw", power_kw)
         elif self._kind == "battery":
             report("power_kw", registers.battery_kw())
             if "soc_percent" not in self._over_mqtt:

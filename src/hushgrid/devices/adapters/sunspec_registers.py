@@ -87,6 +87,12 @@ class Registers:
         """With the meter's own sign."""
         return _first_reading(self._present(_METERED)) / 1000
 
+    def metered_amps(self) -> list[float]:
+        """On each of three phases. NaN for one that the meter does not report."""
+        names = "AphA", "AphB", "AphC"
+        models = [self.models.read(model, *names) for model, _ in _METERED]
+        return [_first_reading([values.get(name, math.nan) for values in models]) for name in names]
+
     def meter_sign(self) -> int:
         """SolarEdge counts export as positive, and other makers count import."""
         return -1 if "solaredge" in self.models.read(1, "Mn").get("Mn", "").lower() else 1

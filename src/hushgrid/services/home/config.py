@@ -1,5 +1,6 @@
 """A home's TOML file: which enrolled host it is, and what devices it has."""
 
+import logging
 import math
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,8 +9,11 @@ from typing import Annotated, Any
 import msgspec
 
 from hushgrid.devices.adapters.plausible import of_a_fuse
+from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
 from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.phases import Fuse
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
@@ -18,6 +22,8 @@ from hushgrid.transport.config import load_config
 
 _OVERLOAD = 2.0
 """A meter is believed up to this many times the fuse, since that is when it matters most."""
+
+log = logging.getLogger(__name__)
 
 
 class PageConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -41,6 +47,7 @@ class _HomeFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     mqtt: MqttConfig | None = None
     ocpp: OcppConfig = OcppConfig()
     main_fuse_kw: Annotated[float, msgspec.Meta(gt=0)] = math.inf
+    main_fuse: Fuse | None = None
     page: PageConfig | None = None
 
 
@@ -53,6 +60,7 @@ class HomeConfig:
     ocpp: OcppConfig
     main_fuse_kw: float
     page: PageConfig | None
+    main_fuse: Fuse | None
 
     @property
     def includes(self) -> dict[str, tuple[str, ...]]:
@@ -64,6 +72,8 @@ def load_home(path: Path) -> HomeConfig:
     file = load_table(path, _HomeFile)
     devices = [parse_device(name, table, f"{path}: [devices.{name}]") for name, table in file.devices.items()]
     report(of_a_fuse(file.main_fuse_kw), str(path))
+    _check_phases(devices, file, path)
+    fuse_kw = min(file.main_fuse_kw, file.main_fuse.total_kw if file.main_fuse else math.inf)
     charger_ids = set()
     addresses = set()
     for device in devices:
@@ -80,12 +90,30 @@ def load_home(path: Path) -> HomeConfig:
                 raise BadInput(f"{where}: another device of its kind has that sunspec address")
             addresses.add(part)
         if isinstance(device.port.model, BaseLoad):
-            is_by_the_fuse = "max_kw" not in file.devices[device.name] and file.main_fuse_kw < math.inf
+            is_by_the_fuse = "max_kw" not in file.devices[device.name] and fuse_kw < math.inf
             most_kw = math.inf if is_by_the_fuse else device.port.ranges["power_kw"][1]
-            device.port.believe_at_most(min(most_kw, _OVERLOAD * file.main_fuse_kw))
+            device.port.believe_at_most(min(most_kw, _OVERLOAD * fuse_kw))
     _check_includes(devices, path)
     host = load_config(file.host, HostConfig)
-    return HomeConfig(path, host, devices, file.mqtt, file.ocpp, file.main_fuse_kw, file.page)
+    return HomeConfig(path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, file.main_fuse)
+
+
+def _check_phases(devices: list[Device], file: _HomeFile, path: Path) -> None:
+    fuse, example = file.main_fuse, "main_fuse = { amps = 25, phases = 3 }"
+    has_a_car = any(isinstance(device.port.model, Car) for device in devices)
+    if fuse is None and file.main_fuse_kw < math.inf and has_a_car:
+        log.warning("%s: main_fuse_kw is kept only as a sum. To keep each phase, write %s", path, example)
+    for device in devices:
+        where = f"{path}: [devices.{device.name}]"
+        if fuse and (device.wiring.phases or 1) > fuse.phases:
+            raise BadInput(f"{where}: phases = {device.wiring.phases}, but main_fuse has only {fuse.phases}")
+        for names in PHASE_AMPS, PHASE_KW:
+            if device.wiring.topics.keys().isdisjoint(names):
+                continue
+            if fuse is None:
+                raise BadInput(f"{where}: readings by the phase need a fuse, such as {example}")
+            if missing := [name for name in names[: fuse.phases] if name not in device.wiring.topics]:
+                raise BadInput(f"{where}: topics lacks {missing[0]}. Give every phase of the fuse, or none")
 
 
 def _check_includes(devices: list[Device], path: Path) -> None:

@@ -1,5 +1,6 @@
 """The `home.toml` that `hushgrid join` writes."""
 
+import re
 import secrets
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -10,6 +11,7 @@ import tomli_w
 
 from hushgrid.devices.adapters.settings import SunSpecConfig, is_a_name
 from hushgrid.devices.adapters.sunspec import describe
+from hushgrid.devices.phases import Fuse
 from hushgrid.services.home.config import PageConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import CONFIG_FILE
@@ -23,9 +25,13 @@ AskIncludes = Callable[[list[str], bool], list[str] | None]
 """From the devices that were found, and whether the home is known to have a meter: those that it includes."""
 
 
-def first_file(sunspec: Sequence[str], page: str | None, ask_includes: AskIncludes) -> str:
+def first_file(
+    sunspec: Sequence[str], page: str | None, ask_includes: AskIncludes, fuse: Fuse | None = None
+) -> str:
     """Each SunSpec device is asked what it is. With none, the home has a meter on a local MQTT broker."""
     tables: dict[str, Any] = {"host": CONFIG_FILE}
+    if fuse is not None:
+        tables["main_fuse"] = {"amps": fuse.amps, "phases": fuse.phases}
     if page is not None:
         try:
             config = PageConfig(secrets.token_urlsafe(_PASSWORD_BYTES), page)
@@ -50,6 +56,15 @@ def first_file(sunspec: Sequence[str], page: str | None, ask_includes: AskInclud
             )
         devices["base"]["includes"] = list(dict.fromkeys(includes))
     return _HEADING + tomli_w.dumps(tables | {"devices": devices})
+
+
+def parse_fuse(text: str) -> Fuse:
+    """Reads a fuse as a bill gives it, such as 3x25 or 1 x 63 A. Raises `BadInput`."""
+    found = re.fullmatch(r"\s*(?P<phases>\d)\s*[x*\u00d7]\s*(?P<amps>[\d.]+)\s*a?\s*", text.lower())
+    try:
+        return msgspec.convert(found and found.groupdict(), Fuse, strict=False)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"a main fuse is its phases and its amps, as in 3x25 or 1x63, not {text!r}") from error
 
 
 def _parse_sunspec(text: str) -> SunSpecConfig:

@@ -114,6 +114,7 @@ class _Home:
             hosts_time=lambda: self.host.device.clock.latest_own(),
             pays_fee=lambda agent: not np.isin(agent, membership.fleet.generator_numbers).any(),
             includes=config.includes,
+            main_fuse=config.main_fuse,
         )
         self._let_go = config.host.data_dir / "let-go"
         """This file is there while the household awaits a fresh setpoint, so that no restart ends that."""

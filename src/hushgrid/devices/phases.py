@@ -1,0 +1,140 @@
+"""The room that a main fuse leaves on its fullest phase. No I/O.
+
+Nobody says which phase a device is on, so each is taken to be on the fullest. A current is counted as the
+power that it would carry on one phase, at the fuse's voltage.
+- A car counts at the current that it is told, which is the same on however many phases it uses.
+- Any other device counts at its power, divided by its phases.
+- What a device gives makes room for the others only if it is on every phase.
+- The rest of the house is what a meter's phases show, less the devices that it includes. That is a span,
+  since their phases are unknown, and they may have just moved. The rest stays as it was while that fits.
+- Without readings by the phase, a meter counts as any other device does.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from itertools import product
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.limits import Room, Share
+from hushgrid.devices.metering import Meter
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.model import METER_SLACK
+from hushgrid.devices.rooms import Limit
+from hushgrid.devices.trace import Sample
+
+_MOST_ON_ONE_PHASE_KW = 7.4
+"""A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
+_NOISE_KW = 0.5
+_NOISE_PHASES = 0.2
+
+
+class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    amps: Annotated[float, msgspec.Meta(ge=6, le=5000)]
+    """On each phase."""
+    phases: Annotated[int, msgspec.Meta(ge=1, le=3)]
+    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = 230.0
+    """From a phase to neutral."""
+
+    @property
+    def phase_kw(self) -> float:
+        return self.amps * self.volts / 1000
+
+    @property
+    def total_kw(self) -> float:
+        return self.phases * self.phase_kw
+
+
+class _Load(NamedTuple):
+    kw: float
+    """On each of its phases."""
+    phases: int
+
+
+class Phases:
+    def __init__(self, fuse: Fuse, devices: Sequence[Appliance], meters: Mapping[Appliance, Meter]) -> None:
+        self.fuse, self._devices, self._meters = fuse, devices, meters
+        self._rests_kw: dict[tuple[Appliance, int], float] = {}
+        """The latest that was worked out from readings by the phase, by meter and direction."""
+
+    def limit(self) -> Limit:
+        rooms_kw = (
+            self.fuse.phase_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in (1, -1)
+        )
+        return Limit(Room(*rooms_kw), {device: self.share(device) for device in self._devices})
+
+    def share(self, device: Appliance) -> Share:
+        fuse, port = self.fuse, device.port
+        if isinstance(car := port.model, Car):
+            kw_per_amp = float(car.kw_per_amp) * min(1.0, device.response.draws.share)
+            return Share(fuse.volts / 1000 / kw_per_amp, is_on_every_phase=False)
+        rating_kw = max(map(abs, port.ranges["power_kw"])) / METER_SLACK
+        is_large = rating_kw > _MOST_ON_ONE_PHASE_KW and not device.is_meter
+        phases = min(port.phases or (fuse.phases if is_large else 1), fuse.phases)
+        return Share(1 / phases, phases == fuse.phases)
+
+    def _rest_kw(self, own: Appliance, sign: int) -> float:
+        """What the rest of the house draws on its fullest phase, or with a `sign` of -1 what it gives."""
+        meter = self._meters[own]
+        if (phases := self._phases_kw(own)) is None:
+            self._rests_kw.pop((own, sign), None)
+            return min(self.share(own).of(sign * meter.rest_kw()), self.fuse.phase_kw)
+        at = min(phase.at for phase in phases)
+        spans = [self._loads(device, meter.span_kw(device, at), at) for device in meter.included]
+        fullest_kw = [
+            max(sign * kw for kw in _less(phases, [span[end] for span in spans], evenly))
+            for end, evenly in product((0, 1), (True, False))
+        ]
+        rest_kw = min(max(self._rests_kw.get((own, sign), math.inf), min(fullest_kw)), max(fullest_kw))
+        self._rests_kw[own, sign] = rest_kw
+        return rest_kw
+
+    def _loads(self, device: Appliance, span_kw: tuple[float, float], at: float) -> tuple[_Load, _Load]:
+        """The least and the most. A car that draws less than it is told may be using fewer phases."""
+        part = 1 / self.fuse.phases if device.is_meter else self.share(device).part
+        phases = min(max(1, round(1 / part)), self.fuse.phases)
+        least, most = (_Load(part * kw, phases) for kw in span_kw)
+        if isinstance(car := device.port.model, Car):
+            commands = device.commands(at, at)
+            told_kw = (
+                part * commands[-1].high_kw if commands else float(car.max_amps) * self.fuse.volts / 1000
+            )
+            if most.kw < told_kw and told_kw > 0:
+                used = max(1, math.ceil(phases * most.kw / told_kw - _NOISE_PHASES))
+                most = _Load(most.kw * phases / used, used)
+        return least, most
+
+    def _phases_kw(self, own: Appliance) -> list[Sample] | None:
+        """None if the meter does not give them, or if they are too small to make up its total.
+
+        Most meters give a current no sign. So the signs are those with which they come nearest to the total.
+        """
+        phases, total_kw = own.port.phases_kw(self.fuse.phases, self.fuse.volts), own.port.latest("power_kw")
+        if phases is None or total_kw is None:
+            return None
+        if METER_SLACK * sum(abs(phase.value) for phase in phases) + _NOISE_KW < abs(total_kw):
+            return None
+        choices = product(*((phase, phase._replace(value=-phase.value)) for phase in phases))
+        return list(min(choices, key=lambda choice: abs(sum(phase.value for phase in choice) - total_kw)))
+
+
+def _less(phases: Sequence[Sample], loads: Sequence[_Load], evenly: bool) -> list[float]:
+    """The phases without those loads, placed so as to leave them as even as they can be, or as uneven.
+
+    A load is never placed so as to leave a phase giving power, if it can be placed otherwise.
+    """
+    rests_kw = [phase.value for phase in phases]
+    for load in sorted(loads, key=lambda load: (load.kw > 0, -load.phases, -abs(load.kw))):
+        rests_kw.sort(reverse=load.kw > 0)
+        if not evenly and load.kw > 0:
+            able = sum(kw > load.kw - _NOISE_KW for kw in rests_kw)
+            first = max(0, able - load.phases)
+        elif not evenly and rests_kw[0] > -_NOISE_KW:
+            first = len(rests_kw) - load.phases
+        else:
+            first = 0
+        for phase in range(first, first + load.phases):
+            rests_kw[phase] -= load.kw
+    return rests_kw
