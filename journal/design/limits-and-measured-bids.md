@@ -60,5 +60,4 @@ The plan was to bid the probe's energy as fixed. It is not, since a fixed part w
 ## What is left
 
 - A gateway's duties still pass an envelope: only its owner knows which can be cut.
-- Limits are in kW for the whole house. One phase can still be overloaded.
 - What is learnt of a device's response is lost at a restart, which costs two intervals.

@@ -37,7 +37,7 @@ Only the facts of each report were taken, from excerpts of its thread. A mock is
 | https://github.com/Koenkk/zigbee2mqtt/issues/13329 | A plug now and then gives −8,388,608 W | Right | |
 | https://github.com/stuartpittaway/diyBMSv4ESP32/issues/117 | A battery's charge sticks at 105% | Nonsense, so it was never steered | Up to 110% is full |
 | https://github.com/camueller/SmartApplianceEnabler/issues/360 | A heat pump turns on its backup heater. The mock draws 9 kW, on a rating of 3 | Nonsense, and bid at 3 kW: 7.18 kW for 13.18, on a fuse of 10 | A device that only draws is believed up to six times its rating, and reported |
-| https://github.com/traktore-org/sem-community/issues/843 | A fuse of 3 × 25 A blows by the phase | A car on one phase got 32 A | **Not mended** |
+| https://github.com/traktore-org/sem-community/issues/843 | A fuse of 3 × 25 A blows by the phase | A car on one phase got 32 A | [The fuse is kept by the phase](fuse-by-the-phase.md) |
 
 ## Choices
 
@@ -53,4 +53,3 @@ Only the facts of each report were taken, from excerpts of its thread. A mock is
 - **A sum** was first made only once every part had been heard anew. That locks on to the wrong boundary if the agent starts in the middle of a burst, and then always mixes two readings.
   It is now made at each part, so a mix lasts only until the burst ends.
 - **A car that takes nothing** first got a state of its own, in which it kept its commands. The guard's ceiling on any car that is let go came meanwhile and covers more, so that state was deleted.
-- **The fuse by the phase** needs each phase's reading, each device's phase and a room for each in the guard. It is a known issue.
