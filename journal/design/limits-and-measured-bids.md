@@ -59,5 +59,6 @@ The plan was to bid the probe's energy as fixed. It is not, since a fixed part w
 
 ## What is left
 
-- A gateway's duties still pass an envelope: only its owner knows which can be cut.
+- A gateway's duties still pass an envelope: only its owner knows which can be cut, so the owner is told.
+  A setpoint below the bid would have the ledger count less than the home draws. Leaving the home out would count none of it, and free its other devices from the envelope.
 - What is learnt of a device's response is lost at a restart, which costs two intervals.

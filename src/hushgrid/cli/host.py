@@ -2,8 +2,10 @@
 
 import argparse
 import pkgutil
+from collections.abc import Iterable
 from pathlib import Path
 
+from hushgrid.market.bids import Bids
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
@@ -11,6 +13,7 @@ from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.last_told import LastTold, note_for
+from hushgrid.services.host.past_envelopes import past_envelopes
 from hushgrid.services.host.service import serve
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid.system.errors import BadInput
@@ -61,8 +64,13 @@ def _take_outlook(config: HostConfig, equipment: Equipment) -> TakeOutlook | Non
 
 
 def _equipment(config: HostConfig, membership: Membership) -> Equipment:
+    def objections(interval: int, bids: Bids) -> Iterable[str]:
+        return past_envelopes(bids, membership.fleet.terms_at(interval), membership.fleet.limits).values()
+
     if config.bids is not None and config.equipment is None:
-        return FileGateway(config.bids, lambda agents: membership.fleet.rating_of(agents), config.timetable)
+        return FileGateway(
+            config.bids, lambda agents: membership.fleet.rating_of(agents), config.timetable, objections
+        )
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

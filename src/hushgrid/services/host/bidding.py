@@ -5,6 +5,7 @@
 - An agent that the host's directory lacked at the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
+  The log names those that pass their envelopes at any price, but none of their figures.
 - A full disk keeps a host out of new passes.
 """
 
@@ -33,11 +34,13 @@ from hushgrid.protocol.step import Senses
 from hushgrid.protocol.world import Membership
 from hushgrid.services.host.entries import Entries, reporting_a_full_disk
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
+from hushgrid.services.host.past_envelopes import past_envelopes
 
 log = logging.getLogger(__name__)
 
 _PASS_COMES_WITHIN_S = 0.75  # of the gate. A save that began sooner would hold it up
 _MAX_UNCONFIRMED = 16
+_MAX_NAMED = 20
 _OTHER_OUTLOOK = (
     "its bid came from another outlook, fee or envelope than the one announced. That happens once if it has "
     "had no record for an hour; if it goes on, tell the board"
@@ -70,6 +73,7 @@ class Bidding:
         """Read by a clock that the market had not confirmed."""
         self._awaiting_pass: tuple[Frozen, float] | None = None
         """The newest gate's bids, and when to save them if no pass has."""
+        self._past_envelopes: set[int] = set()
 
     @property
     def save_at(self) -> float:
@@ -214,4 +218,15 @@ class Bidding:
         sound = again.select(~among(again.agent, frozen.unsound))
         if (read.checksum(), sound.checksum()) != (checksum, frozen.checksum):
             raise OSError("two workings of the same bids differ; test this machine's memory")
+        self._warn_of(set(past_envelopes(read, terms, fleet.limits)).difference(frozen.unsound.tolist()))
         return frozen
+
+    def _warn_of(self, past_envelopes: set[int]) -> None:
+        """An agent is named as it starts to pass its envelope, and not in each interval."""
+        if new := sorted(past_envelopes - self._past_envelopes):
+            log.warning(
+                "%d more agents bid beyond their envelopes at any price, and are scheduled so: %s",
+                len(new),
+                ", ".join(map(str, new[:_MAX_NAMED])),
+            )
+        self._past_envelopes = past_envelopes

@@ -14,7 +14,7 @@ A refused row keeps its power wherever that can be trusted, since a held setpoin
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import numpy as np
@@ -56,14 +56,16 @@ class FileGateway:
         folder: Path,
         rating_of: Callable[[Index], Floats] | None = None,
         timetable: Timetable | None = None,
+        objections: Callable[[int, Bids], Iterable[str]] = lambda *_: (),
     ) -> None:
-        """The host enforces the ratings, and this only says so."""
+        """The host enforces the ratings, and this only says so. `objections` are to bids that take part."""
         try:
             folder.mkdir(mode=0o770, parents=True, exist_ok=True)
         except OSError as error:
             raise BadInput(f"{folder}: can't use it as the folder for bids: {error.strerror}") from error
         self._folder = folder
         self._rating_of = rating_of
+        self._objections = objections
         self._last_rows = LastRows(folder / LAST_ROWS_FILE)
         self._setpoints = SetpointsFile(folder, timetable or Timetable())
 
@@ -92,14 +94,16 @@ class FileGateway:
             refused = np.setdiff1d(self._cut_off(table, rows, bids, agents), missing)
             for what, some in (_NO_ROWS, missing), (_CUT_OFF, refused):
                 problems += [f"{path}: agent {agent} is left out: {what}" for agent in some[:_MAX_PROBLEMS]]
-        self._report(interval, problems[:_MAX_PROBLEMS])
         bids.price_lo[np.any(list(faults.values()), axis=0)] = np.nan
         if _MISMATCH in faults:
             damaged = np.isin(bids.agent, bids.agent[faults[_MISMATCH]])
             bids.p_max_kw[damaged] = bids.p_min_kw[damaged] = np.nan
         elif table.csv and self._last_rows.were_sealed:
             bids.p_max_kw[:] = bids.p_min_kw[:] = np.nan
-        return bids.select(ours).refusing(refused).joined(Bids.missing(missing))
+        bids = bids.select(ours).refusing(refused).joined(Bids.missing(missing))
+        problems += [f"{path}: {objection}" for objection in self._objections(interval, bids)]
+        self._report(interval, problems[:_MAX_PROBLEMS])
+        return bids
 
     def act(self, setpoints: Setpoints) -> None:
         self._setpoints.write(setpoints)
