@@ -36,6 +36,23 @@ def test_the_last_reading_counts_unless_it_is_absurd_or_late(site: Site) -> None
     assert at_gate(site, 4).bid.meter_stale
 
 
+def test_a_reading_that_was_taken_before_its_records_gate_is_refused(tmp_path: Path) -> None:
+    gate_at = int(time.time()) - 100
+    site = Site(tmp_path, Timetable(first_gate_at=gate_at))
+    site.commit()
+    meter = site.client(site.board(), "meter")
+    for at in gate_at + 1, 1000 * (gate_at + 2), datetime.fromtimestamp(gate_at + 3, UTC).isoformat():
+        assert meter.post("/api/meter", json={"import_kw": 1200, "at": at}).is_success
+    for at, said in (
+        (gate_at - 1, "before the gate"),
+        (1000 * (gate_at - 1), "before the gate"),
+        ("now", "ISO"),
+    ):
+        reply = meter.post("/api/meter", json={"import_kw": 7, "at": at})
+        assert reply.status_code == 400 and said in reply.text
+    assert site.posted().reading.import_kw == 1200
+
+
 def test_an_interval_takes_the_price_that_covers_its_gate(tmp_path: Path) -> None:
     first_gate_at = int(time.time())
     site = Site(tmp_path, Timetable(first_gate_at=first_gate_at))

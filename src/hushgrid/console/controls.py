@@ -42,6 +42,8 @@ from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S, POST_STANDS_S
 from hushgrid.services.coordinator.config import GridConfig
+from hushgrid.services.coordinator.meter import is_from_before
+from hushgrid.system.mqtt_readings import time_of
 
 _MOST_PRICES = 1000
 _HOURS_OF_A_LONG_DAY = 25
@@ -64,6 +66,8 @@ class NewReading(Body):
     """Negative for export."""
     interval: Annotated[int, Field(ge=-1)] | None = None
     """Of the record that was in force while it was measured. Without it, the newest."""
+    at: Number | str | None = None
+    """When it was taken: Unix seconds or milliseconds, or ISO 8601."""
 
 
 class NewPrices(Body):
@@ -187,12 +191,17 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
         grid = _connection(board)
         filed = []
         came_at = board.records.clock.now() if body.interval is None else None
+        taken_at = None if body.at is None else time_of(body.at)
+        if taken_at is None and body.at is not None:
+            raise HTTPException(400, "at: give Unix seconds or milliseconds, or a time in ISO 8601.")
 
         def edit(posted: Posted, head: Record | None) -> Post:
             newest = head.interval if head else -1
             interval = newest if body.interval is None else body.interval
             if interval > newest:
                 raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
+            if is_from_before(interval, taken_at, board.timetable):
+                raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
             terms = terms_in_force(grid.terms, _controls(board, posted, head))
             filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
             return Post(reading=Reading(interval, body.import_kw, came_at=came_at))

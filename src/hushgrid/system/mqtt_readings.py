@@ -55,7 +55,7 @@ def read(
     if not (values := _at((path or "value").split("."), message)):
         return None if path else Heard(math.nan)
     times = _at((time_path or "at").split("."), message) if time_path or not path else []
-    return Heard(_number(values[0], unit), _time(times[0]) if times else None)
+    return Heard(_number(values[0], unit), time_of(times[0]) if times else None)
 
 
 async def subscribe(client: aiomqtt.Client, topics: Iterable[str]) -> list[str]:
@@ -96,7 +96,8 @@ def _number(value: object, unit: str = "") -> float:
     return math.nan
 
 
-def _time(value: object) -> float | None:
+def time_of(value: object) -> float | None:
+    """Unix seconds, from a time in any form that `read` takes. None if it is not one."""
     if not math.isnan(number := _number(value)):
         return number / 1000 if number > _MILLISECONDS_FROM else number
     with suppress(ValueError, OverflowError, OSError):

@@ -47,6 +47,11 @@ def interval_in_force(reader: LedgerReader) -> int:
     return head.interval if head else -1
 
 
+def is_from_before(interval: int, taken_at: float | None, timetable: Timetable) -> bool:
+    """Whether a reading says that it was taken before that interval's gate."""
+    return taken_at is not None and taken_at < (timetable.gate_at(interval) or 0.0)
+
+
 def replace_reading(posts: Posts, seen: Reading | None, reading: Reading) -> bool:
     """False if what is posted is no longer `seen`."""
     numbered = msgspec.structs.replace(reading, number=seen.number + 1 if seen else 1)
@@ -167,9 +172,7 @@ class MqttMeter:
             self._filed = None
             interval = interval_in_force(self._reader)
             has_waited = time.monotonic() > heard_at + self._pause_s  # the ledger may have moved on meanwhile
-            is_old = heard.taken_at is not None and heard.taken_at < (
-                self._timetable.gate_at(interval) or 0.0
-            )
+            is_old = is_from_before(interval, heard.taken_at, self._timetable)
             if not (has_waited or is_old):
                 self._filed = Reading(interval, heard.value * self._config.kw_per_unit, came_at=time.time())
             self._heard = None
