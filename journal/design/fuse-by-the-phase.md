@@ -26,6 +26,7 @@ The rest of the house was first the meter's fullest phase, less the current of e
 
 Now the devices are taken off in the most even way and in the most uneven, and a car also as if on fewer phases. That gives a span, and the rest stays as it was while it fits.
 That car is then counted right from its third interval. In 86 random wirings of a car, a battery and a heat pump, each over six intervals with a steady house, no phase passed 25 A.
+In 60 more, with panels too and with the house's load jumping, 59 passed 25.6 A only for the one second before the meter showed a jump. The other stayed at 26 A for 11 s more, with a car on one phase of three.
 On real processes, with a meter over MQTT and over SunSpec, a 32 A charger got 20 A beside 5 A on each phase, and 10 A once an oven came on.
 
 ## What is left
