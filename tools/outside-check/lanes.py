@@ -130,6 +130,8 @@ def control_outside(rig):
     rig.A[0].process.kill()
     rig.history["logs"].append((now() + 2, "c0", '{"event": "proposing", "price": 61.2345}'))
     time.sleep(1.5 * rig.period)
+    start(rig.A)  # the stale record is written only now
+    rig.settle(now())
 
 
 # Power, disks and outages.
