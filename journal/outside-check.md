@@ -2,6 +2,15 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-08, seed 7919
+
+The default lanes at 2bd0dbe, 14 at once, with storms of 300 s, at a load of 10 to 25 on 32 cores. Of 55, 52 were kept and `control` was caught.
+
+| lane | what happened | since |
+|---|---|---|
+| `twin` | BROKEN D7, D10 and D20. Two honest hosts were cut off for flooding while the copy ran, and were still out five intervals after it had gone. It did not fork | A known issue, whose cause is not traced. The lane has left the default set |
+| `control_outside` | ERROR: its planted breach of D10 was a stale record with the auditor dead, and no record is now written then | The auditor returns, and the control is caught |
+
 ## 2027-01-08, seed 41077
 
 The first check of [the auditor's commit](../docs/commit.md), by someone who had not written it. Only the lanes on restores, two stores, stolen keys, the commit, the auditor and the upgrade were run,
