@@ -215,8 +215,12 @@ def test_idle_strangers_are_limited(port, car, monkeypatch):
     monkeypatch.setattr(central_system, "_HANDSHAKE_S", 600)
     with running(car, port):
         with contextlib.ExitStack() as stack:
-            callers = [stack.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(80)]
-            eventually(lambda: len(select.select(callers, [], [], 0)[0]) == 80 - 64)
+            callers = select.poll()  # `select` fails in a process that has over 1,024 files open
+            for _ in range(80):
+                callers.register(
+                    stack.enter_context(socket.create_connection(("127.0.0.1", port))), select.POLLIN
+                )
+            eventually(lambda: len(callers.poll(0)) == 80 - 64)
         with Wallbox(port, "garage", PASSWORD):
             eventually(lambda: reading(car))
 
