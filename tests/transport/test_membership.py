@@ -135,7 +135,7 @@ def test_records_verify_under_old_keys_and_only_for_their_signer(made):
 
 def test_a_directory_from_a_later_release_is_not_taken_for_a_forgery(made, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr("hushgrid.fleet.directory.FORMAT", FORMAT + 1)
+        patch.setattr("hushgrid.fleet.directory.flat.FORMAT", FORMAT + 1)
         signed = newer(made)
     with pytest.raises(Rejected, match="newer_directory"):
         FileMembership(config_of(made, HOST_0)).adopt(signed)

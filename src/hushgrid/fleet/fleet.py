@@ -4,6 +4,7 @@ A large fleet is divided into *cells*, each with a graph of its own. A cell is a
 hosts and agents from 0, so a pass never needs more than that. Its `Part` says what they are called outside.
 """
 
+import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -16,6 +17,27 @@ from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
 
 SAMPLE_SIZE = 256
+PROTOCOL = 10
+"""The pass that this release speaks."""
+
+
+class LoweredShare(NamedTuple):
+    """What stands in for `min_share` from one interval through another, as in a carrier's outage."""
+
+    share: float
+    first_interval: int
+    last_interval: int
+
+
+class Protocols(NamedTuple):
+    """The pass that a cell speaks from an interval on, and the one that it speaks until then."""
+
+    current: int = PROTOCOL
+    first_interval: int = 0
+    before: int = PROTOCOL
+
+    def at(self, interval: int) -> int:
+        return self.current if interval >= self.first_interval else self.before
 
 
 class Part(NamedTuple):
@@ -56,6 +78,16 @@ class Fleet:
     """In one such cell."""
     terms: tuple[HomeTerms, ...] = ()
     """The fee and the envelopes: those in force when the newest were signed, and the newest."""
+    lowered_share: LoweredShare | None = None
+    protocols: Protocols = Protocols()  # noqa: RUF009
+    signed_hashes: bytes = b""
+    """Those of the signed charter and roll that a cell came from."""
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Returns 32 bytes that are equal at two nodes only if they hold one charter and one roll."""
+        named = b"hushgrid cell %d version %d\0" % (self.cell_number, self.version)
+        return hashlib.sha256(named + self.signed_hashes).digest()
 
     @property
     def agents(self) -> int:
@@ -80,8 +112,21 @@ class Fleet:
 
     @cached_property
     def fewest_homes(self) -> int:
-        """How many homes a fresh interval needs."""
-        return max(self.min_homes, math.ceil(round(self.min_share * int(self.homes.sum()), 6)))
+        """How many homes a fresh interval needs, unless the share is lowered."""
+        return self._homes_for(self.min_share)
+
+    def fewest_homes_at(self, interval: int) -> int:
+        """Returns how many homes that interval needs to be fresh."""
+        return self._homes_for(self.min_share_at(interval))
+
+    def min_share_at(self, interval: int) -> float:
+        lowered = self.lowered_share
+        if lowered and lowered.first_interval <= interval <= lowered.last_interval:
+            return min(lowered.share, self.min_share)
+        return self.min_share
+
+    def _homes_for(self, share: float) -> int:
+        return max(self.min_homes, math.ceil(round(share * self.home_count, 6)))
 
     @cached_property
     def host_sizes(self) -> Index:
@@ -107,9 +152,8 @@ class Fleet:
 
         An agent's lot is the same in every directory, so an enrolment hardly changes the sample.
         """
-        share = SAMPLE_SIZE / self.agent_count if len(self.carrying) > SAMPLE_SIZE else 1.0
-        lots = np.random.PCG64(int.from_bytes(self.seed)).random_raw(self.agents) / 2.0**64
-        hosts, agents = np.unique(self.host[self.active & (lots <= share)], return_counts=True)
+        drawn = drawn_for_sample(self.seed, self.agents, self.agent_count, len(self.carrying))
+        hosts, agents = np.unique(self.host[self.active & drawn], return_counts=True)
         return dict(zip(hosts.tolist(), agents.tolist(), strict=True))
 
     def agents_of(self, host: int) -> Index:
@@ -192,6 +236,7 @@ class Fleet:
                 version=self.cell_versions[number],
                 min_homes=0,
                 min_share=0.0,
+                lowered_share=None,
                 hosts=len(hosts),
                 host=np.searchsorted(hosts, self.host[agents]).astype(np.int32),
                 generator=self.generator[agents],
@@ -213,3 +258,9 @@ class Fleet:
     @cached_property
     def _cells(self) -> dict[int, "Fleet"]:
         return {}
+
+
+def drawn_for_sample(seed: bytes, agents: int, active_agents: int, carrying_hosts: int) -> Flags:
+    """Returns by agent number whether it is in the sample, provided that it is active."""
+    share = SAMPLE_SIZE / active_agents if carrying_hosts > SAMPLE_SIZE else 1.0
+    return np.random.PCG64(int.from_bytes(seed)).random_raw(agents) / 2.0**64 <= share

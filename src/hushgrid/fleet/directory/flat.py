@@ -21,11 +21,23 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.fleet.chain_listing import ChainListing, age_of
-from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
+from hushgrid.fleet.directory.charter import NO_INTERVAL, AuditorListing, PublicKey, RecordKey
+from hushgrid.fleet.directory.parts import (
+    MAX_AGENTS,
+    MAX_LINKS,
+    BadDirectory,
+    Count,
+    NewerDirectory,
+    pack,
+    pack_floats,
+    unpack,
+    unpack_floats,
+)
+from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY
 from hushgrid.fleet.fleet import Fleet, Part
 from hushgrid.fleet.names import Credential, Peer, Role, peer_name
 from hushgrid.market.terms import HomeTerms
-from hushgrid.market.units import MAX_PRICE, Flags, Floats, Index
+from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
 
@@ -36,77 +48,23 @@ Format 5 also listed no chain, and no date for a key. Format 4 also had no fee o
 no cells, concentrators or brokers. Format 2 also had no auditor and no exchange keys. Format 1 also had no
 ratings, no least share of homes, and no last interval for a key.
 """
-NO_INTERVAL = -1
-"""The last interval of a key that may sign none."""
-Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
-_PublicKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
-
-END_OF_TIME = 1 << 63
-"""It never comes. Only a coordinator's newest key may sign it, until it is revoked or expires."""
-MAX_AGENTS = 1 << 25
-_MAX_LINKS = 1 << 24
 CELL_HOSTS = 2500
 _KEY_START_BYTES = 8
 _SIGNATURE_BYTES = 64
 _CONTEXT = b"hushgrid directory 1\0"
 
 
-class BadDirectory(Exception):
-    """Bytes that are not a directory signed by this deployment's authority."""
-
-
-class NewerDirectory(BadDirectory):
-    """A directory in a format from a later release. It is not damaged."""
-
-
 class ConflictingDirectory(Rejected):
     """A genuine directory that a node refuses: see `Directory.conflict_with`."""
-
-
-class RecordKey(NamedTuple):
-    """A coordinator's or the auditor's public key, and the intervals whose records it may sign."""
-
-    public: _PublicKey
-    last_interval: int | None = None
-    """None until it is revoked. A current key may sign any interval: leaders sign old records again."""
-
-    def covers(self, interval: int) -> bool:
-        return self.last_interval is None or interval <= self.last_interval
-
-    def ending_by(self, last_interval: int) -> Self:
-        """A key's range can shrink, but never grows again."""
-        return self._replace(last_interval=last_interval) if self.covers(last_interval) else self
 
 
 class OtherKey(NamedTuple):
     """A certified key that signs no record and makes no seal. It serves only that node's links."""
 
     node: str
-    public: _PublicKey
+    public: PublicKey
     serial: int
     """Of its oldest certificate that stands."""
-
-
-class AuditorListing(NamedTuple):
-    """Its replicas share these keys. Each also has a certificate of its own, for its links."""
-
-    replicas: tuple[str, ...] = ()
-    """Addresses by number."""
-    record_keys: tuple[RecordKey, ...] = ()
-    """Every key that it has had for countersigning, oldest first."""
-    exchange_key: _PublicKey = NO_KEY
-    """That of its newest key."""
-
-    @property
-    def revoked_keys(self) -> int:
-        """How many. They are the oldest."""
-        return sum(key.last_interval is not None for key in self.record_keys)
-
-    def with_key(self, key: Ed25519PrivateKey) -> Self:
-        record_key = RecordKey(key.public_key().public_bytes_raw())
-        return self._replace(
-            record_keys=(*self.record_keys, record_key), exchange_key=ExchangeKey(key).public
-        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -305,12 +263,12 @@ class _PackedTerms(NamedTuple):
 
     @classmethod
     def of(cls, terms: HomeTerms) -> Self:
-        columns = _pack(terms.agent), _pack_floats(terms.import_kw), _pack_floats(terms.export_kw)
+        columns = pack(terms.agent), pack_floats(terms.import_kw), pack_floats(terms.export_kw)
         return cls(terms.version, terms.first_interval, float(terms.fee), len(terms.agent), *columns)
 
     def unpacked(self) -> HomeTerms:
-        limits_kw = (_unpack_floats(column, self.envelopes) for column in (self.import_kw, self.export_kw))
-        agent = _unpack(self.agent, self.envelopes)
+        limits_kw = (unpack_floats(column, self.envelopes) for column in (self.import_kw, self.export_kw))
+        agent = unpack(self.agent, self.envelopes)
         return HomeTerms(self.version, self.first_interval, self.fee, agent, *limits_kw)
 
 
@@ -325,11 +283,11 @@ class _Body(msgspec.Struct, array_like=True):
     generator: bytes
     active: bytes
     cohort: bytes
-    link_count: Annotated[int, msgspec.Meta(ge=0, le=_MAX_LINKS)] | None
+    link_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_LINKS)] | None
     links: bytes
     hosts: tuple[str, ...]
     coordinators: tuple[str, ...]
-    record_keys: tuple[tuple[_PublicKey, ...], ...]
+    record_keys: tuple[tuple[PublicKey, ...], ...]
     revoked: list[int]
     format: int = 1
     last_intervals: tuple[tuple[int | None, ...], ...] = ()
@@ -393,12 +351,12 @@ def encode_directory(directory: Directory) -> bytes:
         price_cap=float(fleet.price_cap),
         min_homes=int(fleet.min_homes),
         agents=fleet.agents,
-        host=_pack(fleet.host),
-        generator=_pack(fleet.generator),
-        active=_pack(fleet.active),
-        cohort=_pack(fleet.cohort),
+        host=pack(fleet.host),
+        generator=pack(fleet.generator),
+        active=pack(fleet.active),
+        cohort=pack(fleet.cohort),
         link_count=None if fleet.links is None else len(fleet.links),
-        links=b"" if fleet.links is None else _pack(fleet.links),
+        links=b"" if fleet.links is None else pack(fleet.links),
         hosts=directory.hosts,
         coordinators=directory.coordinators,
         record_keys=tuple(tuple(key.public for key in keys) for keys in directory.record_keys),
@@ -406,18 +364,18 @@ def encode_directory(directory: Directory) -> bytes:
         format=FORMAT,
         last_intervals=tuple(tuple(key.last_interval for key in keys) for keys in directory.record_keys),
         min_share=float(fleet.min_share),
-        rating_kw=None if fleet.rating_kw is None else _pack_floats(fleet.rating_kw),
+        rating_kw=None if fleet.rating_kw is None else pack_floats(fleet.rating_kw),
         auditor=directory.auditor,
         exchange_keys=directory.exchange_keys,
         concentrators=directory.concentrators,
         brokers=directory.brokers,
         cell_hosts=directory.cell_hosts,
         revoked_hosts=sorted(directory.revoked_hosts.items()),
-        host_cell=None if fleet.host_cell is None else _pack(fleet.host_cell),
+        host_cell=None if fleet.host_cell is None else pack(fleet.host_cell),
         cell_versions=fleet.cell_versions,
         cell_pairs=directory.cell_pairs,
         signed_cells=directory.signed_cells,
-        part=(fleet.part.cell, _pack(fleet.part.hosts), _pack(fleet.part.agents)) if fleet.part else None,
+        part=(fleet.part.cell, pack(fleet.part.hosts), pack(fleet.part.agents)) if fleet.part else None,
         terms=tuple(map(_PackedTerms.of, fleet.terms)),
         chain=directory.chain,
         auditor_salt=directory.auditor_salt,
@@ -442,16 +400,14 @@ def decode_directory(data: bytes) -> Directory:
             price_cap=body.price_cap,
             min_homes=body.min_homes,
             hosts=len(body.hosts),
-            host=_unpack(body.host, body.agents),
-            generator=_unpack(body.generator, body.agents).astype(np.bool_),
-            active=_unpack(body.active, body.agents).astype(np.bool_),
-            cohort=_unpack(body.cohort, body.agents),
-            links=None
-            if body.link_count is None
-            else _unpack(body.links, 2 * body.link_count).reshape(-1, 2),
+            host=unpack(body.host, body.agents),
+            generator=unpack(body.generator, body.agents).astype(np.bool_),
+            active=unpack(body.active, body.agents).astype(np.bool_),
+            cohort=unpack(body.cohort, body.agents),
+            links=None if body.link_count is None else unpack(body.links, 2 * body.link_count).reshape(-1, 2),
             min_share=body.min_share,
-            rating_kw=None if body.rating_kw is None else _unpack_floats(body.rating_kw, body.agents),
-            host_cell=None if body.host_cell is None else _unpack(body.host_cell, len(body.hosts)),
+            rating_kw=None if body.rating_kw is None else unpack_floats(body.rating_kw, body.agents),
+            host_cell=None if body.host_cell is None else unpack(body.host_cell, len(body.hosts)),
             cell_versions=body.cell_versions,
             part=_part(body),
             terms=tuple(each.unpacked() for each in body.terms),
@@ -487,7 +443,7 @@ def _part(body: _Body) -> Part | None:
     if body.part is None:
         return None
     cell, hosts, agents = body.part
-    return Part(cell, _unpack(hosts, len(body.hosts)), _unpack(agents, body.agents))
+    return Part(cell, unpack(hosts, len(body.hosts)), unpack(agents, body.agents))
 
 
 def _record_keys(body: _Body) -> tuple[tuple[RecordKey, ...], ...]:
@@ -499,24 +455,6 @@ def _record_keys(body: _Body) -> tuple[tuple[RecordKey, ...], ...]:
         tuple(RecordKey(*key) for key in zip(keys, lasts, strict=True))
         for keys, lasts in zip(body.record_keys, last_intervals, strict=True)
     )
-
-
-def _pack(array: Index | Flags) -> bytes:
-    steps = np.diff(array.astype(np.int32).ravel(), prepend=np.int32(0)).astype("<i4")
-    return zlib.compress(steps.view(np.uint8).reshape(-1, 4).T.tobytes(), 4)  # like bytes side by side
-
-
-def _unpack(data: bytes, size: int) -> Index:
-    planes = np.frombuffer(zlib.decompressobj().decompress(data, 4 * size + 1), np.uint8).reshape(4, size)
-    return np.cumsum(np.stack(list(planes), axis=1).view("<i4"), dtype=np.int32)
-
-
-def _pack_floats(array: Floats) -> bytes:
-    return zlib.compress(array.astype("<f8").tobytes(), 4)
-
-
-def _unpack_floats(data: bytes, size: int) -> Floats:
-    return np.frombuffer(zlib.decompressobj().decompress(data, 8 * size + 1), "<f8").reshape(size)
 
 
 def _check_fleet(fleet: Fleet) -> None:

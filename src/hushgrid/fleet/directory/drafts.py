@@ -1,0 +1,126 @@
+"""Signs the next version of the directory. The work goes by the cells that changed, and not by the homes.
+
+All versions come from one counter, which is the index's. A part that is as it was keeps its version and its
+bytes, so nobody fetches it again.
+"""
+
+import dataclasses
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from hushgrid.fleet.directory.bundle import Bundle, Find
+from hushgrid.fleet.directory.charter import CONCENTRATORS_STEP, Charter, open_charter, sign_charter
+from hushgrid.fleet.directory.index import CellRow, DirectoryIndex, open_index, sign_index
+from hushgrid.fleet.directory.parts import hash_of
+from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll, encode_keys, open_roll, sign_roll
+from hushgrid.fleet.exchange import KEY_BYTES
+
+
+class CellDraft(NamedTuple):
+    roll: Roll
+    keys: Keys
+    pair: int = 0
+    concentrator: int | None = None
+    standby: int | None = None
+
+
+class Draft(NamedTuple):
+    charter: Charter
+    head: DirectoryIndex
+    """The index, with only the fields that `sign_next` does not fill in."""
+    cells: Iterable[CellDraft]
+    """Those that may have changed, and new ones in order. It is read once."""
+
+
+def sign_next(
+    key: Ed25519PrivateKey, draft: Draft, version: int, last_index: bytes = b"", find: Find = lambda _: None
+) -> Bundle:
+    """Returns the signed index, with the parts that the last one did not name.
+
+    A part of the last index that `find` does not give counts as changed. Raises `ValueError` for a bad draft.
+    """
+    public = key.public_key()
+    last = open_index(last_index, public) if last_index else DirectoryIndex()
+    concentrators = len(draft.head.concentrators) // CONCENTRATORS_STEP * CONCENTRATORS_STEP
+    charter = replace(draft.charter, version=version, concentrators=concentrators)
+    signed_charter = None
+    if found := find(last.charter):
+        before = open_charter(found, public)
+        if replace(charter, version=before.version, roll_versions=before.roll_versions) == before:
+            charter, signed_charter = before, found
+    rows = dict(enumerate(last.cells))
+    made: dict[bytes, bytes] = {}
+    hosts, agents, is_divided = last.hosts, last.agents, last.is_divided
+    for cell in draft.cells:
+        roll = dataclasses.replace(
+            cell.roll, key_starts=cell.keys.starts, version=version, charter_version=charter.version
+        )
+        _check(roll, cell.keys, charter)
+        # An undivided fleet has only one version, so its roll changes whenever the index does.
+        found = find(rows[roll.cell].roll) if roll.cell is not None and roll.cell in rows else None
+        roll, signed_roll = _signed_roll(roll, found, charter, key)
+        keys = encode_keys(cell.keys)
+        rows[roll.number] = row = CellRow(
+            version=roll.version,
+            homes=int((roll.active & ~roll.generator).sum()),
+            agents=int(roll.active.sum()),
+            pair=cell.pair,
+            concentrator=cell.concentrator,
+            standby=cell.standby,
+            roll=hash_of(signed_roll),
+            keys=hash_of(keys),
+        )
+        made |= {row.roll: signed_roll, row.keys: keys}
+        hosts = max(hosts, int(roll.hosts.max(initial=-1)) + 1)
+        agents = max(agents, int(roll.agents.max(initial=-1)) + 1)
+        if roll.number == 0:
+            is_divided = roll.cell is not None
+    if sorted(rows) != [*range(len(rows) if is_divided else 1)]:
+        raise ValueError("cells must be numbered from 0 with no gaps, and an undivided fleet has one")
+    if not is_divided and rows[0].version != version:
+        raise ValueError("every draft of an undivided fleet needs its roll")
+    cells = tuple(rows[number] for number in sorted(rows))
+    if signed_charter is None:
+        signed_charter = sign_charter(
+            replace(charter, roll_versions=tuple(row.version for row in cells)), key
+        )
+    index = replace(
+        draft.head,
+        version=version,
+        charter=hash_of(signed_charter),
+        hosts=hosts,
+        agents=agents,
+        is_divided=is_divided,
+        cells=cells,
+    )
+    made[index.charter] = signed_charter
+    named = set(last.hashes)
+    return Bundle(sign_index(index, key), tuple(part for name, part in made.items() if name not in named))
+
+
+def _check(roll: Roll, keys: Keys, charter: Charter) -> None:
+    if len(keys.exchange_keys) != KEY_BYTES * len(roll.hosts):
+        raise ValueError("every host needs one exchange key")
+    if roll.protocols.current not in charter.protocols:
+        raise ValueError(f"the charter does not allow protocol {roll.protocols.current}")
+
+
+def _signed_roll(
+    roll: Roll, last: bytes | None, charter: Charter, key: Ed25519PrivateKey
+) -> tuple[Roll, bytes]:
+    """Returns the last one, if under this charter it says the same."""
+    if last:
+        before = open_roll(last, key.public_key())
+        backdated = dataclasses.replace(
+            roll, version=before.version, charter_version=before.charter_version, envelopes=before.envelopes
+        )
+        if _envelopes(roll, charter) == _envelopes(before, charter) and sign_roll(backdated, key) == last:
+            return before, last
+    return roll, sign_roll(roll, key)
+
+
+def _envelopes(roll: Roll, charter: Charter) -> list[Envelopes]:
+    return [replace(roll.envelopes_for(fee.version), version=0) for fee in charter.fees]

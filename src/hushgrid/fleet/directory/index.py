@@ -1,0 +1,74 @@
+"""The index: one version of the whole directory, which names every other part by its hash."""
+
+from typing import Annotated
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from hushgrid.fleet.directory import parts
+from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, NO_HASH, AgentCount, Count, Hash
+from hushgrid.system.addresses import parse_address
+
+
+class CellRow(msgspec.Struct, frozen=True, array_like=True, kw_only=True, gc=False):
+    version: Count
+    """Its roll's."""
+    homes: AgentCount
+    agents: AgentCount
+    """Both count only the active ones."""
+    pair: Count
+    concentrator: Count | None
+    standby: Count | None
+    """None leaves the choice to the leader."""
+    roll: Hash
+    keys: Hash
+
+
+class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
+    """`sign_next` fills in the fields from `version` to `cells`."""
+
+    format: int = FORMAT
+    version: Count = 0
+    charter: Hash = NO_HASH
+    hosts: AgentCount = 0
+    agents: AgentCount = 0
+    """Each is one more than the highest number in any roll."""
+    is_divided: bool = False
+    cells: Annotated[tuple[CellRow, ...], msgspec.Meta(min_length=1, max_length=MAX_CELLS)] = ()
+    signed_at: float = 0.0
+    """In Unix seconds."""
+    concentrators: tuple[str, ...] = ()
+    """Addresses by number. A retired one's is empty."""
+    brokers: tuple[tuple[str, ...], ...] = ()
+    """Addresses by pair."""
+    sites: tuple[tuple[str, str], ...] = ()
+    """Pairs of a server's name, such as `auditor-1` or `broker-4`, and its site."""
+    sample: tuple[tuple[Count, Count], ...] = ()
+    """The items of `Fleet.sample`. An undivided fleet's is drawn from its roll instead."""
+    keys_expire_at: tuple[float, ...] = ()
+    """By coordinator: when its newest key's last certificate ends, in Unix seconds."""
+    notes: bytes = b""
+    """What a restored authority must learn of the servers and of itself. No node reads it."""
+
+    def __post_init__(self) -> None:
+        for address in filter(None, (*self.concentrators, *(each for pair in self.brokers for each in pair))):
+            parse_address(address)
+        if len(self.cells) > MAX_CELLS:
+            raise ValueError(f"a fleet can have {MAX_CELLS} cells at most")
+        if max((row.pair for row in self.cells), default=0) >= max(1, len(self.brokers)):
+            raise ValueError("every cell needs a pair of brokers")
+
+    @property
+    def hashes(self) -> list[bytes]:
+        """Returns those of all the parts that it names, each once."""
+        return [
+            *dict.fromkeys((self.charter, *(each for row in self.cells for each in (row.roll, row.keys))))
+        ]
+
+
+def sign_index(index: DirectoryIndex, authority: Ed25519PrivateKey) -> bytes:
+    return parts.sign(b"index", index, authority)
+
+
+def open_index(signed: bytes, authority: Ed25519PublicKey) -> DirectoryIndex:
+    return parts.decode(parts.verified(b"index", signed, authority), DirectoryIndex)
