@@ -28,7 +28,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Index
+from hushgrid.market.units import MAX_AGENT_KW, Index
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
@@ -131,7 +131,7 @@ def fleet_of(day: Day, hosts: int, home_rating_kw: float = HOME_RATING_KW) -> Fl
         generator=agent >= day.homes,
         active=np.ones(day.agents, np.bool_),
         cohort=np.zeros(day.agents, np.int32),
-        rating_kw=np.where(agent >= day.homes, np.inf, home_rating_kw),
+        rating_kw=np.where(agent >= day.homes, MAX_AGENT_KW, home_rating_kw),
     )
 
 

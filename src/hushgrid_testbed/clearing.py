@@ -19,6 +19,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.scenario.bid_file import BID_KINDS, bid_columns
 from hushgrid_testbed.scenario.columns import Chunk, check_columns
 from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.scenario.ratings import fitting_ratings
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 
 _HOSTS = 12
@@ -71,7 +72,10 @@ def clear(
     agents, rows = _read(bids)
     generator = _mark(agents, list(generators))
     host = spread(generator, min(_HOSTS, len(agents)))
-    fleet = make_fleet(generator, host, float(price_floor), float(price_cap), min_homes=0)
+    rating_kw = fitting_ratings([rows], len(agents))
+    fleet = make_fleet(
+        generator, host, float(price_floor), float(price_cap), min_homes=0, rating_kw=rating_kw
+    )
     setup = Setup(fleet, lambda _: rows, Timetable(None, intervals=1), tuning=Tuning(consensus))
     cluster = Cluster(setup, seed=0)
     cluster.run()

@@ -1,3 +1,4 @@
+import argparse
 import csv
 import json
 import math
@@ -15,6 +16,7 @@ import pytest
 
 from hushgrid.cli.broker import find_server
 from hushgrid.cli.main import main
+from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.directory import END_OF_TIME
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_requested, sign_record
@@ -260,10 +262,15 @@ def test_ratings_and_the_least_share_reach_the_nodes(hushgrid, node):
     hushgrid("enroll grid agents host-0 --homes 2 --generators 1 --rating-kw 9 --generator-rating-kw 5000")
     assert node("coordinator-0").fleet.min_share == 0.75
     hushgrid("enroll grid rate 1 --rating-kw 250")
-    hushgrid("enroll grid rate 4 --rating-kw none")
     assert "needs 2 homes" in hushgrid("enroll grid rules --min-share 0.5")
     fleet = node("coordinator-0").fleet
-    assert fleet.rating_kw.tolist() == [40, 250, math.inf, 9, math.inf, 5000] and fleet.min_share == 0.5
+    assert fleet.rating_kw.tolist() == [40, 250, 10_000, 9, 9, 5000] and fleet.min_share == 0.5
+
+
+@pytest.mark.parametrize("rating", ["none", "inf", "nan", "0", "1e8"])
+def test_no_option_leaves_an_agent_without_a_rating(rating):
+    with pytest.raises(argparse.ArgumentTypeError, match="every agent needs a rating"):
+        parse_rating(rating)
 
 
 @pytest.fixture

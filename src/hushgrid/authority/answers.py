@@ -38,6 +38,7 @@ from hushgrid.fleet.invitations import (
     sign_answer,
 )
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
+from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.system.errors import BadInput, Rejected
 
 _DAY_S = 86_400
@@ -83,6 +84,8 @@ class _Books:
                 return Refusal("the board has withdrawn this invitation; ask it for a new one")
             if time.time() > grant.expires_at:
                 return Refusal(grant.expired)
+            if grant.rating_kw > MAX_AGENT_KW:
+                return Refusal("this invitation gives the home no rating; ask the board for a new one")
             return Refusal("this folder's key is enrolled already; use its first invitation") if own else None
         standing = [issued for issued in own if issued.serial not in directory.revoked]
         if not standing or not self._was_invited(standing[-1].node):

@@ -10,6 +10,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import GridConfig
 
 HOME_RATING_KW = 100.0
+GENERATOR_RATING_KW = 10_000.0
 SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
 SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
 _ETCD_FILES = Path("ledger-authority.crt"), None, None

@@ -2,13 +2,15 @@
 
 import argparse
 import contextlib
-import math
+
+from hushgrid.market.units import MAX_AGENT_KW
 
 
 def parse_rating(text: str) -> float:
-    """A rating on the command line, in kW. "none" is an infinite one."""
+    """Returns it in kW. Every agent has one, since its bids are proved against it."""
     with contextlib.suppress(ValueError):
-        rating_kw = math.inf if text == "none" else float(text)
-        if rating_kw > 0:
-            return rating_kw
-    raise argparse.ArgumentTypeError(f'give a number of kW above 0, or "none", not {text!r}')
+        if 0 < float(text) <= MAX_AGENT_KW:
+            return float(text)
+    raise argparse.ArgumentTypeError(
+        f"every agent needs a rating: give a number of kW above 0 and up to {MAX_AGENT_KW:.0f}, not {text!r}"
+    )

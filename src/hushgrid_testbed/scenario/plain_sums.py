@@ -16,7 +16,7 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
-from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits
+from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Flags, Floats, Limits
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.log import Begun, IntervalLog
 from hushgrid.protocol.messages import Announce
@@ -93,6 +93,7 @@ def plain_fleet(homes: int, generators: int, hosts: int = 32) -> Fleet:
         generator=agents >= homes,
         active=np.ones(len(agents), bool),
         cohort=np.zeros_like(agents),
+        rating_kw=np.full(len(agents), MAX_AGENT_KW),
     )
 
 

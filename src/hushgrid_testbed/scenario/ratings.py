@@ -28,6 +28,11 @@ def ratings_for(largest_kw: Floats) -> Floats:
     return rating_kw
 
 
+def fitting_ratings(each_interval: Iterable[Bids], agents: int) -> Floats:
+    """Returns a rating for each agent that all its bids fit."""
+    return ratings_for(largest_bids_kw(each_interval, agents))
+
+
 def enrolled_ratings(given_kw: Floats, largest_kw: Floats, source: object) -> Floats:
     """Those given, and `ratings_for` the agents whose given one is infinite."""
     if len(beyond := np.flatnonzero(largest_kw > given_kw + ROUNDING_KW)):

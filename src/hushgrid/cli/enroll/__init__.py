@@ -4,13 +4,13 @@ These modules read the options and write the reports. `hushgrid.authority` does 
 """
 
 import argparse
-import math
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 from hushgrid.authority.deployment import Deployment, has_served, opened, serving
+from hushgrid.authority.settings import GENERATOR_RATING_KW
 from hushgrid.cli.enroll import certificates, chain, joining, nodes, overview, terms
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.ratings import parse_rating
@@ -98,7 +98,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         command.add_argument("--homes", type=int, default=0)
         command.add_argument("--generators", type=int, default=0)
         command.add_argument(
-            "--generator-rating-kw", type=parse_rating, default=math.inf, help="default: none"
+            "--generator-rating-kw",
+            type=parse_rating,
+            default=GENERATOR_RATING_KW,
+            help="each generator's (default %(default)g)",
         )
     for command in (host, hosts, coordinator, concentrator, auditor, renew):
         command.add_argument("--days", type=float, default=CERTIFICATE_DAYS, help="default %(default)s")
@@ -112,7 +115,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
     for command in (retire, rate):
         command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
-    rate.add_argument("--rating-kw", type=parse_rating, required=True, help='or "none"')
+    rate.add_argument("--rating-kw", type=parse_rating, required=True)
     rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
     # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
     # should shut the node out. Turn it on as the last step of a change of key. See journal/identity.md.

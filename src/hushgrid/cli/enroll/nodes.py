@@ -100,7 +100,8 @@ def _enrol_agents(deployment: Deployment, peer: Peer, arguments: argparse.Namesp
     )
     roles = {"homes": homes, "generators": generators}
     spans = [f"{role} {numbers[0]} to {numbers[-1]}" for role, numbers in roles.items() if numbers]
-    return f"Enrolled {' and '.join(spans)} on {peer_name(peer)}."
+    rated = f" Each generator is rated {arguments.generator_rating_kw:,g} kW." if generators else ""
+    return f"Enrolled {' and '.join(spans)} on {peer_name(peer)}.{rated}"
 
 
 def _certify_new(deployment: Deployment, peer: Peer, arguments: argparse.Namespace) -> str:
