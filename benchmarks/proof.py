@@ -14,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from hushgrid import proof
 from hushgrid.proof import Context, Member, Row, curve
@@ -118,7 +119,8 @@ def summing(context, members, secret, proved):
 def measure(probes, homes):
     random, secret = np.random.default_rng(), os.urandom(32)
     context = Context(os.urandom(32), tuple(map(float, range(probes))), os.urandom(16), b"cell 0")
-    members = [Member.of(number, proof.public_key(secret), {number: RATING_KW}) for number in range(homes)]
+    public = X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+    members = [Member.of(number, proof.key_of(public), {number: RATING_KW}) for number in range(homes)]
     curve.generator.cache_clear()
     curve.table.cache_clear()
     setup_s = cpu_s(lambda: curve.shape(probes, 1), 1)
@@ -127,6 +129,8 @@ def measure(probes, homes):
     ]
     print(f"{probes} prices: a proof has {len(proved[0].proof)} bytes, and a row {len(proved[0].input.data)}")
     show("work out the generators, once in a process", 1e3 * setup_s, "ms")
+    key_s = cpu_s(lambda: [proof.key_of(public) for _ in members]) / homes
+    show("work out a member's key, once for each", 1e6 * key_s, "µs")
     at_home(context, members[0], secret, bid_kw(random, probes))
     verifying(context, [(member, each.proof) for member, each in zip(members, proved, strict=True)])
     summing(context, members, secret, proved)

@@ -12,5 +12,5 @@ rm -rf "$outside/source"
 /usr/bin/python3 -m venv "$outside/venv"
 "$outside/venv/bin/pip" install --quiet -c requirements.txt "$outside"/*.whl
 # The native modules are optional to setuptools, so a wheel that lacks the proof's would build without a word.
-"$outside/venv/bin/python" -c 'from hushgrid import proof; assert proof.is_key(proof.public_key(bytes(32)))'
+"$outside/venv/bin/python" -c 'from hushgrid import proof; assert proof.key_of(bytes([9]) + bytes(31))'
 HUSHGRID_AT_HOME="$outside/venv/bin/hushgrid" "$bin/pytest" -q tests/cli/test_joined_home.py -k from_an_invitation

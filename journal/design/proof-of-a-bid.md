@@ -86,7 +86,7 @@ Not tried: the roots' products in IFMA too, which might save 2 µs for 50 more l
 | 7 | The context covers everything | `Context` and `Member.entry`. The version names the generators | fill in `Context` truly. A seal outlasts a new preparation, so keep the same bid under it |
 | 8 | A member signs all that it is judged on | a proof signs `C` | sign the context, the row or sum, `K`, each `E` and each key shown, and the proof's bytes too: anybody can damage a proof. Without a signature, a member is only absent |
 | 9 | No cap on recovery steps | | go on until the deadline if the quorum needs the cell, and check only a member's first message |
-| 10 | Refuse odd encodings | `τ`, coordinates, small orders, and 16,384 roots | call `is_key` at enrolment, and take peers' bytes through `Row.read` and `Commitment.read` |
+| 10 | Refuse odd encodings | `τ`, coordinates, small orders, and 16,384 roots | take keys through `key_of`, and take peers' bytes through `Row.read` and `Commitment.read` |
 | 11 | Send at a fixed time; hide masks from the compiler | `mask_of` | send at a fixed time after the freeze, since working out the bid is not in constant time |
 
 The pass must also:

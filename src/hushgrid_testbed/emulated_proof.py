@@ -1,8 +1,9 @@
 """A cheap prover for emulated homes. The unaltered verifier accepts its proofs, and they hide nothing.
 
 It is the real proof with every alpha and beta zero, and every blinding one. So T0 is B, and C and T1 are
-short sums that need not take constant time. Anybody can read the bid and the private key from such a proof,
-so tests of privacy or of forgery must use the real prover.
+short sums that need not take constant time. Anybody can read the bid and the private key from such a proof.
+That is also the home's exchange key, so it opens every seal that the home has made or will make under it.
+Tests of privacy or of forgery must use the real prover, and no real home's key may ever reach this one.
 """
 
 from functools import lru_cache
@@ -12,7 +13,8 @@ from numpy.typing import ArrayLike
 
 from hushgrid.proof import Context, Member, Proved, Row, curve, transcript
 from hushgrid.proof.curve import TRIALS, native
-from hushgrid.proof.prover import BLINDINGS, private_key, roots_of
+from hushgrid.proof.keys import key_pair
+from hushgrid.proof.prover import BLINDINGS, roots_of
 from hushgrid.proof.transcript import S_BYTES, Z_BYTES
 
 _WORDS = curve.SCALAR_BYTES // 8
@@ -36,7 +38,7 @@ def prove_openly(context: Context, member: Member, secret: bytes, bid_kw: ArrayL
     picks = np.frombuffer(transcript.picks_from(state, len(a)), np.uint8).reshape(-1, TRIALS)
     sums = np.einsum("j,jt", a, np.unpackbits(picks, axis=0, count=len(a), bitorder="little"))
     t0_and_sums = curve.generator("B") + sums.view(np.uint8).reshape(TRIALS, 8)[:, :S_BYTES].tobytes()
-    answers = native.answers(witness, transcript.e_and_f(state, t0_and_sums), private_key(secret))
+    answers = native.answers(witness, transcript.e_and_f(state, t0_and_sums), key_pair(secret).private)
     row = Row(native.input_row(witness, member.rating, member.scale))
     return Proved(commitment + t1 + t0_and_sums + answers, row)
 

@@ -6,6 +6,7 @@ import random
 from dataclasses import asdict
 
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from hushgrid.proof import (
     UNITS_PER_KW,
@@ -13,15 +14,15 @@ from hushgrid.proof import (
     Member,
     Row,
     curve,
+    key_of,
     prove,
-    public_key,
     reference,
     transcript,
     verify,
     verify_all,
 )
 from hushgrid.proof.curve import Q, generator
-from hushgrid.proof.prover import private_key
+from hushgrid.proof.keys import key_pair
 
 P = 2**255 - 19
 FRESH = bytes(range(32))
@@ -36,8 +37,12 @@ def secret_of(number):
     return hashlib.sha256(b"secret %d" % number).digest()
 
 
+def exchange_public(secret):
+    return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+
+
 def member_of(number, rating_kw=100.0):
-    return Member.of(number, public_key(secret_of(number)), {number: rating_kw})
+    return Member.of(number, key_of(exchange_public(secret_of(number))), {number: rating_kw})
 
 
 def falling_kw(probes, seed=0, rating_kw=100.0):
@@ -116,7 +121,7 @@ def forged(
     """Follows the protocol for any roots modulo q, and adds any points. True roots give a true proof."""
     draw = random.Random(seed)
     if key is None:
-        key = int.from_bytes(private_key(secret or secret_of(member.number)), "little")
+        key = int.from_bytes(key_pair(secret or secret_of(member.number)).private, "little")
     alpha, beta = [draw.getrandbits(127) for _ in roots], [draw.getrandbits(55) for _ in range(80)]
     rho, rho1, rho0 = (draw.randrange(Q) for _ in range(3))
 

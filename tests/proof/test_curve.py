@@ -154,7 +154,7 @@ def test_numbers_are_reduced_as_by_python():
     draw = random.Random(5)
     near = [(k * Q + off) % 2**512 for k in (0, 1, 2, 2**32, 2**64, 2**259) for off in (-1, 0, 1)]
     for wide in [*near, *(2**bits - 1 for bits in range(513)), *(draw.getrandbits(512) for _ in range(500))]:
-        assert number(native.draw_scalar(wide.to_bytes(64, "little"))) == wide % Q
+        assert number(native.draw_row(0, wide.to_bytes(64, "little"), 1)) == wide % Q
 
 
 def test_a_row_with_extreme_cells_commits_as_in_pythons_integers():
@@ -194,7 +194,7 @@ def test_the_native_module_checks_every_size():
         (native.add_points, point, point),
         (native.public_sum, point, bytes(32), False),
         (native.secret_sum, curve.table("B"), bytes(32)),
-        (native.draw_scalar, bytes(64)),
+        (native.key_pair, curve.table("B"), bytes(32)),
         (native.decompress, bytes(32), 0),
         (native.add_rows, 2, (bytes(64),), 1),
         (native.weigh_rows, 2, (bytes(64),), bytes(8)),

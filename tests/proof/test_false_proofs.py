@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from hushgrid.proof import UNITS_PER_KW, commit, curve, is_key, sum_of_inputs, verifier, verify, verify_all
+from hushgrid.proof import UNITS_PER_KW, commit, curve, sum_of_inputs, verifier, verify, verify_all
 from hushgrid.proof.curve import Q, generator, native
 from hushgrid.system.errors import Rejected
 from tests.proof.support import (
@@ -170,9 +170,7 @@ def test_a_point_with_a_coordinate_of_p_or_more_is_refused_though_the_hashes_cov
 
 
 def test_a_key_that_anybody_could_sign_for_is_refused():
-    assert is_key(HOME.key)
     for key in [*small_points(), bytes(64), b"\xff" * 64]:
-        assert not is_key(key)
         assert not is_accepted(SLOPING, replace(HOME, key=key), key=0)
     assert is_accepted(SLOPING, replace(HOME, key=generator("B")), key=1)
 

@@ -197,7 +197,7 @@ def test_a_proof_follows_from_its_arguments_alone():
 
 @pytest.mark.parametrize(
     ("rating_kw", "digest"),
-    [(100.0, "d30abc22312fb47fe3f78337636f783d"), (1e6, "82637ce28b8a4f7d3f810941f41d9b4f")],
+    [(100.0, "f42fc5f6394a9f993b58d91cc4046cfe"), (1e6, "4e10689b39f5755d0fed8c71b569e7e3")],
 )
 def test_the_format_is_the_same_on_every_machine(rating_kw, digest):
     proved = proved_by(context_of(4), member_of(1, rating_kw), [11.0, 7.4, 0.0, -3.5])
@@ -221,7 +221,7 @@ def test_the_format_is_the_same_on_every_machine(rating_kw, digest):
         (lambda: proved_by(context_of(2), member_of(1), [1.0, math.nan]), "a number at each"),
         (lambda: proved_by(context_of(2), member_of(1), [1.0]), "a number at each"),
         (lambda: prove(context_of(1), member_of(1), secret_of(2), [0.0], FRESH), "does not belong"),
-        (lambda: prove(context_of(1), member_of(1), b"short", [0.0], FRESH), "at least 32 bytes"),
+        (lambda: prove(context_of(1), member_of(1), b"short", [0.0], FRESH), "must have 32 bytes"),
         (lambda: prove(context_of(1), member_of(1), secret_of(1), [0.0], b""), "32 fresh bytes"),
     ],
 )
@@ -233,8 +233,8 @@ def test_a_callers_mistake_is_named(mistake, message):
 def test_without_the_native_module_the_error_says_what_to_install():
     script = (
         "import sys; sys.modules['hushgrid.proof._native'] = None\n"
-        "from hushgrid.proof import public_key, reference\n"
-        "print('imported'); public_key(bytes(32))"
+        "from hushgrid.proof import key_of, reference\n"
+        "print('imported'); key_of(bytes(32))"
     )
     run = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert run.stdout == "imported\n"

@@ -20,7 +20,6 @@ from hushgrid.proof import (
     open_columns,
     opened_values,
     prove,
-    public_key,
     seal,
     sum_of_inputs,
     verify,
@@ -44,7 +43,7 @@ HOST, GENERATOR = HOMES, HOMES + 1
 CONTEXT = context_of(PROBES)
 MEMBERS = [
     *map(member_of, range(HOMES)),
-    Member.of(HOST, public_key(secret_of(HOST)), dict.fromkeys(range(100, 12_600), 100.0)),
+    Member.of(HOST, member_of(HOST).key, dict.fromkeys(range(100, 12_600), 100.0)),
     member_of(GENERATOR, 1e6),
 ]
 EVERYBODY = [member.number for member in MEMBERS]

@@ -5,6 +5,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.key_files import write_auditor_key
+from hushgrid.proof.keys import key_of, key_pair
 from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.auditor_keys import FileAuditorKeys
@@ -108,3 +109,10 @@ def test_a_replica_that_lacks_a_newly_listed_key_gives_no_seals(made):
     membership.refresh()
     with pytest.raises(BadInput, match=r"copy the newest auditor\.key"):
         keys.secrets().seal_key(0)
+
+
+def test_a_host_proves_with_the_key_that_the_servers_list_for_it(made):
+    coordinator = FileMembership(config_of(made, COORDINATOR))
+    for host in HOST_0, HOST_1:
+        secret = FileMembership(config_of(made, host)).proof_secret
+        assert key_pair(secret).public == key_of(coordinator.exchange_key_of(host.number))

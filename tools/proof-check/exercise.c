@@ -3,6 +3,7 @@
  * that depends on one is an error. With an argument it also runs a control, which valgrind must report. */
 #include <stdio.h>
 
+#include "keys.h"
 #include "prover.h"
 #include "verifier.h"
 
@@ -58,7 +59,7 @@ static table *random_tables(int count) {
 static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     const shape *s = &b->shape;
     const claim *drawn = &b->claims[i];
-    u8 *key_draw = secret_bytes(SCALAR_DRAW_BYTES), *draws = random_bytes(draws_bytes(s));
+    u8 *key_draw = secret_bytes(X25519_BYTES), *draws = random_bytes(draws_bytes(s));
     u8 *roots = malloc(ROOT_BYTES * s->roots);
     u8 *row = malloc(row_bytes(s->probes)), of_row[POINT_BYTES];
     u64 *bid = malloc(BID_BYTES * s->probes);
@@ -68,11 +69,9 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     SECRET(bid, BID_BYTES * s->probes);
     SECRET(draws, draws_bytes(s));
 
-    scalar key = drawn_scalar(key_draw);
-    secret_sum sum;
-    begin_sum(&sum);
-    add_secret(&sum, &s->tables[s->B], key, 255);
-    write_sum(entry, &sum);
+    u8 keys[SCALAR_BYTES + POINT_BYTES];
+    write_key_pair(keys, &s->tables[s->B], key_draw);
+    memcpy(entry, keys + SCALAR_BYTES, POINT_BYTES);
     memcpy(entry + POINT_BYTES, &RATING, sizeof RATING);
     publish(entry, ENTRY_BYTES);
 
@@ -84,7 +83,7 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     publish(proof + T1_AT, POINT_BYTES);
     write_t0_and_sums(proof + T0_AT, &w, drawn->g, drawn->picks);
     publish(proof + T0_AT, TAU_AT - T0_AT);
-    write_answers(proof + TAU_AT, &w, drawn->e_and_f, (const u8 *)&key);
+    write_answers(proof + TAU_AT, &w, drawn->e_and_f, keys);
     publish(proof + TAU_AT, proof_bytes(s) - TAU_AT);
 
     u8 *random = secret_bytes(CELL_BYTES * s->probes + SCALAR_DRAW_BYTES), *mask = malloc(row_bytes(s->probes));
@@ -132,6 +131,14 @@ static void exercise(int probes, int roots_per_probe) {
     free(tables);
 }
 
+static void convert_keys(void) {
+    for (int i = 0; i < 32; i++) {
+        u8 *u = random_bytes(X25519_BYTES), key[POINT_BYTES];
+        if (write_public_key(key, u)) publish(key, POINT_BYTES);
+        free(u);
+    }
+}
+
 static void branch_on_a_secret(void) {
     term term = {.point = random_tables(1)->times[0].addend, .factor = drawn_scalar(secret_bytes(SCALAR_DRAW_BYTES))};
     point sum;
@@ -140,6 +147,7 @@ static void branch_on_a_secret(void) {
 
 int main(int count, char **arguments) {
     if (count > 1) branch_on_a_secret();
+    convert_keys();
     exercise(1, 1);
     exercise(12, 2);
     exercise(55, 1);

@@ -12,9 +12,10 @@ docs/proof.md has the format.
 
 from hushgrid.proof.blame import false_rows
 from hushgrid.proof.curve import NativeMissing
+from hushgrid.proof.keys import key_of
 from hushgrid.proof.masks import edge_key, edge_mask, seal
 from hushgrid.proof.opening import open_columns, opened_values
-from hushgrid.proof.prover import Proved, is_key, prove, public_key
+from hushgrid.proof.prover import Proved, prove
 from hushgrid.proof.rows import Commitment, Row, commit
 from hushgrid.proof.statement import MAX_PROBES, UNITS_PER_KW, Context, Member
 from hushgrid.proof.verifier import Verdict, sum_of_inputs, verify, verify_all
@@ -33,11 +34,10 @@ __all__ = [
     "edge_key",
     "edge_mask",
     "false_rows",
-    "is_key",
+    "key_of",
     "open_columns",
     "opened_values",
     "prove",
-    "public_key",
     "seal",
     "sum_of_inputs",
     "verify",

@@ -22,8 +22,9 @@ def public_sum(points: bytes, factors: bytes, portable: bool, /) -> bytes:
 def secret_sum(tables: bytes, factors: bytes, /) -> bytes:
     """Adds up multiples in constant time. The factors are signed."""
 
-def draw_scalar(random: bytes, /) -> bytes:
-    """Reduces 64 bytes modulo the group's order."""
+def key_of(exchange_public: bytes, /) -> bytes | None: ...
+def key_pair(base_table: bytes, exchange_secret: bytes, /) -> bytes:
+    """Returns a member's private scalar and then its public point, in constant time."""
 
 def add_rows(probes: int, rows: tuple[bytes, ...], added: int, /) -> bytes:
     """Adds the first `added` rows, and takes off the others."""

@@ -1,4 +1,4 @@
-"""The prover. It keeps nothing. Secrets reach only hashes, NumPy's loops and the native module."""
+"""The prover. Secrets reach only hashes, NumPy's loops and the native module."""
 
 import hmac
 import itertools
@@ -9,11 +9,12 @@ from numpy.typing import ArrayLike
 
 from hushgrid.proof import curve, transcript
 from hushgrid.proof.curve import TRIALS, native
+from hushgrid.proof.keys import key_pair
 from hushgrid.proof.rows import Row
 from hushgrid.proof.statement import UNITS_PER_KW, Context, Member, digest_of
 from hushgrid.proof.transcript import G_BYTES, S_AT, S_BYTES, TAU_AT, Z_AT, Z_BYTES
 
-SECRET_BYTES = 32
+_FRESH_BYTES = 32
 BLINDINGS = 3
 _LEAST_S = 2**39
 _LEAST_Z = 2**112
@@ -25,22 +26,6 @@ class Proved(NamedTuple):
     """The bid as rounded, with its blinding. It is secret: send it only under a seal and masks."""
 
 
-def private_key(secret: bytes) -> bytes:
-    if len(secret) < SECRET_BYTES:
-        raise ValueError(f"a member's secret must have at least {SECRET_BYTES} bytes")
-    return native.draw_scalar(hmac.digest(secret, curve.VERSION + b" key", "sha512"))
-
-
-def public_key(secret: bytes) -> bytes:
-    """Returns the key that the directory lists for the member with this secret."""
-    return native.secret_sum(curve.table("B"), private_key(secret))
-
-
-def is_key(key: bytes) -> bool:
-    """Returns whether a key may be enrolled. Anybody could sign for a point of small order."""
-    return native.point_kind(key) == curve.LARGE_ORDER
-
-
 def prove(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fresh: bytes) -> Proved:
     """Commits to a bid, given at each price of the ladder, and proves that it falls and is within the rating.
 
@@ -48,15 +33,18 @@ def prove(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fr
     So every proof is true. `fresh` is 32 random bytes. Even if a copied machine repeats them, two proofs
     share no randomness unless they are the same proof. A row matches only the proof that it came with, so
     keep `fresh` with the bid in order to give the same two again after a restart.
+
+    `secret` is the X25519 private key whose public half gave `member.key`.
     """
-    if len(fresh) != SECRET_BYTES:
-        raise ValueError(f"a proof needs {SECRET_BYTES} fresh bytes, not {len(fresh)}")
-    if not hmac.compare_digest(public_key(secret), member.key):
+    if len(fresh) != _FRESH_BYTES:
+        raise ValueError(f"a proof needs {_FRESH_BYTES} fresh bytes, not {len(fresh)}")
+    own = key_pair(secret)
+    if own.public != member.key:
         raise ValueError(f"this secret does not belong to the key that is listed for member {member.number}")
     roots = roots_of(context, member, bid_kw)
     seed = hmac.digest(secret, digest_of(b"prover", fresh, context.digest, member.entry, roots), "sha256")
     keys = (hmac.digest(seed, b"%d" % attempt, "sha256") for attempt in itertools.count())
-    attempts = (_attempt(context, member, private_key(secret), roots, key) for key in keys)
+    attempts = (_attempt(context, member, own.private, roots, key) for key in keys)
     return next(proved for proved in attempts if _hides_its_roots(proved.proof))
 
 

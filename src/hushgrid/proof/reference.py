@@ -64,6 +64,17 @@ def point_with(y: int, parity: int) -> Point | None:
     return None
 
 
+def key_of(exchange_public: bytes) -> bytes | None:
+    """Returns the key of the member that has this X25519 public key, if it can have one."""
+    u = _number(exchange_public)
+    if len(exchange_public) != 32 or u >= P - 1:
+        return None
+    point = point_with((u - 1) * pow(u + 1, -1, P) % P, 0)
+    if point is None or has_small_order(point):
+        return None
+    return b"".join(coordinate.to_bytes(32, "little") for coordinate in point[:2])
+
+
 @cache
 def generator(name: str, attempt: int = 0) -> Point:
     if name == "B":

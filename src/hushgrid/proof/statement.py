@@ -73,7 +73,7 @@ class Member:
 
     number: int
     key: bytes
-    """From `public_key`."""
+    """It is `key_of` the member's exchange key."""
     rating_kw: float
     """The most that its agents may bid together, either way."""
     agents: tuple[int, ...]

@@ -110,6 +110,13 @@ class Membership(Verifier, Protocol):
     def seal_key_since(self) -> int:
         """The first version of the directory under which the seal key is what it is now."""
 
+    @property
+    def proof_secret(self) -> bytes:
+        """The private exchange key with which this host proves. It is listed whenever `seal_key` is set."""
+
+    def exchange_key_of(self, host_number: int) -> bytes:
+        """Returns a host's public exchange key, or `NO_KEY`. Only a server's directory has these whole."""
+
     def sign(self, data: bytes) -> bytes:
         """A coordinator signs with the key that the directory lists, and a host with its certificate's."""
 

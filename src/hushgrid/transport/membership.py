@@ -230,6 +230,13 @@ class FileMembership(ListedKeys):
         return self._agreed[2]
 
     @property
+    def proof_secret(self) -> bytes:
+        return (self._listed or self.identity).exchange_key.secret
+
+    def exchange_key_of(self, host_number: int) -> bytes:
+        return self.directory.exchange_key(host_number)
+
+    @property
     def certificate(self) -> bytes:
         return self.identity.certificate
 

@@ -3,6 +3,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "keys.h"
 #include "prover.h"
 #include "verifier.h"
 
@@ -151,10 +152,23 @@ static PyObject *py_secret_sum(PyObject *self, PyObject *args) {
     return out;
 }
 
-static PyObject *py_draw_scalar(PyObject *self, PyObject *random) {
-    if (!has_size(random, SCALAR_DRAW_BYTES)) return NULL;
-    scalar drawn = drawn_scalar(in(random));
-    return PyBytes_FromStringAndSize((const char *)&drawn, SCALAR_BYTES);
+/* Keys */
+
+static PyObject *py_key_of(PyObject *self, PyObject *args) {
+    PyObject *u;
+    u8 key[POINT_BYTES];
+    if (!PyArg_ParseTuple(args, "S", &u)) return NULL;
+    if (size_of(u) != X25519_BYTES || !write_public_key(key, in(u))) Py_RETURN_NONE;
+    return PyBytes_FromStringAndSize((const char *)key, POINT_BYTES);
+}
+
+static PyObject *py_key_pair(PyObject *self, PyObject *args) {
+    PyObject *base, *secret;
+    if (!PyArg_ParseTuple(args, "SS", &base, &secret)) return NULL;
+    if (!are_tables(base, 1) || !has_size(secret, X25519_BYTES)) return NULL;
+    PyObject *out = new_bytes(SCALAR_BYTES + POINT_BYTES);
+    if (out) write_key_pair(into(out), (const table *)in(base), in(secret));
+    return out;
 }
 
 /* Rows */
@@ -322,6 +336,8 @@ static PyMethodDef methods[] = {
     METHOD(add_points),
     METHOD(public_sum),
     METHOD(secret_sum),
+    METHOD(key_of),
+    METHOD(key_pair),
     METHOD(add_rows),
     METHOD(weigh_rows),
     METHOD(draw_row),
@@ -333,7 +349,6 @@ static PyMethodDef methods[] = {
     METHOD(t0_and_sums),
     METHOD(answers),
     METHOD(residue),
-    {"draw_scalar", py_draw_scalar, METH_O, NULL},
     {"has_ifma", py_has_ifma, METH_NOARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
