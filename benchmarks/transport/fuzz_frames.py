@@ -54,7 +54,7 @@ def example(kind, rng):
             fields = {field.name: example(field.type, rng) for field in kind.fields}
             no_lists = dict.fromkeys(["packed_left_out", "packed_not_acted", "packed_leaves"], b"")
             whole = {"version": rng.choice([*FIELDS]), "lists_root": None, "is_short": False, "excerpt": None}
-            return Record(**fields | no_lists | whole)
+            return Record(**fields | no_lists | whole | {"later_fields": ()})
         case inspect.StructType() if kind.cls is Terms:
             rising_numbers = sorted(rng.random() for _ in range(6))
             return rng.choice([Terms(*rising_numbers), Terms(island=True)])

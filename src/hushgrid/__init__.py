@@ -2,7 +2,9 @@
 
 from typing import TYPE_CHECKING
 
-__version__ = "0.2.0"
+from hushgrid.system.release import RELEASE
+
+__version__ = RELEASE
 
 if TYPE_CHECKING:
     from hushgrid_testbed.clearing import Clearing as Clearing

@@ -17,7 +17,6 @@ from hushgrid.ledger.export import csv_lines, from_jsonl, jsonl_lines, write_par
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.ledger.source import records_at
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import VERSION, BadRecord, parse_record
 from hushgrid.system.config import write_table
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -128,9 +127,3 @@ def test_no_record_follows_one_of_a_later_version():
 def test_a_record_from_a_later_release_says_to_upgrade():
     with pytest.raises(BadRecord, match="upgrade"):
         parse_record(msgspec.msgpack.encode([99, *range(60)]))
-
-
-@pytest.mark.parametrize("frame", [["Heartbeat", 1, 2], [99, ["Heartbeat", 1, 2]]], ids=["first", "later"])
-def test_a_message_of_another_version_is_told_from_rubbish(frame):
-    with pytest.raises(m.Malformed, match="version"):
-        m.decode(msgspec.msgpack.encode(frame))

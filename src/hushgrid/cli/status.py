@@ -6,6 +6,7 @@ It exits 1 if something is critically wrong, so it can serve as a check in a scr
 import argparse
 import os
 import ssl
+from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -110,6 +111,9 @@ def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
     if hosts.slow is not None:
         slow = _named(hosts.slow, "slow", hosts.counts["slow"])
     yield "hosts", f"{hosts.counts['up']:,} up, {gone}, {slow}"
+    if state.releases:
+        counted = Counter(state.releases.hosts).most_common()
+        yield "releases", ", ".join(f"{count:,} on {release}" for release, count in counted)
     if cells := [cell for cell in state.cells if cell.up or cell.slow or cell.gone]:
         ailing = [cell.cell for cell in cells if cell.up <= cell.slow + cell.gone]
         yield "cells", f"{len(cells):,} with hosts, {_named(ailing, 'with half or more of them missing')}"

@@ -14,6 +14,7 @@ from hushgrid.console.damage import Damage
 from hushgrid.console.market_problems import grid_problems, participation_problems
 from hushgrid.console.records import Recent
 from hushgrid.console.reissue import why_no_record
+from hushgrid.console.releases import protocol_problems, releases_in
 from hushgrid.console.views import (
     WHY_STALE,
     AuditorReplicas,
@@ -115,6 +116,7 @@ def diagnose(
     problems += _auditor_problems(live.health) if live else []
     problems += _broker_problems(live) if live else []
     problems += _concentrator_problems(live) if live else []
+    problems += protocol_problems(live.health.cells) if live else []
     problems += _schedule_problems(recent, live.health if live else None, names)
     problems += _device_objections(live.health.price_checks) if live else []
     problems += _coordinator_problems(live) if live else [_silence(report, now)]
@@ -208,7 +210,7 @@ def _why_too_few(head: Record, report: Report) -> Iterator[str]:
         yield f"{dropped:,} messages have come from nodes of another release: upgrade them."
     if complaints := Counter(host.complaint for host in report.health.hosts if host.complaint):
         complaint, hosts = complaints.most_common(1)[0]
-        yield f"The commonest cause, at {hosts:,} hosts: the host {_COMPLAINTS[complaint]}."
+        yield f"The commonest cause, at {hosts:,} hosts: the host {_complaint(complaint)}."
 
 
 def _auditor_problems(health: Health) -> Iterator[Problem]:
@@ -315,6 +317,8 @@ def _cells(report: Report) -> list[Cell]:
             up=each.up,
             slow=each.slow,
             gone=max(0, each.hosts - each.up - each.slow),
+            protocol=each.releases.protocol,
+            releases=releases_in([each]),
         )
         for each, pair in zip(report.health.cells, report.cell_pairs, strict=False)
     ]
@@ -349,7 +353,8 @@ def _schedule_problems(recent: Recent, health: Health | None, names: dict[str, s
 
 def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
     if checks.holding:
-        why = "; ".join(_CONTRADICTIONS[kind] for kind in sorted(set(checks.holding.values())))
+        kinds = sorted(set(checks.holding.values()))[:_MOST_NAMED]
+        why = "; ".join(_CONTRADICTIONS.get(kind, f'it fails their check "{kind}"') for kind in kinds)
         message = (
             f"Devices refuse the schedule and hold their last setpoints, because {why}. "
             f"Hosts: {_some(sorted(checks.holding))}. If that is most of them, the leader is faulty: stop it."
@@ -409,7 +414,8 @@ def _coordinator_problems(report: Report) -> Iterator[Problem]:
     if report.health.leading and (slow := _hosts_that_are("slow", report)):
         named = _complaints(report.health, TOO_SLOW)
         yield Problem(code="hosts_slow", severity="warning", message=f"Too slow to take part: {slow}.{named}")
-    if named := _complaints(report.health, _COMPLAINTS.keys() - TOO_SLOW):
+    complaints = {host.complaint for host in report.health.hosts if host.complaint}
+    if named := _complaints(report.health, complaints - {*TOO_SLOW}):
         agents = f" Agents left out for it: {_some(report.health.guilty)}." if report.health.guilty else ""
         yield Problem(code="hosts_misbehaving", severity="warning", message=(named + agents).strip())
     if damaged := [host.host for host in report.health.hosts if host.damaged]:
@@ -423,7 +429,12 @@ def _complaints(health: Health, kinds: Collection[str]) -> str:
     hosts = [
         (host.host, host.complaint) for host in health.hosts if host.complaint and host.complaint in kinds
     ]
-    return "".join(f" Host {host} {_COMPLAINTS[complaint]}." for host, complaint in hosts[:_MOST_NAMED])
+    return "".join(f" Host {host} {_complaint(complaint)}." for host, complaint in hosts[:_MOST_NAMED])
+
+
+def _complaint(word: str) -> str:
+    """A concentrator of a later release may give one that has no sentence here."""
+    return _COMPLAINTS.get(word, f'lost its place for "{word}"')
 
 
 def _some(numbers: list[int] | list[str]) -> str:
@@ -480,6 +491,7 @@ def _state(report: Report) -> CoordinatorState:
         dropped=report.dropped,
         cut_off=report.cut_off,
         device_checks=_device_checks(health.price_checks),
+        releases=releases_in(health.cells),
     )
 
 

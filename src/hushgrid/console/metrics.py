@@ -99,6 +99,12 @@ def _coordinator(state: CoordinatorState) -> Iterator[Metric]:
     yield _gauges("broker_up", "0 if the broker is down, or cut off from the leader's.", "address", usable)
     serving = {str(number): sum(at in brokers.up for at in pair) for number, pair in enumerate(brokers.pairs)}
     yield _gauges("pair_brokers_up", "How many of a pair's brokers are up.", "pair", serving)
+    if releases := state.releases:
+        yield _gauges("release_hosts", "Connected hosts by release. Leader only.", "release", releases.hosts)
+        speakers = {str(protocol): hosts for protocol, hosts in releases.speakers.items()}
+        yield _gauges("protocol_hosts", "Connected hosts that speak each protocol.", "protocol", speakers)
+        about = "Hosts that sit out, since they or their server don't speak their cell's protocol."
+        yield from _gauge("other_protocol_hosts", about, releases.sitting_out)
     if state.device_checks:
         outcomes = state.device_checks.model_dump(exclude={"interval"})
         yield _gauges(

@@ -43,6 +43,7 @@ ProblemCode = Literal[
     "hosts_slow",
     "hosts_misbehaving",
     "host_disks_damaged",
+    "other_protocol",
     "generators_not_acting",
     "homes_not_acting",
     "out_of_balance",
@@ -68,6 +69,7 @@ _WITHOUT_NAMES = {
     "hosts_slow": "Some hosts were too slow to take part.",
     "hosts_misbehaving": "Some hosts refused, sent nonsense or spoiled a total.",
     "hosts_cut_off": "Some hosts are cut off for going over budget.",
+    "other_protocol": "Some hosts sit out, because of the release that they or a server run.",
     "host_disks_damaged": "Some hosts have set damaged files aside in the last day.",
     "homes_not_acting": "Many participants did not confirm acting.",
     "record_refused": "Devices refuse the schedule and hold their last setpoints.",
@@ -113,8 +115,8 @@ class Summary(View):
     unscheduled_kw: float | None
     """An estimate for the homes left out: their number times the mean of those that took part."""
     homes_enrolled: int
-    consensus: Literal["tree", "gossip", "sum"] | None
-    """The weighting that gave the answer, or `sum` if the leader added up the devices' masked values."""
+    consensus: str | None
+    """What gave the answer: `tree`, `gossip`, or `sum` if the leader added up the devices' masked values."""
     passes: int
     rounds: int
     gate_closed_at: float
@@ -296,6 +298,17 @@ class Hosts(View):
     """On the hosts that are slow or gone. Null if the lists do not have them all."""
 
 
+class Releases(View):
+    """How many connected hosts run each release, by their own word."""
+
+    hosts: dict[str, int]
+    """By release. Beyond the eight commonest, they count as "other"."""
+    speakers: dict[int, int]
+    """By the protocol of a pass. A host may speak several."""
+    sitting_out: int
+    """They don't speak their cell's protocol, or the server that runs the cell doesn't."""
+
+
 class Cell(View):
     """How many of a cell's hosts are in each state, and what serves them."""
 
@@ -307,6 +320,9 @@ class Cell(View):
     up: int
     slow: int
     gone: int
+    protocol: int | None = None
+    """Of its next pass. Null while the cell is unheard."""
+    releases: Releases | None = None
 
 
 class Concentrators(View):
@@ -359,6 +375,8 @@ class CoordinatorState(View):
     """Hosts that this coordinator refuses for now, and what for."""
     device_checks: DeviceChecks | None
     """Of the newest record, or the one before. Only the leader hears them."""
+    releases: Releases | None = None
+    """Of all cells. Only the leader knows."""
 
 
 class ClusterHealth(View):

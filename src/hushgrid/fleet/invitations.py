@@ -8,6 +8,7 @@ what it takes to reach the brokers. So issuing one changes nothing in the author
 
 The authority signs each answer together with its request. The broker sees no private key, so all that it can
 do with a request is repeat it, and a repeated request gets the same certificate.
+Requests and answers only gain fields, at their ends, so that a home of any release can renew.
 
 A grant's number becomes that certificate's serial number. So the register, which has every serial number,
 shows which invitations are used, and it does so from the same write that enrols the home.
@@ -30,6 +31,7 @@ from hushgrid.fleet.exchange import ExchangeKey, encrypt_to
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput, Rejected
+from hushgrid.system.later_additions import decode_known
 
 T = TypeVar("T")
 
@@ -198,6 +200,6 @@ def _verify(key: Ed25519PublicKey, context: bytes, signed: bytes, kind: type[T])
 
 def _decode(body: bytes, kind: type[T]) -> T:
     try:
-        return msgspec.msgpack.decode(body, type=kind)
+        return decode_known(msgspec.msgpack.Decoder(kind), body)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise Rejected("malformed") from error

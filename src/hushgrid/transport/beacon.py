@@ -14,12 +14,11 @@ import contextlib
 import random
 import time
 from collections.abc import Sequence
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
 from hushgrid.fleet.broker_access import beacon_subject, guard_subject
-from hushgrid.transport.budget import Offence
 from hushgrid.transport.nats import Credentials, NatsClient
 
 BEACONS = beacon_subject("", "").encode()[:-1]
@@ -39,7 +38,9 @@ BrokerState = Literal["up", "down", "cut_off"]
 """Cut off: it takes connections, but the leader's beacon does not come through it."""
 
 
-class Beacon(NamedTuple):
+class Beacon(msgspec.Struct, frozen=True, array_like=True):
+    """It only gains fields, at its end, and a reader skips those that it does not know."""
+
     broker: str
     """The sender's."""
     number: int
@@ -120,7 +121,7 @@ class BrokerWatch:
     def states(self) -> dict[str, BrokerState]:
         return {address: listener.state() for address, listener in self._listeners.items()}
 
-    def cut_off(self) -> dict[int, Offence]:
+    def cut_off(self) -> dict[int, str]:
         said = (each for listener in self._listeners.values() for each in listener.guards.values())
         return {
             host: why
@@ -150,7 +151,7 @@ class _Listener:
         self._listeners = listeners
         self._heard_elsewhere = 0
         """Beacons that the others have heard since this one last did."""
-        self.guards: dict[bytes, tuple[float, dict[int, Offence]]] = {}
+        self.guards: dict[bytes, tuple[float, dict[int, str]]] = {}
         """When each last spoke, and whom it named."""
         self.client = NatsClient(loop, [address], 0, credentials, self)
 
@@ -169,7 +170,7 @@ class _Listener:
     def broker_message(self, subject: bytes, payload: bytes) -> None:
         if subject.startswith(_FROM_A_GUARD):
             with contextlib.suppress(msgspec.DecodeError):
-                self.guards[subject] = time.monotonic(), msgspec.json.decode(payload, type=dict[int, Offence])
+                self.guards[subject] = time.monotonic(), msgspec.json.decode(payload, type=dict[int, str])
             return
         for listener in self._listeners.values():
             listener._heard_elsewhere += 1

@@ -168,7 +168,7 @@ class Contact:
             self.show_life()
             self.call_back()
         else:
-            raise Rejected("forged")
+            raise Rejected("other_version")
 
     def call_back(self) -> None:
         if not self._repeat_hello() and self.peer.runs_cells:

@@ -9,7 +9,6 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Announce
 from hushgrid.transport.beacon import BrokerState, BrokerWatch
 from hushgrid.transport.broker_links import BrokerLinks, brokers_of, check_credentials, credentials
-from hushgrid.transport.budget import Offence
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import Events
@@ -51,7 +50,7 @@ class Pairs:
         """By address. Only a coordinator knows."""
         return {at: state for watch in self._watches.values() for at, state in watch.states().items()}
 
-    def cut_off(self) -> dict[int, Offence]:
+    def cut_off(self) -> dict[int, str]:
         """By the brokers' guards. Only a coordinator knows."""
         return {host: why for watch in self._watches.values() for host, why in watch.cut_off().items()}
 

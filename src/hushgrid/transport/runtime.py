@@ -108,7 +108,7 @@ class NodeRuntime(abc.ABC):
     def _stop(self) -> None:
         """The node has failed, so its process must end."""
 
-    def cut_off(self) -> dict[int, Offence]:
+    def cut_off(self) -> dict[int, str]:
         """The hosts that are cut off now, by this node or at a broker, and what for."""
         links = self._links["host"]
         return self._budgets.cut_off(self.now()) | (links.cut_off() if isinstance(links, Pairs) else {})

@@ -13,6 +13,9 @@ replay, so the callee believes in a session only once a part has come in it.
 Parts are numbered, and one that is no newer than the last is refused. The number is also the nonce, which so
 never repeats under one key. A lost part costs its own frame and no other.
 Resets and knocks are not signed: forging them does no more than dropping messages would.
+
+These packets are frozen. A later release may add kinds, and may put more after the certificate in a hello or
+a welcome. The signature covers that too, and a reader that does not know it skips it.
 """
 
 import struct
@@ -161,13 +164,13 @@ class Session:
         signature_at = len(start) + KEY_BYTES
         theirs = packet[len(start) : signature_at]
         signature = packet[signature_at : signature_at + _SIGNATURE_BYTES]
-        certificate = packet[signature_at + _SIGNATURE_BYTES :]
-        vouched = identity.vouched_for(certificate, self.peer)
+        rest = packet[signature_at + _SIGNATURE_BYTES :]
+        vouched = identity.vouched_for(_certificate_in(rest), self.peer)
         if vouched is None:
             raise Rejected("bad_certificate")
         credential, key = vouched
         try:
-            key.verify(signature, _CONTEXT + self._names + start + theirs + certificate)
+            key.verify(signature, _CONTEXT + self._names + start + theirs + rest)
             shared = self._secret.exchange(X25519PublicKey.from_public_bytes(theirs))
         except (InvalidSignature, ValueError) as error:
             raise Rejected("forged") from error
@@ -176,3 +179,9 @@ class Session:
         self._secret = None
         self.credential = credential
         return theirs
+
+
+def _certificate_in(data: bytes) -> bytes:
+    """Returns the DER value that `data` starts with. Its second byte says how many more give its length."""
+    contents_at = 2 + int.from_bytes(data[1:2]) % 0x80
+    return data[: contents_at + int.from_bytes(data[2:contents_at])]

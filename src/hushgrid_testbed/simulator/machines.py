@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Malformed, Message, decode, encode
+from hushgrid.protocol.messages import Malformed, Message, OtherVersion, decode, encode
 from hushgrid.protocol.world import Node, World
 from hushgrid.system.errors import Rejected
 
@@ -240,6 +240,8 @@ class Process:
                 self.node.receive(peer, decode(frame, from_a_host=peer.role == "host"))
             except Rejected as rejection:
                 self._network.dropped[str(rejection)] += 1
+            except OtherVersion:
+                self._network.dropped["other_version"] += 1
             except Malformed:
                 self._network.dropped["malformed"] += 1
 

@@ -57,7 +57,7 @@ function showCoordinator(state) {
   const summary = state && `${nameOf("coordinator", state.number)} · ${doing} · ${auditor}${concentrators}`;
   byId("coordinator").textContent = summary ?? "coordinator silent";
   byId("clearing-note").textContent = state?.leading ? "from gate closure" : "only the leader knows when all acted";
-  showHosts(state?.hosts, state?.cells);
+  showHosts(state?.hosts, state?.cells, state?.releases);
   showChecks(state?.device_checks, state?.leading);
 }
 

@@ -27,12 +27,17 @@ function eachHost(hosts) {
   return all.slice(0, MOST_SQUARES).sort((a, b) => a.label - b.label);
 }
 
+function byRelease({ hosts }) {
+  return Object.entries(hosts).map(([release, count]) => `${number(count)} on ${release}`).join(", ");
+}
+
 function eachCell(cells) {
-  return cells.map(({ cell, concentrator, pair, up, slow, gone }) => {
+  return cells.map(({ cell, concentrator, pair, up, slow, gone, releases }) => {
     const missing = (slow + gone) / (up + slow + gone);
     const state = missing >= 0.5 ? "gone" : missing > MANY_MISSING ? "slow" : "up";
     const runner = concentrator === null ? "no concentrator" : nameOf("concentrator", concentrator);
-    return { label: cell, state, title: `${nameOf("cell", cell)}: ${up} up, ${slow} slow, ${gone} gone; ${runner}, pair ${pair}` };
+    const running = releases ? `; ${byRelease(releases)}` : "";
+    return { label: cell, state, title: `${nameOf("cell", cell)}: ${up} up, ${slow} slow, ${gone} gone; ${runner}, pair ${pair}${running}` };
   });
 }
 
@@ -42,22 +47,23 @@ function named(state, numbers, count) {
   return element("p", "", element("b", state, `${number(count)} ${state}${some.length ? ": " : ""}`), some.join(", ") + more);
 }
 
-function notes(hosts) {
+function notes(hosts, releases) {
   const troubles = ["gone", "slow"].filter((state) => hosts.counts[state]);
   const lines = troubles.map((state) => named(state, hosts[state], hosts.counts[state]));
   if (hosts.agents_missing) lines.push(element("p", "quiet", `Agents affected: ${number(hosts.agents_missing)}`));
+  if (releases) lines.push(element("p", "quiet", `Releases: ${byRelease(releases)}`));
   if (!hosts.slow) lines.push(element("p", "quiet", "Only the leader's console knows which hosts are slow, and of any beyond cell 0."));
   return lines;
 }
 
-export function showHosts(hosts, everyCell = []) {
-  const key = JSON.stringify([hosts, everyCell]);
+export function showHosts(hosts, everyCell = [], releases = null) {
+  const key = JSON.stringify([hosts, everyCell, releases]);
   if (key === shown) return;
   shown = key;
   byId("chosen").textContent = "";
   const cells = everyCell.filter(({ up, slow, gone }) => up + slow + gone);
   byId("hosts").replaceChildren(...(hosts ? squares(cells.length ? eachCell(cells) : eachHost(hosts)) : []));
-  byId("hosts-in-trouble").replaceChildren(...(hosts ? notes(hosts) : []));
+  byId("hosts-in-trouble").replaceChildren(...(hosts ? notes(hosts, releases) : []));
   const total = hosts && Object.values(hosts.counts).reduce((sum, count) => sum + count);
   const inCells = cells.length ? `, in ${number(cells.length)} cells` : "";
   byId("hosts-note").textContent = hosts

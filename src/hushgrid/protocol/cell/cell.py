@@ -153,6 +153,7 @@ class Cell:
             price_checks=delivery.price_checks(),
             next_interval=delivery.orders.next_interval,
             acted=delivery.acted_on_the_newest().tobytes(),
+            releases=delivery.releases(),
         )
 
     def follow_directory(self) -> None:

@@ -20,6 +20,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.exchange import recipients
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
 from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.wait import Wait
@@ -204,7 +205,11 @@ class Delivery:
 
     def ready(self, interval: int, version: int) -> set[int]:
         current = (host for host, at in self.hosts.items() if at.told == interval and at.version >= version)
-        return {host for host in current if not self.has_wrong_clock(host)}
+        able = (host for host in current if can_join(self.hosts[host].hello, self.cell, interval))
+        return {host for host in able if not self.has_wrong_clock(host)}
+
+    def releases(self) -> m.Releases:
+        return count_releases([at.hello for at in self.hosts.values()], self.cell, self.orders.next_interval)
 
     def acted_on_the_newest(self) -> Index:
         """The agents that have said that they moved to a fresh setpoint on it."""

@@ -28,7 +28,7 @@ _MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
 """Another replica may answer otherwise, or this one a moment later."""
 ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn")
 """The auditor serves another leader, or has a record that this one lacks."""
-_ADVICE: dict[m.AuditRefusalReason, str] = {
+_ADVICE: dict[str, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
     "other_directory": "it has another directory than this coordinator",
@@ -61,7 +61,7 @@ class AuditorLink:
         self._asked_at = context.now()
         self._digests_s = 0.0
         self._again = Resend()
-        self._refusal: m.AuditRefusalReason | None = None
+        self._refusal: str | None = None
         """Of the latest request, unless it has since been granted."""
         self._unanswered = False
         """A request has long been, and none has been answered since."""

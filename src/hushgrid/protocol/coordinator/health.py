@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hushgrid.protocol.messages import HostHealth, PriceChecks
+from hushgrid.protocol.messages import HostHealth, PriceChecks, Releases
 
 
 class AuditorHealth(msgspec.Struct, frozen=True):
@@ -20,6 +20,7 @@ class CellHealth(msgspec.Struct, frozen=True):
     up: int
     slow: int
     """Of those hosts. The rest are gone."""
+    releases: Releases = msgspec.field(default_factory=Releases)
 
 
 class Health(msgspec.Struct, frozen=True):

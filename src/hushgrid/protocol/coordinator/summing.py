@@ -35,7 +35,7 @@ from hushgrid.protocol.wait import Wait
 log = logging.getLogger(__name__)
 
 WorthRepeating = Literal["hosts_back", "cell_unheard", "few_lack_cover"]
-Outcome = m.CellFailure | WorthRepeating | Literal["decided", "price_missed", "window_proven", "second_token"]
+Outcome = m.Word | WorthRepeating | Literal["decided", "price_missed", "window_proven", "second_token"]
 """How a pass ended. docs/protocol.md says what each means."""
 Ready = dict[int, m.Mustered]
 """By cell."""

@@ -1,6 +1,6 @@
 """Which passes a device joins. Its journal keeps these refusals good across a restart."""
 
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import PROTOCOL, Fleet
 from hushgrid.market.price_grid import is_on_grid
 from hushgrid.protocol.messages import MAX_PASSES, MAX_PASSES_JOINED, Announce, RefusalReason
 
@@ -14,6 +14,8 @@ def objection(
         return "replayed_announcement"
     if announce.interval > next_interval:
         return "not_caught_up"
+    if fleet.protocols.at(announce.interval) != PROTOCOL:
+        return "other_protocol"  # only the authority chooses it
     if (
         (probes[1:] <= probes[:-1]).any()
         or max(off_roster, default=-1) >= fleet.hosts

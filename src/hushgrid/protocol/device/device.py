@@ -35,10 +35,12 @@ from hushgrid.protocol.device.jobs import (
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
+from hushgrid.protocol.releases import SPOKEN
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
 from hushgrid.protocol.step import Connected, Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
+from hushgrid.system.release import RELEASE
 
 _MOST_AGENTS_FOR_A_SMALL_COPY = 64
 
@@ -317,6 +319,8 @@ class Device:
             standing=self._standing(self.next_interval, account, copy),
             head_hash=self._chain.head.hash if self._chain.head else None,
             records=account.records,
+            release=RELEASE,
+            protocols=SPOKEN,
             pass_interval=last.interval if last else 0,
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,

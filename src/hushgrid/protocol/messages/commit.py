@@ -10,6 +10,7 @@ from hushgrid.protocol.messages.fields import (
     RecordBody,
     Records,
     Seconds,
+    Word,
 )
 from hushgrid.protocol.messages.openings import (
     AskAboutSeals,
@@ -28,19 +29,19 @@ from hushgrid.protocol.messages.outer import AskHead, SignedHead, ToAuditor
 from hushgrid.protocol.messages.totals import SummedReceipts
 
 
-class AskTime(BaseMessage, frozen=True):
+class AskTime(BaseMessage, frozen=True, tag="AskTime"):
     """Also from a concentrator after a jump of its clock."""
 
     asked_at: Seconds
     """On the sender's monotonic clock. The reply quotes it."""
 
 
-class Time(BaseMessage, frozen=True):
+class Time(BaseMessage, frozen=True, tag="Time"):
     asked_at: Seconds
     clock: Seconds
 
 
-class AskTerm(ToAuditor, frozen=True):
+class AskTerm(ToAuditor, frozen=True, tag="AskTerm"):
     """Asks for a term as leader, or renews one: see `auditor.commit`."""
 
     term: int | None
@@ -49,7 +50,7 @@ class AskTerm(ToAuditor, frozen=True):
     """The header of the ledger's newest record, in case the auditor's log has lost that."""
 
 
-class Term(BaseMessage, frozen=True):
+class Term(BaseMessage, frozen=True, tag="Term"):
     nonce: int
     number: int
     head: RecordBody | None
@@ -60,21 +61,21 @@ class Term(BaseMessage, frozen=True):
     """The auditor can vouch that it has signed no later record."""
 
 
-class EndTerm(BaseMessage, frozen=True):
+class EndTerm(BaseMessage, frozen=True, tag="EndTerm"):
     """A leader resigns. It gets no answer."""
 
 
-class AskRecords(ToAuditor, frozen=True):
+class AskRecords(ToAuditor, frozen=True, tag="AskRecords"):
     """For a ledger that lacks this interval's record, and perhaps those before it."""
 
 
-class KeptRecords(BaseMessage, frozen=True):
+class KeptRecords(BaseMessage, frozen=True, tag="KeptRecords"):
     nonce: int
     records: Records
     """Newest first, as far as the log has them."""
 
 
-class AskCountersignature(ToAuditor, frozen=True):
+class AskCountersignature(ToAuditor, frozen=True, tag="AskCountersignature"):
     """Asks for the commit of a record that the leader has signed. A stale one needs only `term`."""
 
     record: RecordBody
@@ -90,7 +91,7 @@ class AskCountersignature(ToAuditor, frozen=True):
     """On those two columns: exact, and sealed."""
 
 
-class Countersignature(BaseMessage, frozen=True):
+class Countersignature(BaseMessage, frozen=True, tag="Countersignature"):
     nonce: int
     record: RecordBody
     """The body of the interval's one record. It may be that of an earlier request."""
@@ -105,9 +106,10 @@ AuditRefusalReason = Literal[
 ]  # fmt: skip
 
 
-class AuditRefusal(BaseMessage, frozen=True):
+class AuditRefusal(BaseMessage, frozen=True, tag="AuditRefusal"):
     nonce: int
-    reason: AuditRefusalReason
+    reason: Word
+    """An `AuditRefusalReason`, unless the auditor is of a later release."""
 
 
 AuditRequest = AskTerm | AskRecords | AskHead | AskStanding | AskAboutSeals | AskCountersignature

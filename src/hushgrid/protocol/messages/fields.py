@@ -24,6 +24,8 @@ Arrays = Annotated[list[memoryview], msgspec.Meta(max_length=64)]
 Short = Annotated[bytes, msgspec.Meta(max_length=64)]
 """A digest, a signature or a token."""
 Hash = Annotated[str, msgspec.Meta(max_length=64)]
+Word = Annotated[str, msgspec.Meta(max_length=64, pattern=r"\A[A-Za-z0-9_.+-]*\Z")]
+"""A reason, a state or a release. A reader shows one that it does not know, so it can't hold a sentence."""
 # These grow with the fleet, so it is `transport.sizes` that holds them to what the directory allows.
 ByAgent = Annotated[bytes, msgspec.Meta(max_length=8 * MAX_AGENTS)]
 SetpointsCopy = Annotated[bytes, msgspec.Meta(max_length=1 << 28)]
@@ -36,11 +38,11 @@ class Malformed(Exception):
 
 
 class OtherVersion(Malformed):
-    """A frame from a node that runs another release."""
+    """A frame of a kind or a protocol that only another release knows. Nobody is blamed for it."""
 
 
-class BaseMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, forbid_unknown_fields=True):
-    """A field too many is refused, since nothing would count its bytes."""
+class BaseMessage(msgspec.Struct, frozen=True, array_like=True):
+    """Each kind names its own `tag`, which stays if the class is renamed. Unknown fields are skipped."""
 
 
 Records = Annotated[list[RecordBody], msgspec.Meta(max_length=256)]

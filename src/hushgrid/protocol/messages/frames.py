@@ -1,74 +1,79 @@
-"""A message as the bytes of one frame."""
+"""A message as the bytes of one frame: the MessagePack array `[number, [tag, field, ...]]`.
 
-import re
+The number of a pass's frame is that pass's protocol. That of every other frame is `OUTER`, for ever.
+"""
+
+from typing import get_args
 
 import msgspec
 
-from hushgrid.protocol.messages.commit import (
-    AskTime,
-    AuditReply,
-    AuditRequest,
-    EndTerm,
-    Time,
-)
-from hushgrid.protocol.messages.fields import (
-    Malformed,
-    OtherVersion,
-)
-from hushgrid.protocol.messages.orders import (
-    CellStates,
-    Orders,
-)
-from hushgrid.protocol.messages.outer import (
-    Acted,
-    AskHead,
-    Commit,
-    Hello,
-    NewDirectory,
-    Ping,
-    Summon,
-)
-from hushgrid.protocol.messages.passes import (
-    CellRatios,
-    Hurry,
-    Ratio,
-    Refusal,
-    Reply,
-    Request,
-    Shares,
-)
+from hushgrid.fleet.fleet import PROTOCOL
+from hushgrid.protocol.messages.commit import AskTime, AuditReply, AuditRequest, EndTerm, Time
+from hushgrid.protocol.messages.fields import Count, Malformed, OtherVersion
+from hushgrid.protocol.messages.orders import CellStates, Orders
+from hushgrid.protocol.messages.outer import OuterFromHosts, OuterMessage
+from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage
+from hushgrid.system.later_additions import Tagged, decode_known
 
-VERSION = 10
-"""Every frame starts with it. Nodes of different versions do not talk to each other."""
-Message = (
-    Request | Reply | Hurry | Refusal | Shares | Ratio | CellRatios | Orders | CellStates
-    | Summon | Hello | NewDirectory | Commit | Acted | Ping
-    | AskTime | Time | EndTerm | AuditRequest | AuditReply
-)  # fmt: skip
-SentByHosts = Reply | Refusal | Shares | Ratio | Hello | Acted | Ping | NewDirectory | AskHead
+OUTER = 10
+BetweenServers = Orders | CellStates | AskTime | Time | EndTerm | AuditRequest | AuditReply
+"""Servers upgrade one at a time, so these keep the rules of `outer` too."""
+Message = OuterMessage | BetweenServers | PassMessage
+SentByHosts = OuterFromHosts | PassFromHosts
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
-_PREFIX = msgspec.msgpack.encode((VERSION, None))[:-1]
-_ANY_VERSION = re.compile(rb"\x92[\x00-\x7f]|[\x91-\x9f][\xa4-\xac][A-Z]")  # version 1 began with a name
+_NUMBERS = {
+    kind.__struct_config__.tag: PROTOCOL if issubclass(kind, PassMessage) else OUTER
+    for kind in get_args(Message)
+}
+"""By tag, the number that its frames start with."""
 _encoder = msgspec.msgpack.Encoder()
-_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[int, Message])
+_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[Count, Message])
 _hosts_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(
-    tuple[int, SentByHosts]
+    tuple[Count, SentByHosts]
 )
+_servers_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(
+    tuple[Count, BetweenServers]
+)
+_start_decoder = msgspec.msgpack.Decoder(tuple[Count, Tagged])
+_UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 
 def encode(message: Message) -> bytes:
-    return _encoder.encode((VERSION, message))
+    return _encoder.encode((_NUMBERS[message.__struct_config__.tag], message))
 
 
 def decode(frame: bytes | bytearray | memoryview, *, from_a_host: bool = False) -> Message:
-    """Arrays in the result point into `frame`, so it must not be reused.
+    """Raises `OtherVersion` for a frame that is to be skipped, and `Malformed` for one that is rubbish.
 
+    Arrays in the result point into `frame`, so it must not be reused.
     `from_a_host`, a kind that no host sends is refused by its name, before any of it is built.
     """
-    if frame[: len(_PREFIX)] != _PREFIX:
-        raise (OtherVersion if _ANY_VERSION.match(frame) else Malformed)(f"it is not of version {VERSION}")
     try:
-        return (_hosts_decoder if from_a_host else _decoder).decode(frame)[1]
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        number, message = _hosts_decoder.decode(frame) if from_a_host else _from_a_server(frame)
+    except _UNREADABLE as error:
+        _check_known(*_start_of(frame))
         raise Malformed(str(error)) from error
+    _check_known(number, message.__struct_config__.tag)
+    return message
+
+
+def _from_a_server(frame: bytes | bytearray | memoryview) -> tuple[int, Message]:
+    """A message between servers may hold others, and one of an unknown kind must not spoil the rest."""
+    try:
+        return _decoder.decode(frame)
+    except msgspec.ValidationError:
+        return decode_known(_servers_decoder, frame)
+
+
+def _start_of(frame: bytes | bytearray | memoryview) -> tuple[int, str]:
+    try:
+        number, message = _start_decoder.decode(frame)
+    except _UNREADABLE as error:
+        raise Malformed(str(error)) from error
+    return number, message.tag
+
+
+def _check_known(number: int, tag: str | int | None) -> None:
+    if _NUMBERS.get(tag) != number:
+        raise OtherVersion(f"this release knows no {tag!r} of version {number}")

@@ -10,7 +10,7 @@ from hushgrid.protocol.messages.passes import Announce
 from hushgrid.protocol.messages.totals import Folds
 
 
-class AskStanding(ToAuditor, frozen=True):
+class AskStanding(ToAuditor, frozen=True, tag="AskStanding"):
     """Begins an interval, or asks how far it has come."""
 
 
@@ -20,7 +20,7 @@ class OpenedPrice(msgspec.Struct, frozen=True, array_like=True):
     exact: bool
 
 
-class AuditStanding(BaseMessage, frozen=True):
+class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     nonce: int
     token: Short
     openings: Annotated[list[OpenedPrice], msgspec.Meta(max_length=64)] = []
@@ -29,13 +29,13 @@ class AuditStanding(BaseMessage, frozen=True):
     """Of any set that it has opened in the interval. The homes among them may be in no later one."""
 
 
-class AskCanarySeals(ToAuditor, frozen=True):
+class AskCanarySeals(ToAuditor, frozen=True, tag="AskCanarySeals"):
     """For the cells' certificates, as a pass begins. The sealed canary hides nothing, so this is free."""
 
     announce: Announce
 
 
-class CanarySeals(BaseMessage, frozen=True):
+class CanarySeals(BaseMessage, frozen=True, tag="CanarySeals"):
     nonce: int
     each: ByAgent
     """int64 by agent."""
@@ -49,7 +49,7 @@ class CanarySeals(BaseMessage, frozen=True):
     """The seed of those with which receipts are folded. No host may see it."""
 
 
-class AskOpening(ToAuditor, frozen=True):
+class AskOpening(ToAuditor, frozen=True, tag="AskOpening"):
     announce: Announce
     participants: ByAgent
     column: Count
@@ -59,7 +59,7 @@ class AskOpening(ToAuditor, frozen=True):
     """The pass is not opened for the first time if these fail, since its set could then never change."""
 
 
-class Opening(BaseMessage, frozen=True):
+class Opening(BaseMessage, frozen=True, tag="Opening"):
     nonce: int
     total: Int64
     """Of the participants' seals on that column, with any blur."""
@@ -67,24 +67,24 @@ class Opening(BaseMessage, frozen=True):
     """Of their seals on the sealed canary. It shows that the same keys were used."""
 
 
-class AskFalseReceipts(ToAuditor, frozen=True):
+class AskFalseReceipts(ToAuditor, frozen=True, tag="AskFalseReceipts"):
     announce: Announce
     folds: Annotated[list[Folds], msgspec.Meta(max_length=1 << 20)]
     """By host, from each cell."""
 
 
-class FalseReceipts(BaseMessage, frozen=True):
+class FalseReceipts(BaseMessage, frozen=True, tag="FalseReceipts"):
     nonce: int
     hosts: Hosts
 
 
-class AskGeneratorSeals(ToAuditor, frozen=True):
+class AskGeneratorSeals(ToAuditor, frozen=True, tag="AskGeneratorSeals"):
     announce: Announce
     participants: ByAgent
     columns: tuple[Count, Count]
 
 
-class GeneratorSeals(BaseMessage, frozen=True):
+class GeneratorSeals(BaseMessage, frozen=True, tag="GeneratorSeals"):
     nonce: int
     each: ByAgent
     """int64: two for each generator among the participants."""

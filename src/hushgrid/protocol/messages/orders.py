@@ -14,8 +14,9 @@ from hushgrid.protocol.messages.fields import (
     RecordBody,
     Records,
     Seconds,
+    Word,
 )
-from hushgrid.protocol.messages.outer import Contradiction, HelloSummary
+from hushgrid.protocol.messages.outer import HelloSummary
 from hushgrid.protocol.messages.passes import (
     CellRatios,
     Ratio,
@@ -35,7 +36,7 @@ from hushgrid.protocol.messages.totals import (
 HEADS_LISTED = 4
 
 
-class Deliver(BaseMessage, frozen=True):
+class Deliver(BaseMessage, frozen=True, tag="Deliver"):
     """Committed records, in order."""
 
     records: Records
@@ -49,19 +50,19 @@ class Deliver(BaseMessage, frozen=True):
     """From this interval up to these records, the ledger's can't be read, or hosts could not verify them."""
 
 
-class Delivered(BaseMessage, frozen=True):
+class Delivered(BaseMessage, frozen=True, tag="Delivered"):
     acted_at: Seconds
     """The market's time, when the last host said that it had acted."""
 
 
-class TraceChain(BaseMessage, frozen=True):
+class TraceChain(BaseMessage, frozen=True, tag="TraceChain"):
     """Asks for this record, which the ledger has lost, and for those before it."""
 
     interval: Count
     hash: Hash
 
 
-class Traced(BaseMessage, frozen=True):
+class Traced(BaseMessage, frozen=True, tag="Traced"):
     records: Records
     """Whole, and newest first, as far as hosts have shown them."""
 
@@ -82,7 +83,7 @@ class CellSettings(msgspec.Struct, frozen=True, array_like=True):
     max_passes: int
 
 
-class Orders(BaseMessage, frozen=True):
+class Orders(BaseMessage, frozen=True, tag="Orders"):
     """All that the leader now wants of a concentrator. It is sent again and again, and needs no history."""
 
     term: int
@@ -142,9 +143,9 @@ PROVEN: tuple[Complaint, ...] = ("spoiled_the_total", "false_power")
 class HostHealth(msgspec.Struct, frozen=True):
     host: int
     agents: int
-    state: Literal["up", "slow", "gone"]
-    """Slow: connected, but dropped from the latest interval. Gone: not connected."""
-    complaint: Complaint | None = None
+    state: Word
+    """It is "up", "slow" (connected, but dropped from the latest interval) or "gone" (not connected)."""
+    complaint: Word | None = None
     """From the latest interval."""
     damaged: int = 0
     """Files of its journal that it has set aside in the last day."""
@@ -157,8 +158,20 @@ class PriceChecks(msgspec.Struct, frozen=True):
     agreeing: int = 0
     differing: int = 0
     unknown: int = 0
-    holding: dict[int, Contradiction] = {}
+    holding: dict[int, Word] = {}
     """Hosts whose devices hold because the record contradicts itself, and how it does."""
+
+
+class Releases(msgspec.Struct, frozen=True):
+    """How many of a cell's connected hosts run each release, by their hellos."""
+
+    hosts: Annotated[dict[Word, Count], msgspec.Meta(max_length=64)] = {}
+    speakers: Annotated[dict[Count, Count], msgspec.Meta(max_length=64)] = {}
+    """By protocol. A host may speak several."""
+    protocol: Count | None = None
+    """That of the cell's next pass."""
+    sitting_out: Count = 0
+    """They don't speak it, or the server that runs the cell doesn't."""
 
 
 class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
@@ -173,6 +186,7 @@ class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
     next_interval: Count
     acted: ByAgent
     """int32: the agents that have said that they moved to a fresh setpoint on the record before that."""
+    releases: Releases = Releases()
 
 
 class Witnesses(msgspec.Struct, frozen=True, array_like=True):
@@ -217,7 +231,7 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     """For how long it has waited for a word from any of its hosts."""
 
 
-class CellStates(BaseMessage, frozen=True):
+class CellStates(BaseMessage, frozen=True, tag="CellStates"):
     """From a concentrator: a few times a second, and at once when a cell has a reply."""
 
     spell: int

@@ -1,4 +1,9 @@
-"""Between a host and its cell, outside any pass: greetings, the directory, records and the signed head."""
+"""Between a host and its cell, outside any pass: greetings, the directory, records and the signed head.
+
+These messages are frozen, so that nodes of any two releases can exchange them. A message only gains fields,
+at its end and with defaults, and a reader skips the fields and kinds that it does not know. No field has a
+closed list of words, or is a `memoryview`, which would keep skipped bytes in memory.
+"""
 
 from collections.abc import Iterable
 from typing import Annotated, Literal
@@ -14,6 +19,7 @@ from hushgrid.protocol.messages.fields import (
     Seconds,
     SetpointsCopy,
     Short,
+    Word,
 )
 
 MAX_PASSES = 1000
@@ -23,6 +29,7 @@ RECORDS_AT_ONCE = 64
 Contradiction = Literal[
     "off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums", "wrong_generator"
 ]
+"""Those that this release finds. On the wire, any `Word` is one."""
 
 
 class PriceCheck(msgspec.Struct, frozen=True, array_like=True):
@@ -34,7 +41,7 @@ class PriceCheck(msgspec.Struct, frozen=True, array_like=True):
     unknown: Count
 
 
-class Acted(BaseMessage, frozen=True):
+class Acted(BaseMessage, frozen=True, tag="Acted"):
     """Where a host stands. It answers each `Commit` and `NewDirectory` with this, once it is dealt with."""
 
     life: int
@@ -52,7 +59,7 @@ class Acted(BaseMessage, frozen=True):
     """int32: its agents, retired ones too, that did not move to a fresh setpoint on the newest record."""
     damaged: Count
     """How many files of its journal it has lately had to set aside."""
-    contradiction: Contradiction | None
+    contradiction: Word | None
     """Why its devices hold, although the newest record is fresh and counts them in."""
     price_check: PriceCheck | None
     """Of the record before the newest. If the newest raises an alarm, another `Acted` brings that at once."""
@@ -64,7 +71,7 @@ class Acted(BaseMessage, frozen=True):
     """Its newest setpoints, which only it can read: see `device.setpoints_copy`."""
 
 
-class Summon(BaseMessage, frozen=True):
+class Summon(BaseMessage, frozen=True, tag="Summon"):
     """A leader asks a host where it stands."""
 
     next_interval: Count
@@ -85,13 +92,16 @@ class HostSignature(msgspec.Struct, frozen=True, array_like=True):
     certificate: Annotated[bytes, msgspec.Meta(max_length=2048)]
 
 
-class Hello(BaseMessage, frozen=True):
+class Hello(BaseMessage, frozen=True, tag="Hello"):
     nonce: int
     """The summons' own."""
     standing: Acted
     head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
     records: Records
     """Newest first: those asked for, or else its newest alone, if the ledger lacks that."""
+    release: Word
+    protocols: Annotated[tuple[Count, ...], msgspec.Meta(max_length=8)]
+    """Of the passes that it can join. While its cell speaks another, it sits out."""
     pass_interval: Count
     pass_number: Annotated[int, msgspec.Meta(ge=0, le=MAX_PASSES)]
     """The newest pass that the host has seen, or zero."""
@@ -108,11 +118,11 @@ class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
     signed: HostSignature | None = None
 
 
-class NewDirectory(BaseMessage, frozen=True):
+class NewDirectory(BaseMessage, frozen=True, tag="NewDirectory"):
     signed: ByAgent
 
 
-class Commit(BaseMessage, frozen=True):
+class Commit(BaseMessage, frozen=True, tag="Commit"):
     """Committed records, in order. With none, it only tells the time and asks for an `Acted`."""
 
     records: Records
@@ -130,7 +140,7 @@ class Commit(BaseMessage, frozen=True):
     """The host's that this answers. So it was sent after that jump, and two clocks agree on its time."""
 
 
-class Ping(BaseMessage, frozen=True):
+class Ping(BaseMessage, frozen=True, tag="Ping"):
     """Any coordinator may send one at any time. A host or an auditor sends it back."""
 
 
@@ -140,17 +150,21 @@ class ToAuditor(BaseMessage, frozen=True):
     interval: Count
 
 
-class AskHead(ToAuditor, frozen=True):
+class AskHead(ToAuditor, frozen=True, tag="AskHead"):
     """From a host that must know whether its journal is an old copy. See `cell.head_relay` for its way."""
 
 
-class SignedHead(BaseMessage, frozen=True):
+class SignedHead(BaseMessage, frozen=True, tag="SignedHead"):
     nonce: int
     next_interval: Count
     hash: Hash | None
     at: Seconds
     """The auditor's time."""
     signature: Short = b""
+
+
+OuterFromHosts = Hello | Acted | Ping | NewDirectory | AskHead
+OuterMessage = OuterFromHosts | Summon | Commit | SignedHead
 
 
 def one_batch(bodies: Iterable[bytes]) -> list[bytes]:

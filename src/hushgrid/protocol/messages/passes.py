@@ -45,7 +45,7 @@ Source = Literal["tree", "gossip", "sum"]
 """What gave a total: one device's ratio, or the leader's sum of the devices' masked values."""
 
 
-class Announce(BaseMessage, frozen=True, dict=True):
+class Announce(BaseMessage, frozen=True, dict=True, tag="Announce"):
     """Opens a pass. The first of an interval closes its gate."""
 
     interval: Count
@@ -114,18 +114,20 @@ class Announce(BaseMessage, frozen=True, dict=True):
         return "gossip" if self.fanout else "tree"
 
 
-class InPass(BaseMessage, frozen=True):
+class InPass(BaseMessage, frozen=True, forbid_unknown_fields=True):
+    """A field too many is refused: an array keeps its whole frame in memory, and nothing would count it."""
+
     pass_id: int
 
 
 RefusalReason = Literal[
     "replayed_announcement", "not_caught_up", "other_directory", "impossible_announcement",
     "too_many_passes", "too_few_homes", "second_token", "gate_not_closed", "missed_the_gate", "no_seal_key",
-    "no_bids", "other_outlook", "journal_failed", "left_the_pass", "still_saving",
+    "no_bids", "other_outlook", "journal_failed", "left_the_pass", "still_saving", "other_protocol",
 ]  # fmt: skip
 
 
-class Refusal(InPass, frozen=True):
+class Refusal(InPass, frozen=True, tag="Refusal"):
     reason: RefusalReason
     pass_number: Count
 
@@ -133,7 +135,7 @@ class Refusal(InPass, frozen=True):
 SharesKind = Literal["secret", "masked_input", "open"]
 
 
-class Shares(InPass, frozen=True):
+class Shares(InPass, frozen=True, tag="Shares"):
     """One round's messages from the agents of one host to their neighbours on another."""
 
     round: Round
@@ -163,19 +165,19 @@ class SignedRatio(msgspec.Struct, frozen=True, array_like=True):
     """Of the reader's host."""
 
 
-class Ratio(InPass, frozen=True):
+class Ratio(InPass, frozen=True, tag="Ratio"):
     """In a tree: the reader's ratio, on its way from host to host."""
 
     ratio: SignedRatio
 
 
-class CellRatios(InPass, frozen=True):
+class CellRatios(InPass, frozen=True, tag="CellRatios"):
     """To the fleet's reader: what each cell's own reader has signed, by that one's host."""
 
     ratios: Annotated[dict[Count, SignedRatio], msgspec.Meta(max_length=1 << 14)]
 
 
-class Present(InPass, frozen=True):
+class Present(InPass, frozen=True, tag="Present"):
     alive: memoryview
     """bool by agent."""
     heard: memoryview
@@ -184,7 +186,7 @@ class Present(InPass, frozen=True):
     turn = 0
 
 
-class RollCall(InPass, frozen=True):
+class RollCall(InPass, frozen=True, tag="RollCall"):
     """One host's part of the roll call."""
 
     homes: Count
@@ -203,7 +205,7 @@ class RollCall(InPass, frozen=True):
     turn = 3
 
 
-class CommitmentRequest(InPass, frozen=True):
+class CommitmentRequest(InPass, frozen=True, tag="CommitmentRequest"):
     """An inspection begins. Its edges count as in this roll call, which is sent again once it is over."""
 
     roll: RollCall
@@ -214,7 +216,7 @@ class CommitmentRequest(InPass, frozen=True):
     turn = 1
 
 
-class CommitmentReply(InPass, frozen=True):
+class CommitmentReply(InPass, frozen=True, tag="CommitmentReply"):
     inputs: memoryview
     """Each agent's masked input and its receipt, encrypted."""
     to_rows: ByAgent
@@ -227,13 +229,13 @@ class CommitmentReply(InPass, frozen=True):
     turn = 1
 
 
-class ProofRequest(InPass, frozen=True):
+class ProofRequest(InPass, frozen=True, tag="ProofRequest"):
     seed: Short
 
     turn = 2
 
 
-class ProofReply(InPass, frozen=True):
+class ProofReply(InPass, frozen=True, tag="ProofReply"):
     """About the counted edges that have a prover at either end. Only a prover gives the last two."""
 
     heard: memoryview
@@ -246,7 +248,7 @@ class ProofReply(InPass, frozen=True):
     turn = 2
 
 
-class Report(InPass, frozen=True):
+class Report(InPass, frozen=True, tag="Report"):
     """The open rounds are over, and the running sums are closed."""
 
     alive: memoryview
@@ -277,7 +279,7 @@ class _InSteps(InPass, frozen=True):
         return RollCall.turn + self.step
 
 
-class RecoveryRequest(_InSteps, frozen=True):
+class RecoveryRequest(_InSteps, frozen=True, tag="RecoveryRequest"):
     evicted: memoryview
     """int32: this host's neighbours that are evicted."""
     wanted: Arrays
@@ -286,7 +288,7 @@ class RecoveryRequest(_InSteps, frozen=True):
     """For `consensus.receipts`, under this host's seal."""
 
 
-class RecoveryReply(_InSteps, frozen=True):
+class RecoveryReply(_InSteps, frozen=True, tag="RecoveryReply"):
     given: Arrays
     """bool for each thing wanted."""
     rows: Arrays
@@ -299,7 +301,7 @@ class RecoveryReply(_InSteps, frozen=True):
     """In an inspection, likewise: the key of its commitment, if the fact has one."""
 
 
-class RepairRequest(_InSteps, frozen=True):
+class RepairRequest(_InSteps, frozen=True, tag="RepairRequest"):
     """The certificate has failed. Asks for these agents' masked inputs, as if only these edges counted."""
 
     present: memoryview
@@ -310,7 +312,7 @@ class RepairRequest(_InSteps, frozen=True):
     key: Int64 | None = None
 
 
-class RepairReply(_InSteps, frozen=True):
+class RepairReply(_InSteps, frozen=True, tag="RepairReply"):
     alive: memoryview
     """bool by agent."""
     masked_inputs: memoryview
@@ -326,7 +328,7 @@ class RepairReply(_InSteps, frozen=True):
     """Of its commitments to those."""
 
 
-class Hurry(BaseMessage, frozen=True):
+class Hurry(BaseMessage, frozen=True, tag="Hurry"):
     """A request again, to a host that is late. It means: reply now, with what you have."""
 
     request: Announce | CommitmentRequest | ProofRequest | RollCall | RecoveryRequest | RepairRequest
@@ -334,6 +336,9 @@ class Hurry(BaseMessage, frozen=True):
 
 Request = Announce | CommitmentRequest | ProofRequest | RollCall | RecoveryRequest | RepairRequest
 Reply = Present | CommitmentReply | ProofReply | Report | RecoveryReply | RepairReply
+PassFromHosts = Reply | Refusal | Shares | Ratio
+PassMessage = PassFromHosts | Request | Hurry | CellRatios
+"""The kinds whose frames carry the pass's protocol. A new kind is named in one of these two lines."""
 REPLIES: dict[type[Request], type[Reply]] = {
     Announce: Present,
     CommitmentRequest: CommitmentReply,

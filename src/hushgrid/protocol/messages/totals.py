@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from hushgrid.consensus.certificate import Totals
-from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, Count, Hosts, Int64, Seconds, Short
+from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, Count, Hosts, Int64, Seconds, Short, Word
 from hushgrid.protocol.messages.passes import Announce, SignedRatio
 
 
@@ -22,20 +22,20 @@ class CellGate(msgspec.Struct, frozen=True, array_like=True):
     """By the operator's order, and by their numbers in the whole fleet."""
 
 
-class AwaitHosts(BaseMessage, frozen=True):
+class AwaitHosts(BaseMessage, frozen=True, tag="AwaitHosts"):
     """The gate is due. Wait for hosts that are a moment from being ready."""
 
     inherited: bool
 
 
-class Begun(BaseMessage, frozen=True):
+class Begun(BaseMessage, frozen=True, tag="Begun"):
     """What the hosts say that an earlier leader had done of the interval."""
 
     passes: Count
     gate_closed_at: Seconds | None
 
 
-class Muster(BaseMessage, frozen=True):
+class Muster(BaseMessage, frozen=True, tag="Muster"):
     """Ends any pass, and asks who could be in the next."""
 
     gate: CellGate
@@ -47,7 +47,7 @@ class Muster(BaseMessage, frozen=True):
     """A bit by agent: the homes that were left out of a set that the auditor has opened in this interval."""
 
 
-class Mustered(BaseMessage, frozen=True):
+class Mustered(BaseMessage, frozen=True, tag="Mustered"):
     hosts: Count
     agents: Count
     homes: Count
@@ -58,7 +58,7 @@ class Mustered(BaseMessage, frozen=True):
     """Its best host for adding up the cells' ratios."""
 
 
-class Sum(BaseMessage, frozen=True):
+class Sum(BaseMessage, frozen=True, tag="Sum"):
     """Run a pass. It comes again when the auditor has given the seals."""
 
     announce: Announce
@@ -129,10 +129,11 @@ CellFailure = Literal[
 ]  # fmt: skip
 
 
-class Summed(BaseMessage, frozen=True):
+class Summed(BaseMessage, frozen=True, tag="Summed"):
     """The counts are of agents."""
 
-    result: CellTotal | CellFailure
+    result: CellTotal | Word
+    """The word is a `CellFailure`, unless the concentrator is of a later release."""
     newest_pass: Count = 0
     """That any host says it has joined."""
     rounds: Count = 0
@@ -146,19 +147,19 @@ class Summed(BaseMessage, frozen=True):
     waits_s: list[tuple[str, float, float]] = []
 
 
-class FoldByHost(BaseMessage, frozen=True):
+class FoldByHost(BaseMessage, frozen=True, tag="FoldByHost"):
     """The receipts for the cells' totals have failed, so the auditor is to check each host's."""
 
     pass_id: int
     weights: Short
 
 
-class Folded(BaseMessage, frozen=True):
+class Folded(BaseMessage, frozen=True, tag="Folded"):
     folds: Annotated[list[Folds], msgspec.Meta(max_length=2)]
     """For the correction, and for the rest of the total. None if the cell no longer has that pass."""
 
 
-class SumWithout(BaseMessage, frozen=True):
+class SumWithout(BaseMessage, frozen=True, tag="SumWithout"):
     """Sum the same pass again, without the rows of these hosts. Their receipts are false."""
 
     pass_id: int

@@ -238,7 +238,7 @@ class _Home:
         household = self._household.status()
         clock = self.host.device.clock
         clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
-        bid_problem = self._household.bid_problem or self.host.outlook_problem
+        bid_problem = self.host.protocol_problem or self._household.bid_problem or self.host.outlook_problem
         return msgspec.structs.replace(
             self._status,
             household=household,

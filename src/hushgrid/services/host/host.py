@@ -11,6 +11,7 @@ from hushgrid.protocol.device.device import Device
 from hushgrid.protocol.device.steering import Offering
 from hushgrid.protocol.messages import Contradiction
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.releases import protocol_problem
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
@@ -41,6 +42,8 @@ class Host(Driver):
     ) -> None:
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
+        self.protocol_problem: str | None = None
+        """Why it sits out, if its release does not speak the protocol of its cell's pass."""
         self._entries = entries = Entries(journal, world)
         self._bidding = Bidding(entries, equipment, world, membership, take_outlook)
         last_told = last_told or LastTold()
@@ -73,6 +76,7 @@ class Host(Driver):
 
     def poll(self) -> float:
         wake_in_s = super().poll()
+        self._check_protocol()
         if self._wiring is not self.device.wiring:
             self._wiring = self.device.wiring
             self._prepare_links()
@@ -99,6 +103,12 @@ class Host(Driver):
         if isinstance(job, jobs.FollowRecord):
             self._last_record = job
         super()._start(job)
+
+    def _check_protocol(self) -> None:
+        problem = protocol_problem(self._membership.fleet, self.device.next_interval)
+        if problem and problem != self.protocol_problem:
+            log.warning("this host sits out: %s", problem)
+        self.protocol_problem = problem
 
     def _prepare_links(self) -> None:
         wiring = self._wiring

@@ -1,0 +1,48 @@
+"""Which hosts can take part in their cell's pass, and how many run each release."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from hushgrid.fleet.fleet import PROTOCOL, Fleet
+from hushgrid.protocol.messages import Hello, Releases
+from hushgrid.system.release import RELEASE
+
+SPOKEN = (PROTOCOL,)
+"""The protocols of the passes that this release can run."""
+_MOST_COUNTED = 8  # a host may name any release, and each becomes a label of a metric
+
+
+def can_join(hello: Hello, cell: Fleet, interval: int) -> bool:
+    """Whether that host and this server both speak the protocol of the cell's pass."""
+    protocol = cell.protocols.at(interval)
+    return protocol in hello.protocols and protocol in SPOKEN
+
+
+def protocol_problem(cell: Fleet, interval: int) -> str | None:
+    """Returns why a host of this release sits that interval out, in words for its owner."""
+    if (protocol := cell.protocols.at(interval)) in SPOKEN:
+        return None
+    if protocol > max(SPOKEN):
+        age, advice = "old", "Upgrade hushgrid"
+    else:
+        age, advice = "new", "Go back to the release before, or ask the board to switch the cell"
+    return (
+        f"its software, release {RELEASE}, is too {age} for its cell, which bids by protocol {protocol}. "
+        f"{advice}. Until then it gets the prices, but its devices get no setpoints"
+    )
+
+
+def count_releases(hellos: Collection[Hello], cell: Fleet, interval: int) -> Releases:
+    speakers = Counter(protocol for hello in hellos for protocol in set(hello.protocols))
+    return Releases(
+        hosts=commonest(Counter(hello.release for hello in hellos)),
+        speakers=dict(speakers.most_common(_MOST_COUNTED)),
+        protocol=cell.protocols.at(interval),
+        sitting_out=sum(not can_join(hello, cell, interval) for hello in hellos),
+    )
+
+
+def commonest(hosts: Mapping[str, int]) -> dict[str, int]:
+    """Returns the counts of the commonest releases, and of all the rest together as "other"."""
+    named = Counter(dict(Counter(hosts).most_common(_MOST_COUNTED)))
+    return dict(named + Counter(other=sum(hosts.values()) - named.total()))
