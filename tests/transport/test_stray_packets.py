@@ -1,15 +1,16 @@
-"""What other hosts can make a host say, since a broker's guard charges it for that."""
+"""What others can make a host say, since it is charged for that."""
 
+import time
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
-from hushgrid.fleet.broker_access import subject
+from hushgrid.fleet.broker_access import beacon_subject, subject
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.transport import link_clock
 from hushgrid.transport.session import KNOCK, PART, RESET, WELCOME, Session
-from tests.transport.support import HOST_0, HOST_1, HOST_2
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2
 from tests.transport.test_broker_links import Brokered
 
 HOSTS = 300
@@ -76,3 +77,26 @@ def test_a_host_that_sent_much_in_a_lost_session_is_told_and_let_in_at_once(vict
         victim.hear(peer, STRAY)
     assert RESET + bytes(8) in victim.said
     assert victim.welcomes(peer)
+
+
+@pytest.mark.parametrize("sent_on", [subject("coordinator-0", "host-0"), beacon_subject(0, "coordinator-0")])
+def test_knocks_and_beacons_in_a_coordinators_name_draw_few_answers(victim, sent_on):
+    for _ in range(10_000):
+        victim.links.broker_message(sent_on.encode(), KNOCK)
+        victim.wait(0.001)
+    assert 0 < len(victim.said) < 100
+
+
+def test_two_copies_of_a_coordinator_do_not_make_a_host_flood_them_with_calls(tmp_path):
+    """Each resets the session that the other has made."""
+    with closing(Brokered(tmp_path)) as net:
+        host, original = net.start(HOST_0), net.start(COORDINATOR)
+        net.reaches(host, original)
+        began_at, copy = time.monotonic(), net.start(COORDINATOR)
+        net.until(lambda: host.events.count(("up", COORDINATOR)) > 3)
+        for _ in range(200):
+            net.step()
+        assert host.events.count(("up", COORDINATOR)) < 12 + 3 * (time.monotonic() - began_at)
+        copy.vanish()
+        net.reaches(original, host)
+        net.reaches(host, original)

@@ -242,8 +242,8 @@ class BrokerLinks:
         return peer in self._callers
 
     def has_time_for(self, peer: Peer, kind: bytes) -> bool:
-        """Neighbours are few. The others share a limit, or enough of them would add up to a flood."""
-        if peer in self._prepared or peer in self._callers:
+        """Neighbours and servers are few. The others share a limit, or they could add up to a flood."""
+        if peer.runs_cells or peer in self._prepared or peer in self._callers:
             return True
         hosts = _STRANGERS + self.membership.fleet.size_of(self.me.number)
         return self._strangers.allows(kind, self.now(), hosts)
@@ -337,9 +337,7 @@ class BrokerLinks:
         if not self.leads():
             self.trial.heard_beacon(subject, payload)
         if self.me.role == "host" and (contact := self._sender(subject)):
-            if self.trial.sender_is_new:  # it may be on an old directory, and so not knock at this host
-                contact.show_life()
-            contact.call_back()
+            contact.hear_beacon(sender_is_new=self.trial.sender_is_new)
 
     def _tick_soon(self) -> None:
         if self._resting and self._client.up:

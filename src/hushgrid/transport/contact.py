@@ -11,8 +11,9 @@ peer dies, or starts again with no sessions, and a session that is idle costs no
   gives it up;
 - a host calls whoever knocks at it or sends its cell's beacon, which may be any concentrator.
 
-A broker's guard charges a host for its answers too. So a host heeds only a few packets a second from another,
-besides the parts of their sessions. Whoever is not heeded says it again, as if it had been lost.
+A host is charged for its answers too, by their receiver and by the broker's guard. So it heeds only a few
+packets a second from any peer, besides the parts of their sessions, and no reset or knock can make it flood.
+Whoever is not heeded says it again, as if it had been lost.
 """
 
 import math
@@ -42,7 +43,7 @@ _MOST_LATER_S = 60.0
 _UNPREPARED_IDLE_S = 2.0  # such a neighbour would not knock after a restart ...
 _UNPREPARED_HOME_IDLE_S = 60.0  # ... but with one home that costs one edge, and is cheaper than handshakes
 _STRAY_PACKET_S = 1e-4  # as CPU time, so that a stream of them gets its sender cut off
-_HEEDED_A_SECOND = 5  # of a host's stray packets. Each draws two answers at most
+_HEEDED_A_SECOND = 5  # of a peer's stray packets. Each draws two answers at most
 _HEEDED_AT_ONCE_S = 4.0  # of that rate
 
 
@@ -165,19 +166,22 @@ class Contact:
             if session:
                 self.end(session, tell=False)
         elif kind == KNOCK:
-            self.show_life()
-            self.call_back()
+            self._show_life()
+            self._call_back()
         else:
             raise Rejected("other_version")
 
-    def call_back(self) -> None:
-        if not self._repeat_hello() and self.peer.runs_cells:
-            self._call()
+    def hear_beacon(self, *, sender_is_new: bool) -> None:
+        if not self._heeds(KNOCK):
+            return
+        if sender_is_new:  # it may be on an old directory, and so not knock at this host
+            self._show_life()
+        self._call_back()
 
     def speak_first(self) -> None:
         """This node has just connected to a broker."""
         self._retry_s = _FIRST_RETRY_S
-        self.show_life()
+        self._show_life()
         if self.answered and self._own.expects_a_call(self.peer):
             self._say(KNOCK)  # it may have started again meanwhile, and called in vain
         self.retry()
@@ -246,7 +250,7 @@ class Contact:
 
     def _heeds(self, kind: bytes) -> bool:
         own = self._own
-        if self.peer.role != own.me.role:
+        if own.me.role != "host":
             return True
         return self._strays.allows(kind, own.now()) and own.has_time_for(self.peer, kind)
 
@@ -325,7 +329,11 @@ class Contact:
             self._say(self.called.greeting)
         return self.called
 
-    def show_life(self) -> None:
+    def _call_back(self) -> None:
+        if not self._repeat_hello() and self.peer.runs_cells:
+            self._call()
+
+    def _show_life(self) -> None:
         """With an empty frame. A peer that has lost the session will say so."""
         if self.called and self.called.credential and not self.called.queued_bytes:
             self._own.outbox.send(self._subject, self.called, b"")
