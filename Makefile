@@ -8,7 +8,7 @@ LINGER_S ?= 10
 
 .PHONY: install lint ocpp-peer test wheel-test demo bench bench-all pin
 
-NATIVE := src/hushgrid/consensus/_rows.c $(wildcard src/hushgrid/proof/native/*)
+NATIVE := $(wildcard src/hushgrid/proof/native/*)
 
 install: $(VENV)/installed
 

@@ -1,42 +1,53 @@
-"""How many counted edges hide a device. Both it and the leader work that out from the directory alone.
+"""How many counted edges hide a home. Both its host and its cell work that out from the directory alone.
 
-A home needs two. Generators are no cover, since they may well be the operator's: it also needs two edges to
-homes, or fewer where the usual graph gives it too few to count on. In the recovery it must keep one.
-A generator needs none, since it hands in its own row under its seal alone.
+A home needs two edges, or one where the usual graph gives it under four. It must keep one of them secret to
+the end. A host with only generators is no cover, since it may well be the operator's. It counts only where
+the usual graph gives a home nothing better, or in a small fleet whose rules let a total hold one home alone.
+Homes that share a host cover each other. A generator needs no cover: its row has its seal alone.
 """
+
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.wiring import Graph
+from hushgrid.fleet.wiring import host_edges
 from hushgrid.market.units import Flags, Index, Ints
 
 _EDGES = 2
-_HOME_EDGES_TO_COUNT_ON_ONE = 3
+_USUAL_EDGES_FOR_ONE = 3
 _FEW_HOMES = 100
 
 
-def home_edges_needed(fleet: Fleet, generator: Flags, usual_home_edges: Ints) -> Ints:
-    """For some agents. None in a small fleet whose rules let a total hold one home alone."""
-    needed: Ints = np.minimum(_EDGES, usual_home_edges // _HOME_EDGES_TO_COUNT_ON_ONE) * ~generator
-    return needed * (fleet.fewest_homes > 1 or fleet.part is not None or fleet.homes.sum() >= _FEW_HOMES)
+class Cover:
+    def __init__(self, fleet: Fleet) -> None:
+        usual = host_edges(fleet)
+        is_lenient = fleet.fewest_homes <= 1 and fleet.part is None and fleet.home_count < _FEW_HOMES
+        self._has_homes = (fleet.host_homes > 0) | is_lenient
+        self._takes_any = np.zeros(fleet.hosts, np.bool_)
+        self._takes_any = self.count(usual.src, usual.dst) == 0
+        self._needed = np.minimum(_EDGES, -(-self.count(usual.src, usual.dst) // _USUAL_EDGES_FOR_ONE))
+
+    def hides(self, host: Index | int, neighbour: Index | int) -> Flags:
+        """Returns whether an edge between the two hides the host."""
+        hides: Flags = self._has_homes[neighbour] | self._takes_any[host]
+        return hides
+
+    def count(self, src: Index, dst: Index) -> Ints:
+        """Returns, by host, how many of these edges hide it."""
+        ends = np.concatenate([src[self.hides(src, dst)], dst[self.hides(dst, src)]])
+        return np.bincount(ends, minlength=len(self._has_homes))
+
+    def needed(self, homes: Ints | int, host: int | slice = slice(None)) -> Ints:
+        """Returns how many edges must hide a host that has so many homes in the pass."""
+        needed: Ints = self._needed[host] * (homes == 1)
+        return needed
 
 
-def gives_cover(to_home: Flags, needed: Ints) -> Flags:
-    """By edge, given what its own end needs: whether it may be the last that is not shown."""
-    gives: Flags = to_home | (needed == 0)
-    return gives
+_covers: WeakKeyDictionary[Fleet, Cover] = WeakKeyDictionary()
 
 
-def stripped(graph: Graph, agents: Index, needed: Ints, kept: Flags) -> int:
-    """How many of these agents have no cover among the edges `kept`."""
-    leaving, entering = (side.of_all(agents) for side in (graph.out_of, graph.into))
-    near = np.concatenate([graph.src[leaving], graph.dst[entering]])
-    far = np.concatenate([graph.dst[leaving], graph.src[entering]])
-    hides = kept[np.concatenate([leaving, entering])] & gives_cover(~graph.fleet.generator[far], needed[near])
-    return len(np.setdiff1d(agents[~graph.fleet.generator[agents]], near[hides]))
-
-
-def covered(fleet: Fleet, generator: Flags, edges: Ints, home_edges: Ints, needed: Ints) -> Flags:
-    """A fleet of one can't be hidden: its total is public."""
-    return generator | ((edges >= _EDGES) & (home_edges >= needed)) | (int(fleet.host_sizes.sum()) == 1)
+def cover_in(fleet: Fleet) -> Cover:
+    if fleet not in _covers:
+        _covers[fleet] = Cover(fleet)
+    return _covers[fleet]

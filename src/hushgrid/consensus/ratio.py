@@ -1,63 +1,67 @@
-"""From a device's own ratio to the fleet's totals, with no help but the record's public terms.
+"""From the ratio that a device holds to the fleet's totals, with no help but the record's public terms.
 
-    total = mass / weight x (weight in play) + correction - seals
+    total = mass / weight x participants - seals
 
-A device needs only the two columns that bracket the price, the canaries and the weight. Its ratio is sealed,
-and says nothing until the record's terms take the seals off. They hold each canary's correction less its true
-total, so a device's canaries come out as their own error. That bounds the error of its two totals, just as
-the certificate does for the coordinator's. The auditor checks the terms, by their `receipts`.
+The mass is sealed, and says nothing until the terms take the seals off. The auditor signs them. A term is the
+set's seal at one of the record's two prices, cut to the 64 bits that a total can fill.
 """
 
-from typing import NamedTuple
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Self
 
-import numpy as np
+from hushgrid.proof import UNITS_PER_KW, Row
+from hushgrid.system.errors import Rejected
 
-from hushgrid.consensus.certificate import BOUND_FACTORS, Columns
-from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Ints
+TOLERANCE_KW = 1e-5
+"""A ratio has converged once it gives the total to within this."""
 
-_WRAP = 2.0**64
-_FLOAT_ERROR = 2.0**-50
-_MOST_HIDDEN_ERROR = 2.0**34  # far above any of gossip's that is of use, and far below one seal
-
-
-class OwnTotals(NamedTuple):
-    """A row for each device."""
-
-    at_prices_kw: Floats
-    """At the lower price and at the higher."""
-    bound_kw: Floats
-    """Infinite if it holds no weight."""
-    are_of_the_set: Flags
-    """Whether its hidden canary shows that the ratio and the correction hold each participant once."""
+_BITS_CUT = 32
+_TERM_UNIT_KW = (1 << _BITS_CUT) / UNITS_PER_KW
+_HALF = 1 << 63
 
 
-def bracketing(columns: Columns, probes: Floats, price_lo: float, price_hi: float) -> list[int] | None:
-    """The columns that a device needs. None if the prices are not on the ladder."""
-    found = [np.flatnonzero(probes == price) for price in (price_lo, price_hi)]
-    if not all(map(len, found)):
-        return None
-    return [
-        int(found[0][0]),
-        int(found[1][0]),
-        *range(columns.hidden, columns.checksum),
-        columns.open - 1,
-    ]
+class Mass(NamedTuple):
+    low: int
+    high: int
+    """At the record's two prices, in the proof's units."""
+    weight: int
+
+    @classmethod
+    def of(cls, row: Row, columns: Sequence[int], weight: int) -> Self:
+        return cls(row.cell(columns[0]), row.cell(columns[1]), weight)
+
+    @classmethod
+    def sum(cls, added: Iterable["Mass"], less: Iterable["Mass"] = ()) -> Self:
+        every = [(0, 0, 0), *added, *((-low, -high, -weight) for low, high, weight in less)]
+        return cls(*map(sum, zip(*every, strict=True)))
+
+    @classmethod
+    def read(cls, data: bytes) -> Self:
+        size, spare = divmod(len(data), 3)
+        if spare:
+            raise Rejected("malformed_mass")
+        return cls(*(int.from_bytes(data[size * at : size * (at + 1)], signed=True) for at in range(3)))
+
+    def to_bytes(self) -> bytes:
+        size = max(number.bit_length() for number in self) // 8 + 1
+        return b"".join([number.to_bytes(size, signed=True) for number in self])
+
+    def scaled_to(self, weight: int) -> "Mass":
+        """Returns the mass that has the same ratio, and this weight."""
+        own = max(1, self.weight)
+        return Mass(self.low * weight // own, self.high * weight // own, weight)
 
 
-def own_totals(ratios: Ints, terms: list[int]) -> OwnTotals:
-    """`ratios` has the needed columns of each device's mass."""
-    mass, weight = ratios[:, :-1], ratios[:, -1]
-    corrections = np.array(terms[:-1], np.int64)
-    # What the rest of the fleet holds. A tree's reader has all the weight, so that is none, and it is exact.
-    others = (terms[-1] - weight) / np.maximum(weight, 1)
-    elsewhere = mass * others[:, None]
-    wrapped = np.clip(elsewhere - np.rint(elsewhere / _WRAP) * _WRAP, -_WRAP / 2, np.nextafter(_WRAP / 2, 0))
-    totals = (mass + corrections + np.rint(wrapped).astype(np.int64)).astype(np.float64)
-    errors = totals[:, 3:]
-    rounding = np.abs(others) + _FLOAT_ERROR * np.abs(elsewhere).max(axis=1)
-    bound = BOUND_FACTORS[errors.shape[1]] * np.sqrt((errors**2).mean(axis=1)) + rounding
-    return OwnTotals(
-        at_prices_kw=totals[:, :2] / UNITS_PER_KW,
-        bound_kw=np.where(weight > 0, bound / UNITS_PER_KW, np.inf),
-        are_of_the_set=np.abs(totals[:, 2]) <= np.minimum(bound, _MOST_HIDDEN_ERROR),
-    )
+def public_terms(seals: Mass) -> list[int]:
+    """Returns a record's `ratio_terms`. The weight is the number of participants."""
+    return [_wrapped(seals.low >> _BITS_CUT), _wrapped(seals.high >> _BITS_CUT), seals.weight]
+
+
+def own_totals_kw(total: Mass, terms: Sequence[int]) -> tuple[float, float]:
+    """Returns the fleet's totals at the two prices, from a ratio that is scaled to the whole weight."""
+    low, high = (_wrapped((total[at] >> _BITS_CUT) - terms[at]) * _TERM_UNIT_KW for at in (0, 1))
+    return low, high
+
+
+def _wrapped(number: int) -> int:
+    return (number + _HALF) % (2 * _HALF) - _HALF

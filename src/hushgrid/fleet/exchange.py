@@ -35,6 +35,10 @@ class ExchangeKey:
         return _HPKE.decrypt(encrypted, self._private, purpose)
 
 
+def public_half(secret: bytes) -> bytes:
+    return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+
+
 def encrypt_to(public: bytes, data: bytes, purpose: bytes) -> bytes:
     """Raises `ValueError` if `public` is no usable key."""
     return _HPKE.encrypt(data, X25519PublicKey.from_public_bytes(public), purpose)

@@ -4,11 +4,10 @@ The graph is `LAYERS` permutations. In each, the founding agents stand in a ring
 order, and send one host's length ahead: neighbours land on other hosts, host links are few, and uneven
 hosts need no special case. A later cohort is spliced in, and an agent that has left is stepped over, so
 joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the next agents along
-each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts, or crashed
-homes. The list is short, or the operator could choose a home's neighbours by shutting out all in between.
+each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts.
+The list is short, or the operator could choose a home's neighbours by shutting out all in between.
 
-Where the fleet names its own host links, each link gets drawn matchings instead, and only a host that
-is left with no link wires its agents to each other.
+Where the fleet names its own host links, each link gets drawn matchings instead.
 """
 
 import hashlib
@@ -26,8 +25,6 @@ from hushgrid.market.units import Flags, Index, Ints
 LAYERS = 6
 BACKUPS = 7
 
-_KEPT_UP_TO = 20_000  # agents; a larger fleet's edges are too much memory for each of its hosts to keep
-
 
 @dataclass(frozen=True, eq=False)
 class Edges:
@@ -39,44 +36,25 @@ class Edges:
         return Edges(self.src[which], self.dst[which], self.layer[which])
 
 
-_drawn: WeakKeyDictionary[Fleet, dict[tuple[tuple[int, ...], bytes], Edges]] = WeakKeyDictionary()
-"""Hosts that share a process draw them once. For each cell: the usual edges, and the newest with backups."""
 _rings_of: WeakKeyDictionary[Fleet, list[Index]] = WeakKeyDictionary()
-
-
-def draw_edges(fleet: Fleet, standing_in_for: Sequence[int] = (), crashed: bytes = b"") -> Edges:
-    """All edges between active agents. Backup neighbours replace those of the hosts `standing_in_for`.
-
-    They also replace the `crashed`, a bitmap of agents. If the fleet names its own links, those count only
-    where they are all of a host's.
-    """
-    absent = tuple(standing_in_for), crashed
-    usual = (), b""
-    drawn = _drawn.setdefault(fleet, {}) if fleet.agents <= _KEPT_UP_TO else {}
-    if absent not in drawn:
-        for older in drawn.keys() - {usual} if absent != usual else ():
-            del drawn[older]
-        drawn[absent] = _edges(fleet, *absent)
-    return drawn[absent]
 
 
 def to_bitmap(agents: Flags) -> bytes:
     return np.packbits(agents).tobytes().rstrip(b"\0")
 
 
-def from_bitmap(bitmap: bytes, fleet: Fleet) -> Flags:
-    return np.unpackbits(np.frombuffer(bitmap + b"\0", np.uint8), count=fleet.agents).view(np.bool_)
+def from_bitmap(bitmap: bytes, count: int) -> Flags:
+    return np.unpackbits(np.frombuffer(bitmap + b"\0", np.uint8), count=count).view(np.bool_)
 
 
-def _edges(fleet: Fleet, standing_in_for: tuple[int, ...], crashed: bytes) -> Edges:
+def draw_edges(fleet: Fleet, stepped_over: Sequence[int] = ()) -> Edges:
+    """Returns all edges between active agents. Backup neighbours replace those of the hosts stepped over."""
     absent = np.zeros(fleet.hosts, np.bool_)
-    absent[list(standing_in_for)] = True
-    taking_part = fleet.active & ~absent[fleet.host] & ~from_bitmap(crashed, fleet)
+    absent[list(stepped_over)] = True
     if fleet.links is None:
-        parts = list(_ring_edges(fleet, taking_part))
+        parts = list(_ring_edges(fleet, fleet.active & ~absent[fleet.host]))
     else:
-        is_empty = np.bincount(fleet.host[taking_part], minlength=fleet.hosts) == 0
-        parts = list(_imposed_edges(fleet, fleet.links, is_empty))
+        parts = list(_imposed_edges(fleet, fleet.links, absent))
     if not parts:
         return Edges(*np.empty((3, 0), np.int32))
     src, dst = (np.concatenate([part[end] for part in parts]) for end in (0, 1))
@@ -214,12 +192,6 @@ def _imposed_edges(fleet: Fleet, links: Index, absent: Flags) -> Iterator[tuple[
                 order = _shuffle(fleet.seed, f"link {source} {target} {copy}", size)
                 dst = np.resize(receivers, size)
                 yield senders[order % len(senders)], dst, int(drawn[source]) % LAYERS
-    linked = np.bincount(links[~absent[links].any(axis=1)].ravel(), minlength=fleet.hosts)
-    for host in np.flatnonzero(carrying & ~absent & (linked == 0)).tolist():
-        agents = fleet.agents_of(host)
-        for layer in range(LAYERS):
-            order = agents[_shuffle(fleet.seed, f"own {host} {layer}", len(agents))]
-            yield order, np.roll(order, -1), layer
 
 
 def sort_order(keys: Index) -> Ints:

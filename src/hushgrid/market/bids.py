@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, among, dither_kw, to_units
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, among
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
 _FEW_AGENTS = 8  # on a host with no more, one home could be told from the time that the host takes
@@ -151,27 +151,23 @@ class Bids:
         """Each row's power at one price."""
         return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price]), limits).ravel()
 
-    def responses(self, agents: Index, probes: Floats, limits: Limits) -> Ints:
-        """Net power of each of `agents` (ascending) at each of `probes` (ascending), in fixed point.
+    def net_kw(self, probes: Floats, limits: Limits) -> Floats:
+        """Returns the net power of all the rows together, at each of the ascending `probes`.
 
         For many agents it skips the rows that are level over the probes. For a few it works out every row,
         or the time that it takes would show at which prices they respond.
         """
-        local_index = np.searchsorted(agents, self.agent)
-        may_skip = len(agents) > _FEW_AGENTS
+        may_skip = len(np.unique(self.agent)) > _FEW_AGENTS
         below = may_skip & (self.price_hi < min(max(probes[0], limits[0]), limits[1]))
         above = self.price_lo > max(probes[-1], limits[0])
         skipped = may_skip & (below | above | (self.p_max_kw <= self.p_min_kw))
-        level_kw = np.bincount(local_index, np.where(below, self.p_min_kw, self.p_max_kw), len(agents))
-        net_kw = np.tile(level_kw + dither_kw(agents), (len(probes), 1))
+        net_kw = np.full(len(probes), np.where(below, self.p_min_kw, self.p_max_kw).sum())
         moving = np.flatnonzero(~skipped)
         step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
         for first in range(0, len(probes), step):
-            drop_kw = self._drop_kw(moving, probes[first : first + step], limits)
-            cell = np.arange(len(drop_kw))[:, None] * len(agents) + local_index[moving]
-            summed_kw = np.bincount(cell.ravel(), drop_kw.ravel(), len(drop_kw) * len(agents))
-            net_kw[first : first + step] -= summed_kw.reshape(len(drop_kw), len(agents))
-        return to_units(net_kw).T
+            some = slice(first, first + step)
+            net_kw[some] -= self._drop_kw(moving, probes[some], limits).sum(axis=1)
+        return net_kw
 
     def _drop_kw(self, rows: Ints, prices: Floats, limits: Limits) -> Floats:
         """How far below `p_max_kw` each row is, as prices by rows."""

@@ -8,7 +8,6 @@ that bisection could not finish in time (as in the ITP method). The other column
 The grid connection's bid is public, so the line is drawn through the fleet's totals, and its steps are added.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import Literal
 
@@ -49,13 +48,12 @@ class Crossing:
         expected_cell: int,
         kw_a_cell: float,
         bound_kw: float,
-        rounding_kw: float,
         near_cells: int = 0,
         grid: GridBid | None = None,
     ) -> None:
         """Totals are expected to fall by `kw_a_cell`, through zero at `expected_cell`.
 
-        Each is right to `bound_kw`. An imbalance of up to `rounding_kw` may be only rounding.
+        Each is right to `bound_kw`, so a smaller one counts as zero.
         Within `near_cells` of `expected_cell`, the line is followed for longer.
         """
         self.probes = probes
@@ -73,7 +71,6 @@ class Crossing:
         self._expected_cell = expected_cell
         self._kw_a_cell = kw_a_cell
         self._bound_kw = bound_kw
-        self._rounding_kw = rounding_kw
         self._near_cells = near_cells
 
     @property
@@ -107,22 +104,15 @@ class Crossing:
         else:
             self.long = min(self.long, rung)
 
-    def sharpen(self, total_kw: Callable[[float], float]) -> None:
-        """From now on the totals are exact. `total_kw` gives those at the prices that have been opened."""
-        self._bound_kw = 0.0
-        self.level = None
-        for price in self.probes[list(self.totals_kw)].tolist():
-            self.opened(price, total_kw(price))
-
     def finding(self) -> Bracket | Imbalance | None:
         """What the totals opened so far prove. None if that is not an answer. A bracket has the fleet's."""
         floor, cap = self._limits
         if self.level is not None:
-            return self._balanced_at(self.level)
+            return bracket_at(float(self.probes[self.level]), self.totals_kw[self.level], self._limits)
         if self.short >= 0 and self.probes[self.short] > cap:
-            return self._at_the_end(self.short, "shortage")
+            return Imbalance("shortage", self._market_kw(self.short))
         if self.long < len(self.probes) and self.probes[self.long] < floor:
-            return self._at_the_end(self.long, "surplus")
+            return Imbalance("surplus", self._market_kw(self.long))
         if not self.is_bracketed:
             return None
         low, high = self.probes[[self.short, self.long]].tolist()
@@ -133,21 +123,15 @@ class Crossing:
             return None
         return replace(found, total_lo_kw=self.totals_kw[self.short], total_hi_kw=self.totals_kw[self.long])
 
+    def total_kw(self, price: float) -> float | None:
+        """Returns the fleet's, if that price has been opened."""
+        return self.totals_kw.get(int(np.searchsorted(self.probes, price)))
+
     def with_grid_kw(self, price: float, fleet_kw: float) -> float:
         return fleet_kw + float(self._grid_kw[self.cells[np.searchsorted(self.probes, price)]])
 
     def _market_kw(self, rung: int) -> float:
         return self.with_grid_kw(self.probes[rung], self.totals_kw[rung])
-
-    def _at_the_end(self, rung: int, reason: Literal["shortage", "surplus"]) -> Bracket | Imbalance | None:
-        if abs(self._market_kw(rung)) > self._bound_kw + self._rounding_kw:
-            return Imbalance(reason, self._market_kw(rung))
-        return self._balanced_at(rung)
-
-    def _balanced_at(self, rung: int) -> Bracket | None:
-        if self._bound_kw > self._rounding_kw:
-            return None  # the true price may be far off, on a flat curve
-        return bracket_at(float(self.probes[rung]), self.totals_kw[rung], self._limits)
 
     def _likeliest_cell(self) -> float:
         if not self.totals_kw:

@@ -6,7 +6,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.market.units import Floats, Index
 
 
 @dataclass(frozen=True, eq=False)
@@ -16,21 +16,16 @@ class OwnPrices:
     interval: int
     agent: Index
     price: Floats
-    """NaN where no ratio reached it, or none that was good enough to tell."""
-    differs: Flags
-    """Its own totals are not the record's, by more than the error bounds of both."""
+    """NaN where no ratio reached it, or none that bore the record out."""
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
-        interval, agent, price, differs = msgspec.msgpack.decode(data)
-        return cls(
-            interval, np.frombuffer(agent, np.int32), np.frombuffer(price), np.frombuffer(differs, np.bool_)
-        )
+        """An earlier release saved a fourth field."""
+        interval, agent, price, *_ = msgspec.msgpack.decode(data)
+        return cls(interval, np.frombuffer(agent, np.int32), np.frombuffer(price))
 
     def to_bytes(self) -> bytes:
-        return msgspec.msgpack.encode(
-            [self.interval, self.agent.tobytes(), self.price.tobytes(), self.differs.tobytes()]
-        )
+        return msgspec.msgpack.encode([self.interval, self.agent.tobytes(), self.price.tobytes()])
 
     def of(self, agents: Index) -> Floats:
         prices = np.full(len(agents), np.nan)

@@ -43,5 +43,10 @@ def is_on_grid(prices: Floats, limits: Limits) -> bool:
     return bool((grid.take(np.searchsorted(grid, prices), mode="clip") == prices).all())
 
 
+def is_a_ladder(prices: Floats, limits: Limits) -> bool:
+    """Returns whether the prices are on the grid, and strictly ascending."""
+    return is_on_grid(prices, limits) and bool((prices[1:] > prices[:-1]).all())
+
+
 def _hair(price: float) -> float:
     return math.ulp(max(abs(price), 1e-3))

@@ -17,7 +17,7 @@ import numpy as np
 from hushgrid.market.connection import GridBid, curve_kw
 from hushgrid.market.crossing import Crossing, likeliest_cell
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import Floats, Limits, most_rounding_kw
+from hushgrid.market.units import Floats, Limits
 
 _LEAST_BLUR_KW = 400.0
 _BLUR_KW = 12.0  # times the square root of the enrolled homes
@@ -117,19 +117,9 @@ class Search:
         """By cell, with the grid connection's power."""
 
     @property
-    def is_placed(self) -> bool:
-        """Whether the window is more than a guess from the last price."""
-        return self._has_moved or self.window == (0, self._end)
-
-    @property
     def is_proven(self) -> bool:
         """Whether supply surely meets demand inside the window."""
         return not self._unproven_ends()
-
-    @property
-    def may_find_imbalance(self) -> bool:
-        """Only the grid's ends can show a shortage or a surplus."""
-        return self.window.low == 0 or self.window.high == self._end
 
     def next_blurred(self, blurred_left: int) -> float | None:
         """The price to open next. None once the window is proven, or this pass has no more to tell."""
@@ -166,7 +156,7 @@ class Search:
             self._kw_a_cell = (short_kw - long_kw) / (long - short)
             self._likeliest = round(likeliest_cell(short, short_kw, self._kw_a_cell, self._connection_kw))
 
-    def crossing(self, agents: int, dithers_kw: float = 0.0) -> Crossing:
+    def crossing(self) -> Crossing:
         """For opening the window exactly."""
         probes = self._grid[self.window.low : self.window.high + 1]
         return Crossing(
@@ -175,7 +165,6 @@ class Search:
             self._likeliest,
             self._kw_a_cell,
             self._bound_kw,
-            most_rounding_kw(agents, dithers_kw),
             _NEAR_CELLS,
             self._connection,
         )

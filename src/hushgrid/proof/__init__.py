@@ -16,7 +16,7 @@ from hushgrid.proof.keys import key_of
 from hushgrid.proof.masks import edge_key, edge_mask, seal
 from hushgrid.proof.opening import open_columns, opened_values
 from hushgrid.proof.prover import Proved, prove
-from hushgrid.proof.rows import Commitment, Row, commit
+from hushgrid.proof.rows import Commitment, Row, commit, commit_sealed
 from hushgrid.proof.statement import MAX_PROBES, UNITS_PER_KW, Context, Member
 from hushgrid.proof.verifier import Verdict, sum_of_inputs, verify, verify_all
 
@@ -31,6 +31,7 @@ __all__ = [
     "Row",
     "Verdict",
     "commit",
+    "commit_sealed",
     "edge_key",
     "edge_mask",
     "false_rows",

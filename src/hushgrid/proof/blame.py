@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from hushgrid.proof import curve
 from hushgrid.proof.curve import native
-from hushgrid.proof.rows import Commitment, Row, factors_of, generators_of_rows
+from hushgrid.proof.rows import Commitment, Row, factors_of, points_of_rows
 
 WEIGHT_BYTES = 8
 """A batch with a false equation passes once in 2^64."""
@@ -39,7 +39,7 @@ def false_rows(claims: Mapping[Name, tuple[Row, Commitment]]) -> list[Name]:
     if not claims:
         return []
     probes = next(iter(claims.values()))[0].probes
-    generators = b"".join(map(curve.generator, generators_of_rows(probes)))
+    generators = points_of_rows(probes)
     weight_of = {name: secrets.token_bytes(WEIGHT_BYTES) for name in claims}
 
     def residue_of(names: Sequence[Name]) -> bytes:

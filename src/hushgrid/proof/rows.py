@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Self
 
 from hushgrid.proof import curve
@@ -46,6 +47,10 @@ class Row:
     def cells(self) -> list[int]:
         return curve.numbers_in(self.data[:-SCALAR_BYTES], CELL_BYTES, signed=True)
 
+    def cell(self, column: int) -> int:
+        at = CELL_BYTES * column
+        return int.from_bytes(self.data[at : at + CELL_BYTES], "little", signed=True)
+
     def __add__(self, other: "Row") -> "Row":
         return Row.sum(self.probes, (self, other))
 
@@ -86,6 +91,16 @@ class Commitment:
 def commit(row: Row) -> Commitment:
     """Returns Com(row), in constant time. It is `E` for a mask, `K` for a seal, and `S` for a set's seals."""
     return Commitment(native.commit_row(curve.shape(row.probes, 1), row.data))
+
+
+def commit_sealed(row: Row) -> Commitment:
+    """Returns Com(row) for a seal, or for a row under one. It is faster, and not in constant time."""
+    return Commitment(curve.public_sum(points_of_rows(row.probes), factors_of(row.cells(), row.blinding)))
+
+
+@lru_cache(maxsize=8)
+def points_of_rows(probes: int) -> bytes:
+    return b"".join(map(curve.generator, generators_of_rows(probes)))
 
 
 def generators_of_rows(probes: int) -> list[str]:

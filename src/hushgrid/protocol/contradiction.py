@@ -1,11 +1,10 @@
-"""Whether a fresh record agrees with itself and with its pass. The leader asks, and so does each device."""
+"""Whether a fresh record agrees with itself and with its pass. Leader, auditor and devices all ask."""
 
 import math
 
-from hushgrid.consensus.certificate import widest_bound_kw
 from hushgrid.market.bracket import Bracket, bracket_at, bracket_between
 from hushgrid.market.connection import with_grid
-from hushgrid.market.units import UNITS_PER_KW, Limits, balance_tolerance_kw
+from hushgrid.market.units import Limits, balance_tolerance_kw
 from hushgrid.protocol.messages import Announce, Contradiction
 from hushgrid.protocol.record import Record
 
@@ -18,7 +17,7 @@ def contradiction(record: Record, announce: Announce | None, limits: Limits) -> 
     if announce and not (claimed.price_lo in announce.probes and claimed.price_hi in announce.probes):
         return "off_the_ladder"
     due = _bracket_due(with_grid(claimed, record.grid, limits), bound_kw, record.rounding_kw, limits)
-    if due is None or (bound_kw and announce and announce.consensus == "tree"):
+    if due is None:
         return "no_bracket"
     if not math.isclose(claimed.fill, due.fill, abs_tol=1e-12):
         return "wrong_fill"
@@ -30,12 +29,6 @@ def contradiction(record: Record, announce: Announce | None, limits: Limits) -> 
     if record.grid and not record.grid.gives(record.import_kw, record.over_limit_kw, due, limits):
         return "wrong_sums"
     return None
-
-
-def excused_kw(record: Record) -> float:
-    """How far its totals may be from the true ones: its own bound, but no more than a leader ever uses."""
-    widest_kw = widest_bound_kw(record.homes + len(record.generators))
-    return min(record.bound_kw or 0.0, widest_kw) + 1 / UNITS_PER_KW
 
 
 def _bracket_due(claimed: Bracket, bound_kw: float, rounding_kw: float, limits: Limits) -> Bracket | None:

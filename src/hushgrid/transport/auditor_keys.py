@@ -18,7 +18,8 @@ from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.exchange import ExchangeKey, derive_key
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, read_key
-from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES, Secrets
+from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES
+from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.system.errors import BadInput
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import NodeConfig
@@ -91,7 +92,11 @@ class FileAuditorKeys:
                 agreed[host] = public, _agree(exchange, public, host)
             return agreed[host][1]
 
-        return Secrets(seal_key, derive_key(self._key.private_bytes_raw(), b"hushgrid blur key 1"))
+        return Secrets(
+            seal_key,
+            directory.exchange_key,
+            derive_key(self._key.private_bytes_raw(), b"hushgrid blur key 1"),
+        )
 
     def countersign(self, data: bytes) -> bytes:
         self._follow_directory()

@@ -29,7 +29,7 @@ from hushgrid.fleet.broker_access import (
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
-from hushgrid.protocol.messages import Announce
+from hushgrid.protocol.messages import Begin, Gossip
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial
 from hushgrid.transport.byte_limit import ByteLimit
@@ -175,8 +175,8 @@ class BrokerLinks:
         if contact := self._contacts.get(peer) or self._contact(peer):
             contact.send(frame)
 
-    def announced(self, announce: Announce) -> None:
-        self._byte_limit.announced(announce)
+    def announced(self, message: Begin | Gossip) -> None:
+        self._byte_limit.announced(message)
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Keep sessions with the hosts that this one sends to, and hears from. Replaces the last call's."""
@@ -293,11 +293,11 @@ class BrokerLinks:
             return None
         if (contact := contact or self._sender(subject)) is None:
             if stranger := _sender_in(subject):
-                self._count(stranger, payload, SMALL_FIELDS_BYTES, 0)
+                self._count(stranger, payload, SMALL_FIELDS_BYTES)
                 self.membership.note_unlisted(stranger)
             return self.events.drop("unknown_peer", None)
         if not contact.is_shut_out:  # much of its flood may still be on the way, and must cost little to skip
-            self._count(contact.peer, payload, contact.limit_bytes, contact.rows_bytes)
+            self._count(contact.peer, payload, contact.limit_bytes)
         if contact.is_shut_out:  # perhaps by that count
             return None
         began_s = time.thread_time()
@@ -312,10 +312,10 @@ class BrokerLinks:
             self.events.used(contact.peer, used_s)
         return None
 
-    def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int, rows_bytes: float) -> None:
+    def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int) -> None:
         if peer.role != "host":
             return
-        if not self._byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now(), rows_bytes):
+        if not self._byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now()):
             self.events.drop("too_many_bytes", peer)
 
     def _hear_reply_subject(self, subject: bytes | None, size: int) -> None:
@@ -323,7 +323,7 @@ class BrokerLinks:
 
         A host lets a few go by, or one small message to each home would swamp the brokers with subscriptions.
         """
-        is_few = self._byte_limit.allows(_WITH_REPLY_SUBJECTS, size, SMALL_FIELDS_BYTES, self.now(), 0)
+        is_few = self._byte_limit.allows(_WITH_REPLY_SUBJECTS, size, SMALL_FIELDS_BYTES, self.now())
         if is_few and self.me.role == "host":
             return self.events.drop("reply_subject", None)
         self.events.drop("reply_subject", _sender_in(subject) if subject else None)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Announce
+from hushgrid.protocol.messages import Begin, Gossip
 from hushgrid.transport.beacon import BrokerState, BrokerWatch
 from hushgrid.transport.broker_links import BrokerLinks, brokers_of, check_credentials, credentials
 from hushgrid.transport.config import NodeConfig
@@ -58,9 +58,9 @@ class Pairs:
         if (pair := self._pair_of.get(peer)) is not None:
             self._links[pair].send(peer, frame)
 
-    def announced(self, announce: Announce) -> None:
+    def announced(self, message: Begin | Gossip) -> None:
         for links in self._links.values():
-            links.announced(announce)
+            links.announced(message)
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """It has no neighbours."""

@@ -28,7 +28,7 @@ import uvloop
 
 from hushgrid.fleet.identity import date_problem
 from hushgrid.fleet.names import Peer, Role, peer_name
-from hushgrid.protocol.messages import Announce, Hurry, Malformed, Message, OtherVersion, decode, encode
+from hushgrid.protocol.messages import Begin, Gossip, Malformed, Message, OtherVersion, decode, encode
 from hushgrid.protocol.world import Node
 from hushgrid.system import memory, tcp
 from hushgrid.system.addresses import parse_address
@@ -175,7 +175,7 @@ class NodeRuntime(abc.ABC):
             try:
                 message = self._decode(peer, frame)
                 if peer.runs_cells:
-                    self._note_pass(message.request if isinstance(message, Hurry) else message)
+                    self._note_pass(message)
                 self._node.receive(peer, message)
             except Exception as error:
                 self._refuse(peer, error)
@@ -234,7 +234,9 @@ class NodeRuntime(abc.ABC):
         )
 
     def _note_pass(self, message: Message) -> None:
-        if isinstance(message, Announce) and isinstance(links := self._links["host"], BrokerLinks | Pairs):
+        if isinstance(message, Begin | Gossip) and isinstance(
+            links := self._links["host"], BrokerLinks | Pairs
+        ):
             links.announced(message)
 
     def _charge(self, peer: Peer, cpu_s: float, offence: Offence) -> None:

@@ -6,7 +6,7 @@ It counts for itself. If it asked the roll call, a fault there would excuse its 
 from collections.abc import Iterable
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import Edges, draw_edges, to_bitmap
+from hushgrid.fleet.graph import Edges, draw_edges
 from hushgrid.market.units import Flags
 
 _MAY_LACK_COVER = 0.002  # of the healthy agents
@@ -29,7 +29,7 @@ def _bare_homes(fleet: Fleet, up: Flags) -> int:
         return 0
     hosts_down = sorted(fleet.carrying - set(fleet.host[up].tolist()))
     usual = _neighbours(fleet, draw_edges(fleet))
-    near = _neighbours(fleet, draw_edges(fleet, hosts_down, to_bitmap(fleet.homes & ~up)))
+    near = _neighbours(fleet, draw_edges(fleet, hosts_down))
     any_cover_will_do = fleet.fewest_homes <= 1 and not fleet.part and len(homes) < _HOMES_FOR_COVER_BY_HOMES
 
     def is_covered(home: int) -> bool:

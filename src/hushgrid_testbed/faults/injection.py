@@ -1,9 +1,5 @@
 """A scenario's faults, injected around a real host or coordinator. The simulator uses the same code.
 
-Loss, duplication, reordering and lateness are drawn for each agent's message, not for the frame that batches
-them. A frame that loses all its rows is not sent, so with one agent a process the receiver hears only
-silence.
-
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
 left crash as soon as their host can tell that the last pass is over, so that all fall between gate closure
 and commit. Those on a stalled host, which may sleep through both, crash at the gate. If churn is spread over
@@ -16,7 +12,7 @@ import itertools
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
-from typing import Literal, Protocol, TypeGuard, TypeVar
+from typing import Literal, Protocol, TypeVar
 
 import msgspec
 import numpy as np
@@ -25,9 +21,10 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.market.units import Floats, Index
+from hushgrid.proof import prove
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.device.device import Device
+from hushgrid.protocol.device.proving import Prover
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.equipment import Equipment
@@ -42,7 +39,7 @@ _LIE_TURNS_AT = 17_000.0
 _FIRST_WINDOW_S = 1.0
 _CRASH_EVERY_S = 0.005
 _OVERTAKE_WITHIN_S = 0.2
-_FRAME_BYTES = 4 + 22 + 40  # length, TLS record and the message's own fields
+_FRAME_BYTES = 4 + 22  # length, and TLS record
 
 
 class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -171,11 +168,6 @@ class _Dice:
         self._hits[fault] += is_hit
         return is_hit
 
-    def hits_each(self, fault: str, count: int) -> Flags:
-        are_hit: Flags = self._draw.random(count) < getattr(self._faults, fault)
-        self._hits[fault] += int(np.count_nonzero(are_hit))
-        return are_hit
-
 
 class _ControlWire(Relay):
     """Drops and duplicates messages between hosts and coordinators, and makes any message late.
@@ -190,10 +182,7 @@ class _ControlWire(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         faults = self._faults
-        if _is_by_edge(message) and faults.late:
-            for peer in peers:
-                self._send_shares(peer, message)
-        elif faults.control_loss or faults.control_duplicate or faults.late:
+        if faults.control_loss or faults.control_duplicate or faults.late:
             self.world.send([peer for peer in peers for _ in range(self._copies_now(peer, message))], message)
         else:
             self.world.send(peers, message)
@@ -216,13 +205,6 @@ class _ControlWire(Relay):
             return copies - 1
         return copies
 
-    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
-        late = self._dice.hits_each("late", len(shares.edges) // 4)
-        if not late.all():
-            self.world.send([peer], _some(shares, ~late))
-        if late.any():
-            self._hold(peer, _some(shares, late))
-
     def _hold(self, peer: Peer, message: m.Message) -> None:
         self._late.append((self.now() + self._faults.late_ms / 1000, peer, message))
 
@@ -231,55 +213,29 @@ class _LossyWire(Relay):
     def __init__(self, world: World, dice: _Dice) -> None:
         super().__init__(world)
         self._dice = dice
-        self._held: dict[Peer, deque[tuple[float, tuple[int, int, int], m.Shares]]] = {}
+        self._held: dict[Peer, deque[tuple[float, m.Message]]] = {}
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
-        if _is_by_edge(message):
-            for peer in peers:
-                self._send_shares(peer, message)
-        else:
-            self.world.send([p for p in peers if p.role != "host" or not self._dice.hits("loss")], message)
+        for peer in peers:
+            if peer.role != "host":
+                self.world.send([peer], message)
+            elif not self._dice.hits("loss"):
+                self._send_to_a_neighbour(peer, message)
+
+    def _send_to_a_neighbour(self, peer: Peer, message: m.Message) -> None:
+        is_late, is_twice = self._dice.hits("reorder"), self._dice.hits("duplicate")
+        self.world.send([peer] * (is_twice + (not is_late)), message)
+        for _, overtaken in self._held.pop(peer, ()):
+            self.world.send([peer], overtaken)
+        if is_late:
+            self._held[peer] = deque([(self.now() + _OVERTAKE_WITHIN_S, message)])
 
     def flush(self) -> float:
         """A message that nothing follows can't be overtaken, and is only late."""
         for peer, held in self._held.items():
             while held and held[0][0] <= self.now():
-                self.world.send([peer], held.popleft()[2])
+                self.world.send([peer], held.popleft()[1])
         return _OVERTAKE_WITHIN_S / 2 if any(self._held.values()) else np.inf
-
-    def _send_shares(self, peer: Peer, shares: m.Shares) -> None:
-        edges = m.view(shares.edges, np.int32)
-        arriving = ~self._dice.hits_each("loss", len(edges))
-        late, twice = (
-            arriving & self._dice.hits_each(fault, len(edges)) for fault in ("reorder", "duplicate")
-        )
-        for chosen in (arriving & ~late, twice):
-            if chosen.any():
-                self.world.send([peer], _some(shares, chosen))
-        held = self._held.setdefault(peer, deque())
-        place = shares.pass_id, shares.round, int(edges[-1])
-        while held and (held[0][1] <= place or held[0][1][0] != shares.pass_id):  # ids are in no order
-            self.world.send([peer], held.popleft()[2])
-        if late.any():
-            overtaken_by = shares.pass_id, shares.round + 1, int(edges[late][-1])
-            held.append((self.now() + _OVERTAKE_WITHIN_S, overtaken_by, _some(shares, late)))
-
-
-def _is_by_edge(message: m.Message) -> TypeGuard[m.Shares]:
-    """Whether it batches a message for each of its edges."""
-    return isinstance(message, m.Shares) and len(message.edges) > 0
-
-
-def _some(frame: m.Shares, chosen: Flags) -> m.Shares:
-    if chosen.all():
-        return frame
-    rows = np.flatnonzero(chosen)
-    edges = m.pack(m.view(frame.edges, np.int32)[rows])
-    totals = m.view(frame.totals, np.int64, len(chosen), -1)
-    if frame.keys and frame.phase == "masked_input":
-        keys = m.view(frame.keys, np.uint8, len(totals), -1).take(rows, axis=0)
-        frame = msgspec.structs.replace(frame, keys=keys.tobytes())
-    return msgspec.structs.replace(frame, edges=edges, totals=m.pack(totals.take(rows, axis=0)))
 
 
 def reaching(commit: m.Commit, interval: int) -> list[Record]:
@@ -288,26 +244,16 @@ def reaching(commit: m.Commit, interval: int) -> list[Record]:
 
 
 class _Meter(Relay):
-    """Counts what each agent sends. Frame headers and reports are shared evenly among a host's agents."""
-
-    device: Device
+    """Counts what a host sends."""
 
     def __init__(self, world: World, sent: Callable[[m.Message], None]) -> None:
         super().__init__(world)
         self._sent = sent
-        self.own_bytes, self.shared_bytes = np.zeros(0), 0
+        self.bytes = 0
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         peers = list(peers)
-        if _is_by_edge(message) and self.device.current:
-            out, edges = self.device.current.wiring.out, m.view(message.edges, np.int32)
-            link = out.links[self.device.current.wiring.fleet.own_host[peers[0].number]]
-            local_indices = out.local_index[link].take(edges)
-            if len(self.own_bytes) == len(self.device.current.alive):  # or agents have just joined or left
-                np.add.at(self.own_bytes, local_indices, 4.0 + len(message.totals) // len(edges))
-            self.shared_bytes += _FRAME_BYTES + 22 * (len(message.totals) >> 14)
-        else:
-            self.shared_bytes += len(peers) * (26 + len(m.encode(message)))
+        self.bytes += len(peers) * (_FRAME_BYTES + len(m.encode(message)))
         self.world.send(peers, message)
         self._sent(message)
 
@@ -344,6 +290,7 @@ class FaultyHost:
         journal: Journal,
         equipment: Equipment,
         whole: Fleet | None = None,
+        prover: Prover = prove,
     ) -> None:
         """Victims are drawn from the `whole` fleet, if the host's directory is only its cell's."""
         self._whole = whole if whole and len(whole.cells) > 1 else None
@@ -356,11 +303,11 @@ class FaultyHost:
         self._control_wire = _ControlWire(self._slow_wire, faults, control, "host")
         self._lossy_wire = _LossyWire(self._control_wire, lossy)
         self._meter = _Meter(self._lossy_wire, self._sent)
-        self.host = Host(self._meter, number, membership, timetable, journal, equipment)
-        self.device = self._meter.device = self.host.device
+        self.host = Host(self._meter, number, membership, timetable, journal, equipment, prover=prover)
+        self.device = self.host.device
         self.connected = self.host.connected
         self._slow = number in faults.slow(self._fleet)
-        self._stalled_for: tuple[int, int] | None = None
+        self._stalled_for: int | None = None
         self._interval: int | None = None
         """None from a record to the next gate."""
         self._drawn_for = 0
@@ -390,11 +337,10 @@ class FaultyHost:
 
     def poll(self) -> float:
         current = self.device.current
-        if self._slow and current and current.next_round is not None:
-            before, self._stalled_for = self._stalled_for, (current.announce.pass_id, current.next_round)
-            if before != self._stalled_for:
-                self._stage.stall(self._faults.slow_delay_ms / 1000)
-                return 0.0
+        if self._slow and current and current.plan != self._stalled_for:
+            self._stalled_for = current.plan
+            self._stage.stall(self._faults.slow_delay_ms / 1000)
+            return 0.0
         pending = len(self._victims) or self._kill_moment < np.inf
         if pending and self._world.now() - self._crashed_at >= _CRASH_EVERY_S:
             self._crash((self._world.now() - self._opened_at) / self._faults.window_s(self._lengths_s))
@@ -407,14 +353,13 @@ class FaultyHost:
 
     def _sent(self, message: m.Message) -> None:
         current = self.device.current
-        if isinstance(message, m.Report) and current and not self._faults.is_spread:
+        if isinstance(message, m.HandIn) and message.bid and current and not self._faults.is_spread:
             self._settling |= len(current.announce.probes) == len(price_grid(self._membership.fleet.limits))
 
     def _open(self, announce: m.Announce) -> None:
         fleet, faults, interval = self._fleet, self._faults, announce.interval
         self._interval, self._opened_at, self._settling = interval, self._world.now(), False
         self._drawn_for, self._kill_moment = interval, np.inf
-        self._meter.own_bytes = np.zeros(len(self.device.agents))
         victims, moments = faults.victims(
             1, interval, np.flatnonzero(fleet.homes).astype(np.int32), faults.agent_churn
         )
@@ -452,11 +397,10 @@ class FaultyHost:
             self._victims, self._moments = self._victims[:0], self._moments[:0]
         self._lengths_s.append(max(0.01, self._world.now() - self._opened_at))
         agents, meter = self.device.agents, self._meter
-        sent = meter.own_bytes[: len(agents)] + meter.shared_bytes / max(1, len(agents))
-        sent = sent[self._fleet.homes[agents[: len(sent)]]]
+        sent = np.full(self._fleet.homes[agents].sum(), meter.bytes / max(1, len(agents)))
         traffic = {"homes": len(sent), "bytes": float(sent.sum()), "bytes_max": float(sent.max(initial=0))}
         self._stage.count({"interval": self._interval, **traffic})
-        meter.shared_bytes = 0  # what is sent from now on, such as the rest of the ratio, counts in the next
+        meter.bytes = 0  # what is sent from now on, such as the rest of the ratio, counts in the next
         self._interval, self._settling = None, False
 
     def _note(self, kind: str, agents: Index, at: float) -> None:

@@ -50,7 +50,6 @@ def audit(cluster: Cluster, **other_terms: Any) -> list[str]:
     witnessed = [
         *_ledger_history(cluster),
         *_device_history(cluster),
-        *_false_alarms(cluster),
         *audit_history(cluster),
         *_countersignatures(cluster),
     ]
@@ -64,12 +63,6 @@ def _enrolled(cluster: Cluster, interval: int) -> Flags:
         if isinstance(entry, SetFixed) and entry.interval <= interval:
             return unpack_flags(entry.participants, fleet.agents) | unpack_flags(entry.left_out, fleet.agents)
     return fleet.active
-
-
-def _false_alarms(cluster: Cluster) -> Iterator[str]:
-    for record in cluster.ledger.records:
-        if differing := sum(int(prices.differs.sum()) for prices in cluster.own_prices(record.interval)):
-            yield f"interval {record.interval}: {differing} devices raised the alarm"
 
 
 def audit_history(cluster: Cluster) -> Iterator[str]:

@@ -15,15 +15,17 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags, Index
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Index
 from hushgrid.protocol.auditor.recall import Recall, Seen
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.device.proving import Prover
 from hushgrid.protocol.messages import Message
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.concentrator.concentrator import ConcentratorNode
 from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
+from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults, FaultyCoordinator, FaultyHost, Relay
 from hushgrid_testbed.scenario.grid import Grid, Meter
 from hushgrid_testbed.simulator.machines import EPOCH, Killed, Network, Process
@@ -53,6 +55,7 @@ def make_fleet(
         "active": np.ones(len(host), np.bool_),
         "cohort": np.zeros(len(host), np.int32),
         "min_homes": 1,
+        "rating_kw": np.full(len(host), MAX_AGENT_KW),
     }
     placed = {"hosts": int(host.max()) + 1, "host": host.astype(np.int32), "generator": generator}
     return Fleet(1, str(seed).encode(), floor, cap, **(everyone | placed | more))  # type: ignore[arg-type]
@@ -71,6 +74,8 @@ class Setup:
     concentrators: int = 0
     grid: Grid | None = None
     membership: Callable[[Peer, FixedMembership], FixedMembership] = lambda _, fixed: fixed
+    prover: Prover = prove_openly
+    """The cheap one hides nothing, so a test of privacy or of forgery must give `proof.prove`."""
 
 
 class Cluster:
@@ -141,6 +146,7 @@ class Cluster:
         callees = {
             "host": self.coordinators + self.concentrators,
             "coordinator": self.auditors + self.concentrators,
+            "concentrator": self.auditors,
         }
         for callee in callees.get(peer.role, []):
             self.network.dial(process, callee)
@@ -173,6 +179,7 @@ class Cluster:
             VirtualJournal(self.disks[process.peer], process.true_now, moment),
             VirtualEquipment(number, self.bids_of, self.ledger, self.acts, moment),
             setup.fleet,
+            setup.prover,
         )
 
     def _coordinator(self, process: Process, world: World) -> Node:
@@ -197,7 +204,10 @@ class Cluster:
     def _concentrator(self, process: Process, world: World) -> Node:
         number = process.peer.number
         membership = self._membership(
-            process, self.setup.fleet, concentrators=range(self.setup.concentrators)
+            process,
+            self.setup.fleet,
+            auditors=self.setup.auditors,
+            concentrators=range(self.setup.concentrators),
         )
         return FaultyCoordinator(
             _Momentous(world, partial(self._moment, process)),

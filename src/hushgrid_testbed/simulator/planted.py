@@ -13,20 +13,20 @@ from unittest.mock import patch
 from weakref import WeakKeyDictionary
 
 import numpy as np
-
 from hushgrid.consensus.inspection import Inspection
-from hushgrid.consensus.masks import Masks
 from hushgrid.consensus.recovery import Fact, Recovery
 from hushgrid.consensus.running_sums import HeardSums
+from hushgrid.protocol.device.open_phase import OpenPhase
+
+from hushgrid.consensus.masks import Masks
 from hushgrid.market import dispatch
 from hushgrid.protocol import signing
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.coordinator.jobs import Work
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.device.chain import Chain
-from hushgrid.protocol.device.open_phase import OpenPhase
 from hushgrid.protocol.messages import Deliver
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.work import Work
 from hushgrid.services.host.bidding import Bidding
 from hushgrid.services.host.store import Store
 

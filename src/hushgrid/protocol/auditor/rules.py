@@ -9,7 +9,8 @@ would show the difference. These rules keep that from happening.
    prices, so is each generator.
 3. Passes may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
 4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
-5. A fresh record names the exact set. Nothing is opened after an interval's record.
+5. A fresh record names the exact set, and has the totals of its proved bids.
+   Nothing is opened after an interval's record.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
 
 The auditor also opens each interval only between its gate and its deadline, by its own clock.
@@ -31,7 +32,8 @@ from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interva
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import UNITS_PER_KW, Flags, Limits, among, price_tolerance
+from hushgrid.market.units import Flags, Limits, among, price_tolerance
+from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.auditor.log import (
     OUTLOOKS_KEPT,
     Begun,

@@ -8,35 +8,30 @@ import math
 import random
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
-
-import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import from_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
-from hushgrid.protocol.cell.cell_summing import CellSumming, Graphs
+from hushgrid.protocol.cell.cell_summing import CellSumming
 from hushgrid.protocol.cell.delivery import Delivery, Standing
-from hushgrid.protocol.cell.exchange import FromHost
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords, Trace
+from hushgrid.protocol.cell.masses import MassesToSpread
 from hushgrid.protocol.cell.roster import Roster
-from hushgrid.protocol.cell.slow_hosts import SlowHosts
 from hushgrid.protocol.cell.waiting import Waiting
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, advance, until
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
-HostMessage = FromHost | m.Hello | m.Acted | m.Ratio
+HostMessage = m.ToCell | m.Hello | m.Acted
 
 _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
-_GIVEN_THE_RATIO = 8
 _TROUBLED_LISTED = 20
 
 
@@ -45,7 +40,6 @@ class Cell:
         self,
         context: Context,
         membership: Membership,
-        graphs: Graphs,
         number: int,
         orders: m.Orders,
         attendance: Attendance,
@@ -53,7 +47,6 @@ class Cell:
     ) -> None:
         self._context = context
         self._membership = membership
-        self._graphs = graphs
         self._number = number
         self._settings = orders.settings
         self._attendance = attendance
@@ -62,7 +55,6 @@ class Cell:
         self._carrying = self._numbers(self._fleets[-1], self._fleets[-1].carrying)
         self.delivery = Delivery(context, membership, self._fleets[-1], orders)
         self._lost_records = LostRecords(membership)
-        self._slow_hosts = SlowHosts()
         self._has_heard_enough = False
         self._asked_for_directory: set[int] = set()
         self._ahead_at = math.inf
@@ -73,16 +65,13 @@ class Cell:
         self._turn = 0
         self._request: m.CellRequest | None = None
         self._reply: m.CellReply | None = None
-        self._work: Callable[[], m.CellReply | None] | None = None
-        """Called until it has the reply."""
-        self._roster: Roster | None = None
+        self._work: Work[m.CellReply] | None = None
         self._lacks_directory = False
         self._summing: CellSumming | None = None
         self._trace: Trace | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
-        self._readers_ratio: m.Ratio | None = None
-        self._spread_ratio: m.Ratio | None = None
+        self._masses = MassesToSpread(context)
         attendance.begin(orders)
 
     # The leader's side.
@@ -92,8 +81,11 @@ class Cell:
         self.delivery.orders = orders
         self._attendance.obey(orders)
         if (request := orders.requests.get(self._number)) and orders.turn > self._turn:
-            self._turn, self._reply, self._lacks_directory = orders.turn, None, False
-            self._request, self._work = request, self._begin(request)
+            if not (self._work and _is_the_same_pass(request, self._request)):
+                self._lacks_directory = False
+                self._work = self._begin(request)
+            self._turn, self._reply, self._request = orders.turn, None, request
+        self._masses.masses = orders.masses or self._masses.masses
         if orders.catch_up:
             self.delivery.catch_up(orders.catch_up)
 
@@ -103,7 +95,9 @@ class Cell:
         if self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
             self._tended_at = self._context.now()
             self._tend()
-        if self._work is None or (reply := self._work()) is None:
+        if self._summing:
+            self._summing.tick()
+        if self._work is None or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
         if isinstance(reply, m.Begun | m.Summed | m.Delivered):  # the next record says who has not acted
@@ -112,7 +106,7 @@ class Cell:
 
     @property
     def is_clearing(self) -> bool:
-        return isinstance(self._request, m.AwaitHosts | m.Muster | m.Sum)
+        return isinstance(self._request, m.AwaitHosts | m.Sum | m.RunGossip)
 
     def state(self, with_health: bool) -> m.CellState:
         """`with_health` asks for that too, if it is due."""
@@ -120,16 +114,14 @@ class Cell:
         if with_health := with_health and now >= self._health_at:
             self._health_at = now + timeouts.HEALTH_EVERY_S
         self._has_heard_enough = self._heard_enough()
-        refusals = self._summing.exchange.refusals.values() if self._summing else ()
         return m.CellState(
             has_heard_enough=self._has_heard_enough,
             witnesses=None if orders.is_serving else self._lost_records.witnesses(self._fleets[-1]),
             heads=self._lost_records.heads(orders.next_interval),
             clock_offset_s=self.delivery.clock_offset_s(),
             wants_records_from=self.delivery.wants_records_from() if orders.is_serving else None,
-            has_other_directory=self._lacks_directory
-            or any(each.reason == "other_directory" for each in refusals),
-            ratio=self._readers_ratio,
+            has_other_directory=self._lacks_directory,
+            has_masses_of=self._masses.masses.pass_id if self._masses.masses else None,
             turn=self._turn,
             reply=self._reply,
             health=self.health() if with_health else None,
@@ -175,23 +167,27 @@ class Cell:
         self._complaints.pop(host, None)
         if not self._attendance.connected:
             log.warning("no host is connected", extra={"fields": {"cell": self._number}})
-        if self._roster and self._summing:
-            self._summing.exchange.lose(self._roster.fleet.own_host.get(host, -1), "disconnected")
+        self._forget(host)
+
+    def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:
+        if self._summing:
+            self._summing.hear_auditor(replica, seals)
 
     def receive(self, host: int, message: HostMessage) -> None:
-        if isinstance(message, m.Reply):
-            self._slow_hosts.hear(host, message, self._context.now())
         if isinstance(message, m.Hello):
             if self._trace:
                 self._trace.hear(host, message)
             self._greet(host, message)
         elif isinstance(message, m.Acted):
             self._acted(host, message)
-        elif isinstance(message, m.Ratio):
-            if self._summing and host == self._summing.current.announce.reader:
-                self._readers_ratio = message
-        elif self._roster and self._summing:
-            self._summing.exchange.receive(self._roster.fleet.own_host.get(host, -1), message)
+        elif isinstance(message, m.AskMasses):
+            self._masses.answer(host, message)
+        elif self._summing:
+            self._summing.hear(self._summing.fleet.own_host.get(host, -1), message)
+
+    def _forget(self, host: int) -> None:
+        if self._summing and host in self._summing.fleet.own_host:
+            self._summing.forget(self._summing.fleet.own_host[host])
 
     def _greet(self, host: int, hello: m.Hello) -> None:
         if not self._attendance.awaits(host, hello.nonce):
@@ -204,6 +200,8 @@ class Cell:
         if answer == "forked":
             self.delivery.forked.add(host)
             raise Rejected("other_chain")
+        if host in self.delivery.hosts and self.delivery.hosts[host].said.life != hello.standing.life:
+            self._forget(host)
         self.delivery.greet(host, hello, next(self._greetings))
         self._keep_its_copy(host, hello.standing)
 
@@ -240,8 +238,14 @@ class Cell:
         self.delivery.tell_the_time()
         if self._work and isinstance(self._request, m.Deliver):
             self.delivery.catch_up(self._request)
-        if orders.ratio and orders.ratio != self._spread_ratio and self.delivery.has_had_its_time():
-            self._spread(orders.ratio)  # no sooner, or it would hold up the hosts that have yet to act
+        if self.delivery.has_had_its_time():
+            self._masses.spread()  # no sooner, or it would hold up the hosts that have yet to act
+        if (
+            orders.prepare_at is not None
+            and self.delivery.time() >= orders.prepare_at
+            and not self.is_clearing
+        ):
+            self._summing_of(orders.next_interval, self._fleets[-1])
         if period_s and not orders.time_is_agreed and self._work is None:
             every_s = max(timeouts.SUMMON_EVERY_S, timeouts.WRONG_CLOCK_SHARE * period_s)
             if self._context.now() - self._attendance.summoned_all_at > every_s:
@@ -276,38 +280,39 @@ class Cell:
 
     # The requests.
 
-    def _begin(self, request: m.CellRequest) -> Callable[[], m.CellReply | None]:
+    def _begin(self, request: m.CellRequest) -> Work[m.CellReply]:
         match request:
             case m.AwaitHosts():
-                self._roster = self._summing = self._readers_ratio = None
-                waiting = Waiting(lambda: self._carrying, self._worth_waiting_for(request.inherited))
-                return partial(self._await_hosts, waiting, request.inherited)
-            case m.Muster():
-                is_first = self._summing is None
-                if self._roster and self._summing:
-                    self._roster.note_losses(self._summing.current)
-                    self._summing = None
-                return partial(self._muster, request, is_first)
+                return self._await_hosts(request.inherited)
             case m.Sum():
-                return partial(self._sum, request, self._context.now() + request.begin_in_s)
-            case m.FoldByHost():
-                summing = self._with_a_total(request.pass_id)
-                return lambda: m.Folded(summing.current.folds_by_host(request.weights) if summing else [])
-            case m.SumWithout():
-                return self._sum_without(request)
+                return self._sum(request)
+            case m.RunGossip():
+                summing = self._summing or self._summing_of(
+                    self.delivery.orders.next_interval, self._fleets[-1]
+                )
+                return summing.gossip(request, request.give_up_at - self.delivery.orders.offset_s)
             case m.TraceChain():
-                draw = random.Random(self._context.nonce())
-                hosts = self._lost_records.to_ask_for_records(self._attendance.connected, draw)
-                self._trace = Trace(self._context, hosts, request, self.delivery.orders.next_interval)
-                return self._trace.reply
+                return self._trace_chain(request)
             case m.Deliver():
-                return partial(self._deliver, self._broadcast(request))
+                return self._deliver(self._broadcast(request))
 
-    def _await_hosts(self, waiting: Waiting, inherited: bool) -> m.Begun | None:
-        if self._is_settling() or not waiting.is_over():
-            return None
+    def _trace_chain(self, request: m.TraceChain) -> Work[m.Traced]:
+        draw = random.Random(self._context.nonce())
+        hosts = self._lost_records.to_ask_for_records(self._attendance.connected, draw)
+        self._trace = trace = Trace(self._context, hosts, request, self.delivery.orders.next_interval)
+        while (traced := trace.reply()) is None:
+            yield
+        return traced
+
+    def _await_hosts(self, inherited: bool) -> Work[m.Begun]:
+        """With no period the gate closes after this, so the hosts prepare here."""
+        self._masses.spread()
+        waiting = Waiting(lambda: self._carrying, self._worth_waiting_for(inherited))
+        yield from until(lambda: not self._is_settling() and waiting.is_over())
         self._gate_at = self._context.now()
         self.delivery.spread_directory()
+        if self._settings.period_s is None:
+            yield from self._summing_of(self.delivery.orders.next_interval, self._fleets[-1]).prepare()
         hellos = {host: standing.hello for host, standing in self.delivery.hosts.items() if inherited}
         inheritance = Inheritance(hellos, self.delivery.orders.next_interval)
         closed_at = inheritance.gate_closed_at(self.delivery.time(), len(self._carrying))
@@ -334,114 +339,62 @@ class Cell:
 
         return worth_waiting_for
 
-    def _muster(self, request: m.Muster, is_first: bool) -> m.Mustered | None:
-        if self._context.now() < self._look_again_at or self._is_settling():
-            return None
-        if (roster := self._roster_for(request.gate)) is None:
-            return None
-        roster.keep_out(from_bitmap(request.too_late, roster.fleet))
-        if request.forgive:
-            roster.forgive()
-        if request.may_find_imbalance:
-            roster.recall_generators()
-        cell, hosts = roster.fleet, sorted(roster.invited())
-        absent = cell.carrying - roster.banned - roster.late_hosts - set(hosts)
-        if any(
-            self._is_expected_back(cell.host_numbers[h], is_first) for h in absent - roster.dropped.keys()
-        ):
-            self._look_again_at = self._context.now() + timeouts.MUSTER_EVERY_S
-            return None
-        sizes, homes = cell.host_sizes[hosts], cell.host_homes[hosts]
-        return m.Mustered(
-            hosts=len(hosts),
-            agents=int(sizes.sum()),
-            homes=roster.homes_on(hosts),
-            absent_hosts=len(absent),
-            greeted=max((standing.greeted for standing in self.delivery.hosts.values()), default=0),
-            reader=cell.host_numbers[hosts[np.argmax(sizes > homes)]] if hosts else None,
-        )
+    def _summing_of(self, interval: int, cell: Fleet) -> CellSumming:
+        """Returns that of an interval under a directory. A new one begins to prepare."""
 
-    def _is_expected_back(self, host: int, before_the_first_pass: bool) -> bool:
+        def is_up_to_date(host: int) -> bool:
+            return self.delivery.is_up_to_date(cell.host_numbers[host], interval, cell.version)
+
+        if not (self._summing and self._summing.interval == interval and self._summing.fleet is cell):
+            self._summing = CellSumming(
+                self._context, self._membership, cell, interval, self._settings, is_up_to_date
+            )
+        return self._summing
+
+    def _sum(self, request: m.Sum) -> Work[m.Summed]:
+        while (
+            cell := next((each for each in self._fleets if each.version == request.version), None)
+        ) is None:
+            self._lacks_directory = True
+            yield
+        self._lacks_directory = False
+        returning = Waiting(lambda: self._carrying - self.delivery.hosts.keys(), self._is_expected_back)
+        yield from until(lambda: not self._is_settling() and returning.is_over())
+        summing = self._summing_of(request.announce.interval, cell)
+        self._attendance.expect_an_answer()
+        return (yield from summing.sum(request, request.hurry_at - self.delivery.orders.offset_s))
+
+    def _is_expected_back(self, host: int) -> bool:
         """With intervals back to back, the gate would have waited for one that went just after it."""
         went_at_the_gate = (
             self._settings.period_s is None
-            and before_the_first_pass
+            and not (self._summing and self._summing.current)
             and self._attendance.left_since(host, self._gate_at)
             and self._context.now() < self._gate_at + self._settings.takeover_s
         )
         return went_at_the_gate or self._attendance.may_be_dialling(host)
 
-    def _roster_for(self, gate: m.CellGate) -> Roster | None:
-        """None while this node lacks the gate's directory."""
-        if self._roster is None or self._roster.gate != gate:
-            cell = next((cell for cell in self._fleets if cell.version == gate.version), None)
-            self._roster = (
-                Roster(gate, cell, partial(self._ready, gate, cell), self._slow_hosts) if cell else None
-            )
-        self._lacks_directory = self._roster is None
-        return self._roster
-
-    def _ready(self, gate: m.CellGate, cell: Fleet) -> set[int]:
-        own, ready = cell.own_host, self.delivery.ready(gate.interval, gate.version)
-        return {own[host] for host in ready if host in own}
-
-    def _sum(self, request: m.Sum, begin_at: float) -> m.Summed | None:
-        if self._context.now() < begin_at:
-            return None
-        if (roster := self._roster) is None:
-            return m.Summed("overtaken")  # another leader has come between, so this pass may have been begun
-        if self._summing is None:
-            numbers = roster.fleet.host_numbers
-            self._attendance.expect_an_answer()
-            self._summing = CellSumming(
-                self._context,
-                self._membership,
-                self._graphs,
-                roster,
-                request,
-                lambda host: self._attendance.may_be_dialling(numbers[host]),
-            )
-        self._summing.take_seals(request)
-        return _advanced(self._summing)
-
-    def _with_a_total(self, pass_id: int) -> CellSumming | None:
-        """None if another leader, or a restart, has come between."""
-        summing = self._summing
-        has_one = summing and summing.summed and isinstance(summing.summed.result, m.CellTotal)
-        return summing if summing and has_one and summing.current.announce.pass_id == pass_id else None
-
-    def _sum_without(self, request: m.SumWithout) -> Callable[[], m.Summed | None]:
-        if (summing := self._with_a_total(request.pass_id)) is None:
-            return lambda: m.Summed("overtaken")
-        own = summing.current.graph.fleet.own_host
-        if numbers := [number for number in request.hosts if number in own]:
-            for number in numbers:
-                log.error("host %d gave a false receipt", number)
-            summing.do_without([own[number] for number in numbers])
-        return partial(_advanced, summing)
-
     def _broadcast(self, request: m.Deliver) -> Waiting:
-        self._note_complaints()
+        summing, self._summing, self._complaints = self._summing, None, {}
+        if summing:
+            self._note_complaints(summing.roster)
+        if summing and (played := summing.current):
+            self._masses.choose(played.setting.announce.pass_id, self._numbers(summing.fleet, played.present))
         self.delivery.spread_directory()  # it may name the key that has signed
-        if request.ratios and self._summing and (reader := self._summing.current.announce.reader) is not None:
-            self._context.send([Peer("host", reader)] * 2, request.ratios)
         audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request)}
         give_up_at = self._context.now() + request.wait_s
         return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))
 
-    def _note_complaints(self) -> None:
+    def _note_complaints(self, roster: Roster) -> None:
         """Against the hosts that lost their place, or whose agents did. A restart clears all but a lie."""
-        self._complaints = {}
-        if (roster := self._roster) is None:
-            return
-        numbers, summing = roster.fleet.host_numbers, self._summing
-        for host, why in (roster.dropped | (summing.exchange.gone if summing else {})).items():
-            if not self._attendance.left_since(numbers[host], self._gate_at):
-                self._complaints[numbers[host]] = why
-        for host, why in (roster.offenders | (summing.current.offenders if summing else {})).items():
-            self._complaints[numbers[host]] = why
+        for host, why in roster.complaints.items():
+            number = roster.fleet.host_numbers[host]
+            if why in m.PROVEN or not self._attendance.left_since(number, self._gate_at):
+                self._complaints[number] = why
             if why == "false_power":
-                log.error("host %d could not prove that it bid within its rating", numbers[host])
+                log.error("host %d could not prove that it bid within its rating", number)
+            if why == "spoiled_the_total":
+                log.error("host %d gave a false row, sum or key", number)
 
     def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:
         return (
@@ -452,23 +405,14 @@ class Cell:
             and self._context.now() < give_up_at
         )
 
-    def _deliver(self, waiting: Waiting) -> m.Delivered | None:
-        if not waiting.is_over():
-            return None
+    def _deliver(self, waiting: Waiting) -> Work[m.Delivered]:
+        yield from until(waiting.is_over)
         return m.Delivered(self.delivery.acted_at + self.delivery.orders.offset_s)
-
-    def _spread(self, ratio: m.Ratio) -> None:
-        self._spread_ratio = ratio
-        if self._roster and self._summing:
-            hosts = sorted(self._numbers(self._roster.fleet, self._summing.exchange.staying))
-            chosen = hosts[:: 1 + len(hosts) // _GIVEN_THE_RATIO]
-            self._context.send([Peer("host", host) for host in chosen], ratio)
 
     @staticmethod
     def _numbers(cell: Fleet, hosts: Iterable[int]) -> frozenset[int]:
         return frozenset(cell.host_numbers[host] for host in hosts)
 
 
-def _advanced(summing: CellSumming) -> m.Summed | None:
-    summing.advance()
-    return summing.summed
+def _is_the_same_pass(one: m.CellRequest, other: m.CellRequest | None) -> bool:
+    return isinstance(one, m.Sum) and isinstance(other, m.Sum) and one.announce == other.announce

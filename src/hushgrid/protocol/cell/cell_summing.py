@@ -1,35 +1,35 @@
-"""One cell's part in a pass, from its announcement to a certified total. `phases.CELL_MOVES` is its outline.
+"""One cell's part in one interval, under one directory: it prepares, plans, and runs each pass.
 
-Each phase has one method, which is called once the hosts have replied. Whatever one host does is dealt with
-here. The leader hears of a failure only if the whole fleet's pass must be run again.
+Whatever one host does is dealt with inside a pass. The one fallback is to run the pass again, with the same
+bids and seals and a new plan. That is for a crowd that was cut off, for homes that lost their cover, for a
+generator that has come back, and for a leader that has too few homes.
 """
 
+import math
 from collections.abc import Callable
-from typing import ClassVar
 
 import numpy as np
-from msgspec.structs import replace
 
-from hushgrid.consensus.proof import is_inspected
-from hushgrid.consensus.roll_call import MAY_SIT_OUT, MAY_SIT_OUT_AT_LAST
+from hushgrid.consensus.cover import cover_in
+from hushgrid.consensus.plan import make_plan, with_cover
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import from_bitmap, to_bitmap
-from hushgrid.fleet.wiring import Graph
-from hushgrid.market.units import Ints
+from hushgrid.fleet.graph import Edges
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import Flags, Ints
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.cell.cell_pass import CellPass
-from hushgrid.protocol.cell.exchange import Exchange
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.cell_gossip import CellGossip
+from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal, Setting
+from hushgrid.protocol.cell.debtors import Pace, is_a_crowd
+from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
-from hushgrid.protocol.phases import CELL_MOVES, CellPhase, Phases
-from hushgrid.protocol.signing import is_ratio_of
+from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, sleep
 from hushgrid.protocol.world import Membership
 
-Graphs = Callable[[Fleet, tuple[int, ...], bytes], Graph]
-"""Given the hosts and homes that backup neighbours step over."""
-
-_BACKUPS_BEYOND = 0.1  # of the agents off the roster, or crashed
-_BACKUPS_BEYOND_AMONG_HOMES = 1 / 3  # on their own hosts: eight neighbours do, and new ones cost handshakes
+_RUNS = 3
+"""Of a pass, for one request."""
 
 
 class CellSumming:
@@ -37,152 +37,220 @@ class CellSumming:
         self,
         context: Context,
         membership: Membership,
-        graphs: Graphs,
-        roster: Roster,
-        request: m.Sum,
-        may_be_dialling: Callable[[int], bool],
+        fleet: Fleet,
+        interval: int,
+        settings: m.CellSettings,
+        is_up_to_date: Callable[[int], bool],
     ) -> None:
-        """It is announced at once."""
-        self.phase = Phases(CELL_MOVES)
-        self.summed: m.Summed | None = None
-        self.canary_seals: Ints | None = None
-        """By agent. The recovery and an inspection wait for them, since their keys come with them."""
+        """`is_up_to_date` says whether a host is connected, and has the records and the directory."""
+        self.fleet = fleet
+        self.interval = interval
+        self.roster = Roster(fleet)
+        self.current: CellPass | None = None
         self._context = context
         self._membership = membership
-        self._roster = roster
-        self._fleet = fleet = roster.fleet
-        self._usual_graph = graphs(fleet, (), b"")
-        self._may_be_dialling = may_be_dialling
-        self._hurry_at = context.now() + request.hurry_in_s
-        self._may_find_imbalance = request.may_find_imbalance
-        self._may_sit_out = MAY_SIT_OUT_AT_LAST if request.is_last_resort else MAY_SIT_OUT
-        hosts = roster.invited()
-        off_roster = sorted(fleet.carrying - hosts)
-        share = _BACKUPS_BEYOND if len(fleet.carrying) < fleet.agent_count else _BACKUPS_BEYOND_AMONG_HOMES
-        many = -1 if request.announce.backups else share * fleet.agent_count
-        missing = roster.to_step_over(hosts)
-        crashed = to_bitmap(missing) if missing.sum() > many else b""
-        backups = bool(off_roster and (crashed or fleet.host_sizes[off_roster].sum() > many))
-        announce = replace(request.announce, off_roster=off_roster, backups=backups, crashed=crashed)
-        graph = graphs(fleet, *announce.stepped_over)
-        self.exchange = Exchange(context, fleet, replace(request, announce=announce), hosts, roster.known)
-        self.current = CellPass(graph, self.exchange)
-
-    def take_seals(self, request: m.Sum) -> None:
-        if request.canary_seals is not None and self.canary_seals is None:
-            self.canary_seals = m.view(request.canary_seals, np.int64)
-            self.current.keys = m.view(request.keys, np.int64) if request.keys else None
-            self._challenge = request.seed, m.view(request.seal_digests, np.int64)
-            if request.seed:  # the auditor may have taken long, and the leader's patience runs from now
-                self.exchange.move_deadline(request.deadline_in_s)
-
-    def advance(self) -> None:
-        gossiping = self.phase.now is CellPhase.OPEN_ROUNDS and self.current.announce.consensus == "gossip"
-        if gossiping and self._context.now() > self._hurry_at:
-            self.exchange.hurry()
-        while self.summed is None and self.exchange.is_complete():
-            if self.phase.now in (CellPhase.INSPECTING, CellPhase.RECOVERING) and self.canary_seals is None:
-                return
-            self._WORK[self.phase.now](self)
-
-    def do_without(self, hosts: list[int]) -> None:
-        """Once it has a total. A repair finds another, which has no row of theirs."""
-        assert self.canary_seals is not None
-        self.summed = None
-        self.current.take_back(hosts)
-        if not self.current.repair:
-            self.current.begin_repair(self.canary_seals)
-        self.phase.enter(CellPhase.REPAIRING)
-
-    def _call_the_roll(self) -> None:
-        """Nothing has been revealed yet, so the pass may be dropped here."""
-        roster, graph = self._roster, self.current.graph
-        crashed = from_bitmap(self.current.announce.crashed, self._fleet)
-        self._roll = roll = self.current.take_roll(
-            roster.excluded | roster.too_late | crashed, self._usual_graph
+        self._settings = settings
+        self._is_up_to_date = is_up_to_date
+        self._pace = Pace(
+            settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
         )
-        self._sitting_out = 0
-        if roster.seen_later_passes(self.exchange):
-            return self._finish("overtaken")
-        if roster.has_too_few_homes(roll.answered):
-            return self._finish("too_few_answered")
-        self._sitting_out = roster.sitting_out(graph, roll)
-        if self._sitting_out > roster.may_sit_out(roll.answered, self._may_sit_out):
-            return self._finish("too_little_cover")
-        if roster.has_too_few_homes(roll.present):
-            return self._finish("too_few_homes")
-        if is_inspected(self._fleet):
-            self._steps = [
-                lambda: self.current.ask_for_commitments(*self._challenge),
-                self.current.ask_for_proofs,
-                self._open_the_rounds,
-            ]
-            return self.phase.enter(CellPhase.INSPECTING)
-        self._open_the_rounds()
+        self._preparation = Preparation(context, fleet, self._pace)
+        self._gossip: CellGossip | None = None
+        self._expected: set[int] = set()
+        """The hosts that have been invited, and have not been waited for in vain since."""
+        self._announce: m.Announce | None = None
+        self._result: m.CellTotal | NoTotal | None = None
+        self._again = Resend()
+        self._ticked_at = -math.inf
 
-    def _inspect(self) -> None:
-        self._steps.pop(0)()
+    def tick(self, at_once: bool = False) -> None:
+        if at_once or self._context.now() >= self._ticked_at + timeouts.REVIEW_EVERY_S:
+            self._ticked_at = self._context.now()
+            newcomers = {*filter(self._is_up_to_date, self.fleet.carrying - self._preparation.invited)}
+            self._expected |= newcomers
+            self._preparation.invite(newcomers)
+            self._preparation.tick()
 
-    def _open_the_rounds(self) -> None:
-        self.current.send_roll_call()
-        self.phase.enter(CellPhase.OPEN_ROUNDS)
+    def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
+        if isinstance(message, m.Ready | m.Echo):
+            self._preparation.hear(host, message)
+        if self.current and isinstance(message, m.HandIn | m.Refusal | m.Echo):
+            self.current.hear(host, message)
+        if self._gossip and isinstance(message, m.Estimate | m.Echo):
+            self._gossip.hear(host, message)
 
-    def _take_reports(self) -> None:
-        if (silent := self.current.begin_recovery() & self._fleet.generator).any():
-            self._roster.exclude_generators(silent, self.exchange)
-            return self._finish("generator_silent")  # it gave no row, so its setpoint can't be in a record
-        self.phase.enter(CellPhase.RECOVERING)
+    def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:
+        if self.current and seals.plan == self.current.book.plan:
+            self.current.book.hear(replica, seals)
 
-    def _recover(self) -> None:
-        """Or repair. Before each question, check that the total which it leads to may be opened."""
-        more_to_ask = self.current.take_replies()
-        if self._roster.has_too_few_homes(self.current.participants):
-            return self._finish("too_few_homes")
-        if self.current.stripped() > self._roster.may_sit_out(self.current.present):
-            if self.current.repair and self.current.repair.has_evidence:
-                self._roster.dropped |= self.current.offenders
-            return self._finish("stripped_of_cover")
-        if more_to_ask and any(map(self._may_be_dialling, self.exchange.reset)):
-            return self._finish("links_reset")
-        if more_to_ask:
-            return self.current.ask()
-        self.phase.enter(CellPhase.CERTIFYING)
+    def forget(self, host: int) -> None:
+        """It has gone, or restarted."""
+        self._preparation.forget(host)
+        if self.current:
+            self.current.note_gone(host, "disconnected")
 
-    def _certify(self) -> None:
-        assert self.canary_seals is not None
-        signed = self.current.signed_ratio
-        if signed and not is_ratio_of(signed[0], self.current.announce.pass_id, signed[1], self._membership):
-            signed = None
-        if total := self.current.certify(self.canary_seals, signed):
-            is_back = self._may_find_imbalance and self._roster.welcome_back_generators(self.exchange)
-            return self._finish("generator_back" if is_back else total)
-        if self.current.repair:
-            return self._finish("failed_certificate")
-        self.current.begin_repair(self.canary_seals)
-        self.phase.enter(CellPhase.REPAIRING)
+    def prepare(self) -> Work[None]:
+        """Returns once each host that is here now is ready or absent."""
+        self.tick(at_once=True)
+        awaited = set(self._preparation.awaited)
+        while awaited := awaited & self._preparation.awaited:
+            yield
 
-    _WORK: ClassVar[dict[CellPhase, Callable[["CellSumming"], None]]] = {
-        CellPhase.SECRET_ROUNDS: _call_the_roll,
-        CellPhase.INSPECTING: _inspect,
-        CellPhase.OPEN_ROUNDS: _take_reports,
-        CellPhase.RECOVERING: _recover,
-        CellPhase.CERTIFYING: _certify,
-        CellPhase.REPAIRING: _recover,
-    }
+    def sum(self, request: m.Sum, hurry_at: float) -> Work[m.Summed]:
+        began_at = self._context.now()
+        self.roster.obey(request)
+        yield from self.prepare()
+        if not (is_asked_again := request.announce == self._announce):
+            self._announce, self._again = request.announce, Resend()
+            self.current = self._result = None
+        if self._is_worth_a_run(request):
+            if is_asked_again:  # after an outage hosts come back one by one
+                yield from self._await(self.roster.hosts() - self._ready(), 0, hurry_at)
+            yield from self._run_until_good(request, hurry_at)
+            self._again.sent(self._context.now())
+        elif self.current and isinstance(self._result, m.CellTotal):
+            yield from self.current.book.seals(
+                self._result.participants
+            )  # a replica may have lost the proofs
+        return self._summed(self._context.now() - began_at)
 
-    def _finish(self, result: m.CellTotal | m.CellFailure) -> None:
-        exchange, roll, sizes = self.exchange, self._roll, self._fleet.host_sizes
-        bound = [host for host, refusal in exchange.refusals.items() if refusal.reason == "second_token"]
-        self.phase.enter(CellPhase.SUMMED)
-        self.summed = m.Summed(
-            result=result,
-            newest_pass=max(self._roster.seen_later_passes(exchange).values(), default=0),
-            rounds=self.current.rounds,
-            answered=int(roll.answered.sum()),
-            answered_homes=int((roll.answered & self._fleet.homes).sum()),
-            sitting_out=self._sitting_out,
-            staying=int(sizes[sorted(exchange.staying)].sum()),
-            with_another_token=int(sizes[bound].sum()),
-            any_stalled=bool(exchange.gone or self._roster.dropped),
-            waits_s=exchange.waits_s,
+    def gossip(self, request: m.RunGossip, give_up_at: float) -> Work[m.Gossiped]:
+        played, total = self.current, self._result
+        if not (
+            played and played.setting.announce.pass_id == request.pass_id and isinstance(total, m.CellTotal)
+        ):
+            return m.Gossiped(False, 0)
+        self._gossip = gossip = CellGossip(self._context, self.fleet, played, total, request)
+        return m.Gossiped((yield from gossip.run(give_up_at)), gossip.rounds)
+
+    # Running a pass.
+
+    def _is_worth_a_run(self, request: m.Sum) -> bool:
+        ready = self._ready()
+        if self._homes_on(ready) < request.homes_needed:
+            return False
+        if self.current is None:
+            return True
+        may_do_better = self._result is NoTotal.BROKEN_OFF or bool(ready & self._missing())
+        return may_do_better and self._context.now() >= self._again.due_at
+
+    def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
+        for runs_left in reversed(range(_RUNS)):
+            yield from self._await_a_crowd(hurry_at)
+            setting = yield from self._plan(request.announce)
+            self.roster.welcome({*setting.plan.roles})
+            self.current = played = CellPass(self._context, self._membership, self.roster, setting)
+            self._result = yield from played.run(
+                self._hopeless(played, request, hurry_at if runs_left else -math.inf)
+            )
+            for host in played.lost:
+                self._preparation.doubt(host)
+            if self._context.now() >= hurry_at or not self._could_be_better(played, request):
+                return
+
+    def _hopeless(self, played: CellPass, request: m.Sum, last_chance_at: float) -> Callable[[], bool]:
+        """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
+        homes = self._homes()
+        spare = int(homes[[*played.tally.inside]].sum()) - request.homes_needed
+
+        def is_hopeless() -> bool:
+            may_come_back = is_a_crowd(len(played.lost), len(played.setting.hosts))
+            has_too_few = int(homes[[*(played.lost | played.bare)]].sum()) > spare
+            return has_too_few or (may_come_back and self._context.now() < last_chance_at)
+
+        return is_hopeless
+
+    def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
+        back = self._ready() - played.present
+        has_generators = self.roster.by_host(self.roster.eligible & self.fleet.generator)
+        generator_is_back = any(has_generators[h] and self.roster.complaints.get(h) != "silent" for h in back)
+        could_have_enough = self._homes_on(self._expected) >= request.homes_needed
+        return could_have_enough and (
+            self._result is NoTotal.BROKEN_OFF or bool(played.bare) or generator_is_back
+        )
+
+    def _await_a_crowd(self, hurry_at: float) -> Work[None]:
+        """If a crowd has gone, a broker or a line has probably failed, and they are dialling another."""
+        expected = self._expected & self.roster.hosts()
+        if is_a_crowd(len(gone := expected - self._ready()), len(expected)):
+            yield from self._await(gone, len(gone) / 2, hurry_at)
+            self._expected = self._ready()
+
+    def _await(self, hosts: set[int], enough: float, hurry_at: float) -> Work[None]:
+        """Returns once all are ready, or enough are and no more have followed for a while."""
+        most, quiet_at = -1, math.inf
+        while (back := len(hosts & self._preparation.ready.keys())) < len(hosts):
+            now = self._context.now()
+            if back > most:
+                most, quiet_at = back, now + self._settings.takeover_s
+            if now >= hurry_at or (back >= enough and now >= quiet_at):
+                return
+            yield from sleep(self._context, timeouts.REVIEW_EVERY_S)
+
+    # Planning it.
+
+    def _plan(self, announce: m.Announce) -> Work[Setting]:
+        """If the absent leave a home without cover, all prepare again, with backup neighbours for them."""
+        absent = sorted(self.fleet.carrying - (self._ready() - self.roster.barred))
+        if absent != self._preparation.stepped_over and self._bare(self._preparation.edges).any():
+            self._preparation = Preparation(self._context, self.fleet, self._pace, absent)
+            self.tick(at_once=True)
+            for host in absent:
+                self._preparation.doubt(host)
+            yield from self.prepare()
+        preparation = self._preparation
+        seeds_due_at = preparation.changed_at + self._pace.silence_s
+        while (
+            bare := self._bare((agreed := preparation.agreed())[0])
+        ).any() and self._context.now() < seeds_due_at:
+            yield from sleep(self._context, timeouts.ASK_EVERY_S)
+        extra_trips_s, is_prompt = preparation.extra_trips_s(), np.zeros(self.fleet.hosts, np.bool_)
+        for host, ready in preparation.ready.items() if announce.consensus == "tree" else ():
+            is_prompt[host] = extra_trips_s[host] < timeouts.PROMPT_S and not ready.has_a_slow_disk
+        plan = make_plan(agreed[0], self._with_rows(), self._homes(), is_prompt, cover_in(self.fleet))
+        for host in np.flatnonzero(bare).tolist():
+            self.roster.note(host, "isolated")
+        with_generators = self.fleet.host[self.roster.eligible & self.fleet.generator].tolist()
+        hosts = self._ready().intersection(with_generators) | plan.roles.keys()
+        return Setting(announce, preparation.number, hosts, plan, agreed[1], extra_trips_s, self._pace)
+
+    def _ready(self) -> set[int]:
+        return {*filter(self._is_up_to_date, self._preparation.ready.keys() & self.roster.hosts())}
+
+    def _with_rows(self) -> Flags:
+        hosts = np.zeros(self.fleet.hosts, np.bool_)
+        hosts[[*(self._ready() - self.roster.barred)]] = True
+        return hosts
+
+    def _homes(self) -> Ints:
+        return self.roster.by_host(self.roster.eligible & self.fleet.homes)
+
+    def _homes_on(self, hosts: set[int]) -> int:
+        return int(self._homes()[[*hosts]].sum())
+
+    def _bare(self, edges: Edges) -> Flags:
+        """Returns the hosts that are ready, and would sit out if only these edges counted."""
+        present = self._with_rows()
+        return present & ~with_cover(edges, present, self._homes(), cover_in(self.fleet))
+
+    # Its outcome.
+
+    def _missing(self) -> set[int]:
+        """Returns the hosts with an agent that is eligible, and had no place in the last plan to its end."""
+        if self.current is None:
+            return self.roster.hosts()
+        with_homes = {*np.flatnonzero(self._homes()).tolist()}
+        return (self.roster.hosts() - self.current.present) | (with_homes - self.current.tally.inside)
+
+    def _summed(self, took_s: float) -> m.Summed:
+        sizes, complaints = self.fleet.host_sizes, self.roster.complaints
+        return m.Summed(
+            total=self._result if isinstance(self._result, m.CellTotal) else None,
+            homes_at_most=int(self._homes().sum()) if self._missing() else None,
+            has_failed=self._result is NoTotal.FAILED,
+            without_cover=int(self._bare(self._preparation.edges).sum()),
+            with_another_token=int(
+                sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
+            ),
+            took_s=round(took_s, 3),
         )

@@ -6,17 +6,13 @@ It keeps nothing that matters: its cells' hosts and the next orders tell it all 
 import itertools
 import math
 from collections import defaultdict
-from functools import lru_cache
 
-from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import draw_edges
+from hushgrid.consensus.cover import cover_in
 from hushgrid.fleet.names import Peer
-from hushgrid.fleet.wiring import Graph
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
-from hushgrid.protocol.cell.cell_summing import Graphs
 from hushgrid.protocol.cell.head_relay import HeadRelay
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
@@ -38,7 +34,6 @@ class Concentrator:
         self._strays_told_at = -math.inf
         self.served: list[int] = []
         """The cells whose hosts link up with this node."""
-        self._graphs: defaultdict[int, Graphs] = defaultdict(lambda: lru_cache(maxsize=3)(_graph))
         self.cells: dict[int, Cell] = {}
         self._orders: m.Orders | None = None
         self._is_behind = False
@@ -86,7 +81,7 @@ class Concentrator:
     def draw_graphs(self) -> None:
         """Between intervals, so that a new directory is ready before its first gate."""
         for cell in self.served:
-            self._graphs[cell](self._fleet.cell(cell), (), b"")
+            cover_in(self._fleet.cell(cell))
 
     def states(self, with_health: bool) -> m.CellStates:
         return m.CellStates(
@@ -120,6 +115,10 @@ class Concentrator:
             cell.receive(host, event.message)
         elif isinstance(event.message, m.Acted) and event.message.version >= self._fleet.cell(number).version:
             self._strays.discard(host)
+
+    def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:
+        if seals.cell in self.cells:
+            self.cells[seals.cell].hear_auditor(replica, seals)
 
     def follow_directory(self) -> None:
         old, new = self._fleet, self._membership.fleet
@@ -157,9 +156,9 @@ class Concentrator:
             self._context.send(peers, m.NewDirectory(self._membership.signed_for(number)))
 
     def _new_cell(self, number: int, orders: m.Orders) -> Cell:
-        attendance, graphs = self._attendance[number], self._graphs[number]
+        attendance = self._attendance[number]
         self._strays -= attendance.connected
-        return Cell(self._context, self._membership, graphs, number, orders, attendance, self._greetings)
+        return Cell(self._context, self._membership, number, orders, attendance, self._greetings)
 
 
 class ConcentratorMachine:
@@ -196,6 +195,8 @@ class ConcentratorMachine:
                     self._obey(peer, orders)
                 case Received(Peer("coordinator") as peer, m.Ping() as ping):
                     self._context.send([peer], ping)
+                case Received(Peer("auditor") as peer, m.Seals() as seals):
+                    self.concentrator.hear_auditor(peer, seals)
                 case Received(_, m.NewDirectory()):  # the membership has it already
                     self.concentrator.follow_directory()
                 case Received(Peer("host")) | Connected(Peer("host")) | Disconnected(Peer("host")):
@@ -235,7 +236,3 @@ class ConcentratorMachine:
         if self._leader and (has_replied or now - self._reported_at >= timeouts.ORDERS_EVERY_S):
             self._reported_at = now
             self._context.send([self._leader], self.concentrator.states(with_health=True))
-
-
-def _graph(fleet: Fleet, standing_in_for: tuple[int, ...], crashed: bytes) -> Graph:
-    return Graph(fleet, draw_edges(fleet, standing_in_for, crashed))

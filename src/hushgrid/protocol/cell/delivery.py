@@ -17,7 +17,6 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.exchange import recipients
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.releases import can_join, count_releases
@@ -203,10 +202,16 @@ class Delivery:
         """With no period, clocks need not agree."""
         return self.orders.time_is_agreed or self._period_s is None
 
-    def ready(self, interval: int, version: int) -> set[int]:
-        current = (host for host, at in self.hosts.items() if at.told == interval and at.version >= version)
-        able = (host for host in current if can_join(self.hosts[host].hello, self.cell, interval))
-        return {host for host in able if not self.has_wrong_clock(host)}
+    def is_up_to_date(self, host: int, interval: int, version: int) -> bool:
+        """Returns whether a host could take part in that interval, under that directory."""
+        at = self.hosts.get(host)
+        return (
+            at is not None
+            and at.told == interval
+            and at.version >= version
+            and can_join(at.hello, self.cell, interval)
+            and not self.has_wrong_clock(host)
+        )
 
     def releases(self) -> m.Releases:
         return count_releases([at.hello for at in self.hosts.values()], self.cell, self.orders.next_interval)
@@ -240,14 +245,13 @@ class Delivery:
             for host, said in recent.items()
             if (check := said.price_check)
             and next_interval - 2 <= check.interval < next_interval
-            and check.agreeing + check.differing + check.unknown <= sizes[host]
+            and check.agreeing + check.unknown <= sizes[host]
         ]
         newest = max((check.interval for check in checks), default=None)
         checks = [check for check in checks if check.interval == newest]
         return m.PriceChecks(
             interval=newest,
             agreeing=sum(check.agreeing for check in checks),
-            differing=sum(check.differing for check in checks),
             unknown=sum(check.unknown for check in checks),
             holding={host: said.contradiction for host, said in recent.items() if said.contradiction},
         )
@@ -269,13 +273,10 @@ class Delivery:
 
     def broadcast(self, deliver: m.Deliver) -> list[int]:
         """A new record. Returns the hosts that it has gone to."""
-        records, sizes = (
-            _Records(deliver.records, self._membership.fleet, self.cell),
-            self._membership.fleet.host_sizes,
-        )
+        records = _Records(deliver.records, self._membership.fleet, self.cell)
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
         self.acted_at, silence_s = self._context.now(), self.orders.settings.silence_s
-        self._wait = Wait(self.acted_at, due, sizes, 0.0, silence_s, silence_s, silence_s)
+        self._wait = Wait(self.acted_at, due, silence_s)
         again_s = max(timeouts.FIRST_RESEND_S, timeouts.RESEND_S_A_HOST * len(due))
         for host in due:
             self.hosts[host].records_again = Resend(wait_s=again_s)
@@ -362,7 +363,7 @@ class Delivery:
             after_damage,
             standing.said.jump if self._is_sure_of_the_time() else 0,
         )
-        self._context.send(recipients(self._membership.fleet, [host]), commit)
+        self._context.send([Peer("host", host)] * m.copies(self.cell.size_of(host)), commit)
 
 
 class _Records:

@@ -7,23 +7,22 @@ that none takes the leader to be silent. Repeating is safe: the auditor answers 
 import math
 from typing import TypeVar
 
-from hushgrid.consensus.proof import provers
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.health import AuditorHealth
-from hushgrid.protocol.coordinator.jobs import Work, until
 from hushgrid.protocol.record import BadRecord, parse_record
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.signing import is_genuine
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, until
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 Reply = TypeVar("Reply", bound=m.AuditReply)
 
 _MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
-    "outside_its_time", "log_unavailable", "other_directory", "miscounted",
+    "outside_its_time", "log_unavailable", "other_directory",
 )  # fmt: skip
 """Another replica may answer otherwise, or this one a moment later."""
 ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn")
@@ -35,9 +34,8 @@ _ADVICE: dict[str, str] = {
     "log_lost": "it has lost its log, and will serve the next gate",
     "log_in_doubt": "its log may have been put back to a copy, and it will serve the next gate",
     "old_outlook": "the last record lacked its newest outlooks, and it will serve the next gate",
-    "miscounted": "its sums of seals differ from one working to the next; have its memory tested",
-    "other_seals": "its openings were damaged on their way, or here; test both machines' memory",
-    "unconfirmed": "receipts don't bear out this coordinator's totals; check its software and memory",
+    "unproved": "it lacks the proofs of a pass, so that is run again",
+    "unconfirmed": "the proofs don't bear out this coordinator's totals; check its software and memory",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
 
@@ -59,7 +57,6 @@ class AuditorLink:
         """Until it is answered."""
         self._reply: m.AuditReply | None = None
         self._asked_at = context.now()
-        self._digests_s = 0.0
         self._again = Resend()
         self._refusal: str | None = None
         """Of the latest request, unless it has since been granted."""
@@ -108,8 +105,6 @@ class AuditorLink:
 
     def ask(self, request: m.AuditRequest) -> None:
         self._request = request
-        digests = provers(self._membership.fleet).sum() if isinstance(request, m.AskCanarySeals) else 0
-        self._digests_s = timeouts.DIGEST_S_A_PROVER * int(digests)
         self._reply = self._refusal = None
         self._asked_at = self._context.now()
         self._again = Resend()
@@ -126,6 +121,10 @@ class AuditorLink:
         self.ask(request)
         yield from until(lambda: not self.waiting)
         return self.take(kind)
+
+    def prefer_another(self) -> None:
+        """The replica that last answered lacks some proofs, which another may have."""
+        self._preferred = min(self.replicas, key=lambda each: (each <= self._preferred, each), default=0)
 
     def drop(self) -> None:
         """Nobody waits for the answer any more."""
@@ -173,7 +172,9 @@ class AuditorLink:
             if reply.reason == "other_directory":
                 self._send_directory({replica})
             another_may_vouch = reply.reason == "log_in_doubt" and self._membership.auditors > 1
-            if reply.reason in _MAY_PASS or another_may_vouch:
+            is_soon = self._waited_s() < timeouts.AUDITOR_ANSWERS_WITHIN_S
+            another_may_have_them = reply.reason == "unproved" and len(self.replicas) > 1 and is_soon
+            if reply.reason in _MAY_PASS or another_may_vouch or another_may_have_them:
                 return
         else:
             self._check(self._request, reply)
@@ -184,8 +185,8 @@ class AuditorLink:
         self._unanswered = False
 
     def _waited_s(self) -> float:
-        """Beyond what adding up the hosts' seals, and an inspection's digests, may take."""
-        work_s = timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts + self._digests_s
+        """Beyond what adding up the hosts' seals may take."""
+        work_s = timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts
         return self._context.now() - self._asked_at - work_s
 
     def _check(self, request: m.AuditRequest, reply: m.AuditReply) -> None:

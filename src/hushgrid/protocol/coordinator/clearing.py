@@ -11,16 +11,14 @@ from typing import ClassVar
 
 from msgspec.structs import replace
 
-from hushgrid.market.bracket import Bracket
-from hushgrid.market.crossing import Imbalance
+from hushgrid.consensus.gossip import USUAL_FANOUT
 from hushgrid.market.search import Search
-from hushgrid.market.units import balance_tolerance_kw
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.coordinator.auditor_link import ENDS_THE_TERM, Refused
 from hushgrid.protocol.coordinator.cells import Cells
-from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals, Work, until
+from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.summing import Outcome, Summing
@@ -28,6 +26,8 @@ from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict
 from hushgrid.protocol.phases import CLEARING_MOVES, ClearingPhase, Phases
 from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.work import Work, until
+from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
@@ -39,7 +39,6 @@ _ANOTHER_LEADERS_DOING: tuple[m.AuditRefusalReason, ...] = (
 
 class Clearing:
     _standing: m.AuditStanding
-    _sealed: SealedTotals
     _unsealing: Unsealing
     """Each is there from the phase that makes it."""
 
@@ -66,8 +65,7 @@ class Clearing:
         resources.searches.clear()
         resources.searches[gate.interval] = self._search
         self.summing = Summing(resources, cells, gate, self._search)
-        self._refused_totals: SealedTotals | None = None
-        """For a false receipt, until they are summed again."""
+        self._sealed: SealedTotals | None = None
         self._token: bytes | None = None
         self._resumed: set[int] = set()
         """The passes that it has read back. Each gets one try."""
@@ -86,6 +84,13 @@ class Clearing:
             return True
         next(self._work, None)
         return self.phase.now is ClearingPhase.DECIDED
+
+    def masses(self, record: Record) -> m.Masses | None:
+        """Returns what the devices add up, for the interval's record."""
+        if self._sealed is None:
+            return None
+        is_own_pass = self._sealed.announce == self.summing.announce
+        return self._sealed.masses(record, [*self.summing.totals.values()] if is_own_pass else [])
 
     def _is_refused_its_directory(self) -> bool:
         states = self._cells.states.values() if self.phase.now is ClearingPhase.SUMMING else ()
@@ -118,7 +123,7 @@ class Clearing:
         if reading.error and self._exact_pass:
             return ClearingPhase.CONSULTING  # nothing else can serve, so try until the deadline
         sealed = None if reading.error else SealedTotals.from_bytes(reading.result())
-        if sealed and sealed.folds and self._can_resume(sealed.announce):
+        if sealed and self._can_resume(sealed.announce):
             self._sealed = sealed
             self._resumed.add(sealed.announce.pass_id)
             self.summing.passes = max(self.summing.passes, sealed.announce.number)
@@ -130,8 +135,7 @@ class Clearing:
         return ClearingPhase.SUMMING
 
     def _sum(self) -> Work[ClearingPhase]:
-        refused, self._refused_totals = self._refused_totals, None
-        if (sealed := (yield from self.summing.run(self._standing, refused))) is None:
+        if (sealed := (yield from self.summing.run(self._standing))) is None:
             return self._decide(Verdict(self.summing.reason))
         self._sealed = replace(sealed, operator=self.gate.operator)
         yield from until(self._surely_leads)
@@ -142,6 +146,7 @@ class Clearing:
 
         It gives up in the end, since a store that can't take so much may still take the record.
         """
+        assert self._sealed
         for _ in range(_TRIES_TO_SAVE):
             saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
             yield from until(lambda: saving.done and self._surely_leads())  # noqa: B023
@@ -151,49 +156,53 @@ class Clearing:
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:
-        self._unsealing = unsealing = Unsealing(
-            self.gate.fleet, self._sealed, self._search, self._standing, self.summing.may_gossip
-        )
+        assert self._sealed
+        self._unsealing = unsealing = Unsealing(self.gate.fleet, self._sealed, self._search, self._standing)
         while request := unsealing.next_request(self._context.nonce()):
-            if not unsealing.enter((yield from self._auditor.answer(request, m.Opening))):
-                return self._end_pass("failed_certificate")
-        if unsealing.is_damaged():
-            return self._end_pass("failed_certificate")
-        match unsealing.finding():
-            case Bracket():
-                return ClearingPhase.COUNTERSIGNING
-            case Imbalance():
-                unsealing.read_the_sum()
-                return self._decide(unsealing.verdict())
-        outcome: Outcome = "window_proven" if self._search.is_proven else "price_missed"
+            unsealing.enter(request, (yield from self._auditor.answer(request, m.Opening)))
+        if unsealing.finding():
+            return ClearingPhase.COUNTERSIGNING
         self._search.move_window()
-        return self._end_pass(outcome)
+        return self._end_pass("price_missed")
 
     def _countersign(self) -> Work[ClearingPhase]:
-        unsealing = self._unsealing
-        ask_seals = unsealing.ask_for_generators(self._context.nonce())
+        unsealing, nonce = self._unsealing, self._context.nonce
+        if unsealing.sealed.announce.consensus == "gossip" and (yield from self._gossip()):
+            unsealing.consensus = "gossip"
         asked_at = self._context.now()
-        seals = yield from self._auditor.answer(ask_seals, m.GeneratorSeals)
-        round_trip_s = self._context.now() - asked_at
-        if (
-            self._context.now() + min(round_trip_s, timeouts.AUDITOR_ANSWERS_WITHIN_S)
-            >= self.gate.deadline_at
-        ):
+        seals = yield from self._auditor.answer(unsealing.ask_for_the_seals(nonce()), m.SealsShown)
+        round_trip_s = min(self._context.now() - asked_at, timeouts.AUDITOR_ANSWERS_WITHIN_S)
+        try:
+            verdict = unsealing.verdict(seals)
+        except Rejected:
+            log.error("the auditor's openings are not borne out by its proof; test its machine and this one")
+            return self._end_pass("unproved")
+        if verdict.bracket is None:
+            return self._decide(verdict)
+        if self._context.now() + round_trip_s >= self.gate.deadline_at:
             return self._decide(Verdict("deadline"))  # once signed it would stand, too late to be acted on
-        record = self._record_of(unsealing.verdict(seals.each))
-        if 2 * unsealing.bound_kw > balance_tolerance_kw(record.supply_kw):
-            unsealing.read_the_sum()  # gossip left no sign in doubt, so the two prices stay
-            record = self._record_of(unsealing.verdict(seals.each))
-        if unsealing.is_damaged():
-            return self._end_pass("failed_certificate")
-        if fault := contradiction(record, self._sealed.announce, self.gate.fleet.limits):
+        record = self._record_of(verdict)
+        if fault := contradiction(record, unsealing.sealed.announce, self.gate.fleet.limits):
             log.error("devices would refuse the record of interval %d (%s)", record.interval, fault)
             return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
-        request = unsealing.ask_to_countersign(self._context.nonce(), record, self._term, seals.each)
+        request = unsealing.ask_to_countersign(nonce(), record, self._term, self._context.entropy(32))
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
         return self._decide(Verdict(countersigned=parse_record(countersigned.record)))
+
+    def _gossip(self) -> Work[bool]:
+        """Returns whether the devices have converged on the total, in the columns that the record names."""
+        unsealing, fanout = self._unsealing, self._resources.tuning.fanout or USUAL_FANOUT
+        spare_s = timeouts.SPARE_SHARE * (self.gate.deadline_at - self._context.now())
+        give_up_at = self._resources.time.read() + spare_s
+        self._cells.ask(
+            {0: m.RunGossip(unsealing.sealed.announce.pass_id, unsealing.columns, fanout, give_up_at)}
+        )
+        yield from until(self._cells.have_replied)
+        gossiped = self._cells.replies(m.Gossiped).get(0, m.Gossiped(False, 0))
+        self.summing.rounds += gossiped.rounds
+        return gossiped.has_converged
 
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {
         ClearingPhase.CONSULTING: _consult,
@@ -234,11 +243,8 @@ class Clearing:
             raise StartOver("the auditor has moved on")
         if reason in _ANOTHER_LEADERS_DOING and self.phase.after(ClearingPhase.SUMMING):
             return self._end_pass("overtaken")
-        if reason == "false_receipt" and self.phase.now is ClearingPhase.OPENING:
-            self._refused_totals = self._sealed
-            return ClearingPhase.SUMMING
-        if reason in ("other_seals", "unconfirmed"):  # the saved totals may be undamaged
-            return self._end_pass("failed_certificate")
+        if reason in ("unproved", "unconfirmed"):  # the saved totals may be undamaged
+            return self._end_pass("unproved")
         return self._decide(Verdict("auditor_refused"))
 
     def _decide(self, verdict: Verdict) -> ClearingPhase:

@@ -17,13 +17,14 @@ from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.health import Health, added_up
-from hushgrid.protocol.coordinator.jobs import Resign, Work, sleep
+from hushgrid.protocol.coordinator.jobs import Resign
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.step import Connected, Context, Disconnected, Done, Event, Received, Senses, Step, Tick
+from hushgrid.protocol.work import Work, sleep
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
@@ -156,6 +157,8 @@ class CoordinatorMachine:
             case "concentrator", m.AskTime():
                 if self.leader:
                     self.leader.tell_the_time(peer, message)
+            case "auditor", m.Seals():
+                self.concentrator.hear_auditor(peer, message)
             case "auditor", m.Time():
                 if self.leader:
                     self.leader.hear_auditor(peer.number, message)

@@ -25,10 +25,11 @@ import msgspec
 from hushgrid.fleet.names import Peer, Role
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign, Work, result_of
+from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, result_of
 from hushgrid.protocol.world import Membership
 
 CLEARLY_MORE = 1.05

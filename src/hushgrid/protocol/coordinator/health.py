@@ -53,7 +53,6 @@ def added_up(cells: list[PriceChecks]) -> PriceChecks:
     return PriceChecks(
         interval=newest,
         agreeing=sum(each.agreeing for each in counted),
-        differing=sum(each.differing for each in counted),
         unknown=sum(each.unknown for each in counted),
         holding={host: why for each in cells for host, why in each.holding.items()},
     )

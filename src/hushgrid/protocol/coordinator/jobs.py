@@ -1,48 +1,11 @@
-"""What a coordinator asks of the ledger, and how it waits. Any of these jobs may fail as `Unavailable`.
+"""What a coordinator asks of the ledger. Any of these jobs may fail as `Unavailable`."""
 
-A coordinator's work is a series of waits: for the ledger, the cells and the auditor. So each phase is a
-generator, which yields whenever it must wait and is resumed at the next `Tick`.
-"""
-
-from collections.abc import Callable, Generator
 from dataclasses import dataclass
-from typing import TypeVar
 
 from hushgrid.market.controls import AtGate
 from hushgrid.protocol.ledger import Topic
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.step import Context, Job
-
-T = TypeVar("T")
-Work = Generator[None, None, T]
-"""It yields while it waits, and then returns its result."""
-
-
-def until(is_over: Callable[[], object]) -> Work[None]:
-    while not is_over():
-        yield
-
-
-def sleep(context: Context, seconds: float, unless: Callable[[], object] = lambda: False) -> Work[None]:
-    wake_at = context.now() + seconds
-    yield from until(lambda: unless() or context.now() >= wake_at)
-
-
-def before(context: Context, at: float, work: Work[T]) -> Work[T | None]:
-    """Its result, or None if it is not done by then."""
-    while context.now() < at:
-        try:
-            next(work)
-        except StopIteration as done:
-            result: T = done.value
-            return result
-        yield
-    return None
-
-
-def result_of(job: Job[T]) -> Work[T]:
-    yield from until(lambda: job.done)
-    return job.result()
+from hushgrid.protocol.step import Job
 
 
 @dataclass(eq=False)

@@ -39,5 +39,3 @@ class Resources:
     """Of an interval. With no period, whoever runs the market may hold a gate open."""
     searches: dict[int, Search] = field(default_factory=dict)
     """By interval, of the newest alone. A term that starts it again need not look for the price again."""
-    gossip_failed_in: set[int] = field(default_factory=set)
-    """The last interval, if any, in which the ratio was too coarse for devices to work out the price."""

@@ -5,9 +5,9 @@ import logging
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
-from hushgrid.protocol.coordinator.jobs import Work, sleep, until
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.work import Work, sleep, until
 
 log = logging.getLogger(__name__)
 

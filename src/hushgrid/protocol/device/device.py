@@ -1,26 +1,19 @@
 """A host's devices as a state machine: it joins the passes that it may, and follows the records."""
 
 import math
-from collections import deque
-from contextlib import suppress
-from functools import lru_cache
 
-import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.clocks import NO_DEADLINE
+from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.device.admission import objection
 from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
-from hushgrid.protocol.device.early_frames import EarlyFrames
 from hushgrid.protocol.device.gates import Gates
 from hushgrid.protocol.device.head_request import HeadRequest
 from hushgrid.protocol.device.jobs import (
@@ -33,6 +26,7 @@ from hushgrid.protocol.device.jobs import (
     Retry,
 )
 from hushgrid.protocol.device.market_clock import MarketClock
+from hushgrid.protocol.device.passes import Passes
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
 from hushgrid.protocol.releases import SPOKEN
@@ -50,15 +44,9 @@ class Device:
         self, senses: Senses, number: int, membership: Membership, timetable: Timetable, recovered: Recovered
     ) -> None:
         self._context = Context(senses)
-        self._number = number
         self._membership = membership
-        self._fleets: deque[Fleet] = deque([membership.fleet], maxlen=2)
         self._idle_s = max(timeouts.IDLE_TICK_S, timeouts.IDLE_TICK_SHARE * timetable.deadline_s)
-        self._wiring = lru_cache(maxsize=3)(
-            lambda fleet, *absent: Wiring(fleet, draw_edges(fleet, *absent), fleet.own_host[number])
-        )
-        self.wiring = self._wiring(membership.fleet, (), b"")
-        """When no host is stepped over."""
+        self._passes = Passes(self._context, number, membership, self._admit)
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
         self._gates = Gates(self._context, timetable, self.clock)
@@ -72,14 +60,9 @@ class Device:
         self._last_commit: tuple[Peer, int, int, bool, list[bytes]] | None = None
         self._commit_at = -math.inf
         self._is_behind = False
-        self._down: Index = np.empty(0, np.int32)
-        self._passes = recovered.passes
-        """Those that it has joined in the newest interval."""
-        self.current: DevicePass | None = None
-        self._checks = PriceChecks(
-            self._context, timeouts.RATIO_SHARE * timetable.deadline_s, raise_alarm=self._acknowledge
-        )
-        self._early = EarlyFrames(number)
+        self._joined = recovered.passes
+        """The passes of the newest interval."""
+        self._checks = PriceChecks(self._context, timeouts.RATIO_SHARE * timetable.deadline_s)
         self._clocks_due_at = -math.inf
         """A pass takes dozens of ticks, and need not look at them in each."""
 
@@ -88,18 +71,24 @@ class Device:
         return self._chain.next_interval
 
     @property
+    def wiring(self) -> Wiring:
+        return self._passes.wiring
+
+    @property
+    def current(self) -> DevicePass | None:
+        return self._passes.current
+
+    @property
     def agents(self) -> Index:
         """By their numbers in the whole fleet."""
         return self.wiring.agent_numbers
 
     def lose(self, agents: Index) -> None:
         """These agents have crashed. Nobody is told, and they do nothing until `regain`."""
-        self._down = np.union1d(self._down, agents)
-        if self.current:
-            self.current.alive &= ~among(self.current.wiring.agent_numbers, agents)
+        self._passes.lose(agents)
 
     def regain(self) -> None:
-        self._down = self._down[:0]
+        self._passes.down = self._passes.down[:0]
 
     def step(self, event: Event) -> Step:
         match event:
@@ -124,19 +113,17 @@ class Device:
             case Disconnected(peer):
                 if self._head_request:
                     self._head_request.disconnected(peer)
-                if self.current and self.current.leader == peer:
-                    self.current = None
+                self._passes.end(lambda running: running.cell == peer)
         return self._context.end_step()
 
     def _tick(self) -> float:
-        self._follow_directory()
+        self._passes.follow_directory()
         wake_in_s = self._clocks_due_at - self._context.now()
         if wake_in_s <= 0 or not self.current:
             wake_in_s = self._mind_the_clocks()
-        if self.current:
-            wake_in_s = min(wake_in_s, self.current.tick())
-            self._checks.ratio = self.current.ratio or self._checks.ratio
-        self._checks.tick()
+        wake_in_s = min(wake_in_s, self._passes.tick())
+        if self._last_commit:
+            wake_in_s = min(wake_in_s, self._checks.tick(self._last_commit[0]))
         if self._head_request:
             wake_in_s = min(wake_in_s, self._head_request.tick())
         if self._copy_to_send and not self.current:
@@ -148,11 +135,11 @@ class Device:
         if self._jumps_minded != self.clock.jumps:
             self._jumps_minded = self.clock.jumps
             self._context.do(EndFreshness())
-            self.current = None  # it would be counted in, and then hold
+            self._passes.end(lambda _: True)  # it would be counted in, and then hold
         if has_jumped and self._last_commit:
             self._acknowledge()
         self._chain.hold_if_overdue(self.agents)
-        joined = self._passes[-1].interval if self._passes else None
+        joined = self._joined[-1].interval if self._joined else None
         wake_in_s = min(self._idle_s, self._gates.tick(self.agents, self.next_interval, joined))
         self._clocks_due_at = self._context.now() + wake_in_s
         return wake_in_s
@@ -165,16 +152,17 @@ class Device:
 
     def _receive(self, peer: Peer, message: m.Message) -> None:
         match "leader" if peer.runs_cells else peer.role, message:
-            case "host", m.Shares():
-                self._from_neighbour(peer.number, message)
-            case "host" | "leader", m.Ratio():
-                self._checks.hear(message)
-            case "leader", m.CellRatios() if self._checks.ratio:
-                self._checks.ratio.add_up(message, peer)
-            case "leader", _ if isinstance(message, m.Request):
-                self._from_leader(peer, message, hurry=False)
-            case "leader", m.Hurry(request):
-                self._from_leader(peer, request, hurry=True)
+            case "host", m.Seed() | m.Branch() | m.Share():
+                self._passes.from_neighbour(peer.number, message)
+            case "leader", m.Prepare() | m.Echo() | m.Begin() | m.Ask() | m.Out() | m.Gossip():
+                before = self.current
+                self._passes.from_cell(peer, message)
+                if self.current and self.current is not before:
+                    self._checks.expect(self.current)
+            case "host", m.Ratio(pass_id, mass):
+                self._checks.hear(peer, pass_id, [mass])
+            case "leader", m.Masses(pass_id, cells):
+                self._checks.hear(peer, pass_id, cells)
             case "leader", m.Commit():
                 self._follow(peer, message)
             case "leader", m.SignedHead():
@@ -186,80 +174,28 @@ class Device:
             case "leader", m.Ping():
                 self._context.send([peer], message)
             case "leader", m.NewDirectory():  # the membership has it already
-                self._follow_directory()
+                self._passes.follow_directory()
                 self._context.do(GiveAccount(peer, self.next_interval))
             case "host", m.NewDirectory():
-                self._follow_directory()
+                self._passes.follow_directory()
             case _:
                 raise Rejected("unexpected_message")
 
-    def _follow_directory(self) -> None:
-        fleet = self._membership.fleet
-        if fleet.version == self._fleets[-1].version:
-            return
-        self._fleets.append(fleet)
-        self.wiring = self._wiring(fleet, (), b"")
-
-    # Passes.
-
-    def _join(self, leader: Peer, announce: m.Announce) -> None:
-        if self._awaits_the_time():  # it does not refuse, so the leader will announce it again
-            self._context.do(GiveAccount(leader, self.next_interval))
+    def _admit(self, cell: Peer, announce: m.Announce, wiring: Wiring) -> Deadline | m.RefusalReason:
+        """Returns the last moment to read the bids for a pass, or the reason that it can't join."""
+        if self._awaits_the_time():  # it does not refuse, so the cell will begin it again
+            self._context.do(GiveAccount(cell, self.next_interval))
             raise Rejected("clock_has_jumped")
-        if announce.version < self._fleets[-1].version and not self._fleets[-1].part:
-            self._context.send([leader], m.NewDirectory(self._membership.signed))
-        earlier = [other for other in self._passes if other.interval == announce.interval]
-        fleet = next((fleet for fleet in self._fleets if fleet.version == announce.directory_version), None)
-        reason = (
-            objection(announce, earlier, fleet, fleet.own_host[self._number], self.next_interval)
-            if fleet
-            else "other_directory"
-        )
-        reason = reason or self._gates.objection(announce.interval)
-        if not reason and earlier and self._chain.has_jumped_since_the_pass:
-            reason = "missed_the_gate"
-        if reason:
-            newest_number = earlier[-1].number if earlier else 0
-            self._context.send([leader], m.Refusal(announce.pass_id, reason, newest_number))
-            raise Rejected(reason)
-        assert fleet
+        earlier = [other for other in self._joined if other.interval == announce.interval]
+        reason = objection(announce, earlier, wiring.fleet, self.next_interval)
+        if reason := reason or self._gates.objection(announce.interval):
+            return reason
+        if earlier and self._chain.has_jumped_since_the_pass:
+            return "missed_the_gate"
         if not earlier:
             self._chain.gate_closed()
-        self._passes = [*earlier, announce]
-        wiring = self._wiring(fleet, *announce.stepped_over)
-        usual = self._wiring(fleet, (), b"")
-        read_by = NO_DEADLINE if wiring.generator.all() else self._gates.read_by(announce.interval)
-        self.current = None  # so that the next pass can use its memory
-        self.current = DevicePass(
-            self._context, self._membership, leader, announce, fleet, wiring, usual, read_by
-        )
-        self.current.alive &= ~among(wiring.agent_numbers, self._down)
-        for host, frame in self._early.take(announce.pass_id):
-            with suppress(Rejected, m.Malformed):  # as good as lost
-                self.current.from_neighbour(host, frame)
-
-    def _has_joined(self, pass_id: int) -> bool:
-        return any(announce.pass_id == pass_id for announce in self._passes)
-
-    def _from_neighbour(self, host: int, shares: m.Shares) -> None:
-        if self.current and shares.pass_id == self.current.announce.pass_id:
-            self.current.from_neighbour(host, shares)
-        elif shares.phase == "secret" and not self._has_joined(shares.pass_id):
-            self._early.keep(host, shares, self._fleets[-1])
-
-    def _from_leader(self, leader: Peer, request: m.Request, hurry: bool) -> None:
-        """A host that has only now heard a request is not hurried by it."""
-        if (
-            self.current
-            and self.current.leader == leader
-            and self.current.announce.pass_id == request.pass_id
-        ):
-            self.current.from_leader(request, hurry)
-        elif isinstance(request, m.Announce) and not self._has_joined(request.pass_id):
-            self._join(leader, request)
-        else:
-            self._context.send([leader], m.Refusal(request.pass_id, "left_the_pass", 0))
-            raise Rejected("left_the_pass")
+        self._joined = earlier if announce in earlier else [*earlier, announce]
+        return NO_DEADLINE if wiring.generator.all() else self._gates.read_by(announce.interval)
 
     # Records.
 
@@ -277,13 +213,12 @@ class Device:
                     raise Rejected("clock_has_jumped")
                 self.clock.hear(commit)
                 self._mind_the_clocks()
-            for record in self._chain.follow(commit, self.agents, self._down):
+            for record in self._chain.follow(commit, self.agents, self._passes.down):
+                self._passes.end_before(record.interval + 1)
                 self._checks.begin(record)
                 if commit.newest:
                     self._head_request = None
         finally:
-            if self.current and self.current.announce.interval < self.next_interval:
-                self.current = None
             self._acknowledge()
 
     def _hear_the_head(self, head: m.SignedHead) -> None:
@@ -313,7 +248,7 @@ class Device:
             next_interval = min(job.next_interval, self.next_interval)
             self._context.send([job.leader], self._standing(next_interval, account, copy))
             return
-        last = self._passes[-1] if self._passes else None
+        last = max(self._joined, key=lambda each: each.number, default=None)
         hello = m.Hello(
             nonce=job.summons.nonce,
             standing=self._standing(self.next_interval, account, copy),
@@ -347,7 +282,7 @@ class Device:
             uptime_s=self._context.now(),
             clock=self._context.wall(),
             gate_clock=self.clock.own(),
-            version=self._fleets[-1].version,
+            version=self._passes.fleet.version,
             next_interval=next_interval,
             idle=agents[~among(agents, account.followed)].tobytes(),
             damaged=account.damaged,

@@ -1,6 +1,6 @@
 """What a device asks of its disk and its equipment. `services.host` carries these out."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
@@ -8,7 +8,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Index
+from hushgrid.market.units import Index, Limits
+from hushgrid.proof import Context, Member, Proved
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.messages import Announce, Contradiction, Summon
 from hushgrid.protocol.record import Record
@@ -108,6 +109,16 @@ class SaveOwnPrices(Job[None]):
 
 
 # To do.
+
+
+@dataclass(eq=False)
+class ProveBids(Job[list[Proved]]):
+    context: Context
+    members: list[Member]
+    frozen: FrozenBids
+    limits: Limits
+    secret: bytes = field(repr=False)
+    fresh: bytes = field(repr=False)
 
 
 @dataclass(eq=False)

@@ -1,7 +1,8 @@
 """A record, held against what this host's journal says of its pass."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
@@ -27,6 +28,36 @@ class NotedPass(NamedTuple):
         if not self.retired and past(bids.agent) <= self.enrolled_below:
             return bids
         return bids.select(~np.isin(bids.agent, self.retired) & (bids.agent < self.enrolled_below))
+
+
+_OLD_PLACES = {
+    "interval": 1,
+    "number": 2,
+    "pass_id": 3,
+    "version": 4,
+    "gate_closed_at": 5,
+    "probes": 8,
+    "token": 11,
+}
+"""Where release 0.2 saved an announcement's fields, in an array."""
+
+
+def passes_to_bytes(passes: list[NotedPass]) -> bytes:
+    """Announcements are saved by their fields' names, so that the wire's form may change."""
+    return msgspec.msgpack.encode([(msgspec.structs.asdict(each.announce), *each[1:]) for each in passes])
+
+
+def passes_from_bytes(data: bytes) -> list[NotedPass]:
+    passes = []
+    for saved, *rest in msgspec.msgpack.decode(
+        data, type=list[tuple[dict[str, Any] | list[Any], list[int], int]]
+    ):
+        if isinstance(saved, list):
+            fields = {name: saved[at] for name, at in _OLD_PLACES.items() if at < len(saved)}
+        else:
+            fields = {name: saved[name] for name in Announce.__struct_fields__ if name in saved}
+        passes.append(msgspec.convert([[*fields.values()], *rest], NotedPass))
+    return passes
 
 
 class Judged(NamedTuple):

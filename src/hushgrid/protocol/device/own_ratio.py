@@ -1,134 +1,98 @@
-"""How each device comes to hold the fleet's ratio, from its neighbours. It outlives its pass.
+"""How a host comes to hold the fleet's ratio, and works out the price from it. It outlives its pass.
 
-- In *gossip* it holds one already, when the open rounds end.
-- In a *tree* only the reader does. The reader's host signs the columns that matter, and each host that hears
-  them passes them on once. Devices act meanwhile. A single home passes them along its first
-  two edges, and along another for each of those that was void.
-  Any other host passes them along all its links, as does everyone where the links are imposed.
-- With several *cells*, each one's reader signs the row that it hands in. The fleet's reader adds those up and
-  signs, and each cell gives that to a few hosts, which pass it on as before.
+After gossip it holds one already. Otherwise a few hosts of each cell add up the cells' sealed masses and
+weights, and each host passes on the first ratio that bears the record out. One that gets none asks its cell.
+
+The record's totals are proved, so a ratio that differs is the fault of whoever sent it. A device that gets
+no other says that it can't tell.
 """
 
-from typing import NamedTuple
+import math
 
 import numpy as np
 
-from hushgrid.consensus.certificate import Columns
-from hushgrid.consensus.ratio import bracketing, own_totals
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.consensus.ratio import TOLERANCE_KW, Mass, own_totals_kw
 from hushgrid.fleet.names import Peer
-from hushgrid.fleet.wiring import Wiring
+from hushgrid.fleet.wiring import peers
+from hushgrid.market.bracket import prices_between
+from hushgrid.market.connection import ends_kw
 from hushgrid.market.own_prices import OwnPrices
-from hushgrid.market.units import Flags, among
+from hushgrid.market.units import among
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.device.open_phase import OpenPhase
-from hushgrid.protocol.device.record_check import own_prices
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.signing import is_ratio_of, sign_ratio
+from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
-from hushgrid.protocol.world import Membership
-from hushgrid.system.errors import Rejected
 
-_PASSED_TO = 2
-
-
-class Setting(NamedTuple):
-    """A pass, as one host sees it."""
-
-    context: Context
-    membership: Membership
-    announce: m.Announce
-    fleet: Fleet
-    wiring: Wiring
-    columns: Columns
-    alive: Flags
-    """By local index. Agents that crash are struck from it in place."""
+_PASSED_TO = 3
+"""So many neighbours get it from a single home. Any other host gives it to all, as on imposed links."""
 
 
 class OwnRatio:
-    def __init__(self, setting: Setting, played: OpenPhase) -> None:
-        self.pass_id = setting.announce.pass_id
-        self._setting = setting
-        self._is_tree = setting.announce.consensus == "tree"
-        self._mass = played.rounds.mass
-        if self._is_tree:
-            self._mass = self._mass[setting.wiring.agents == played.roll.reader]
-        self._reader_host = setting.fleet.host_numbers[setting.fleet.host[played.roll.reader]]
-        self._to_spread = self._mass
-        """A row, at the reader."""
-        self._also_to: list[Peer] = []
-        if setting.announce.reader is not None:
-            self._reader_host, self._to_spread = setting.announce.reader, self._mass[:0]
-        self._to_hand_in = played.readers_row() if setting.fleet.part else self._mass[:0]
-        self._counted_out = played.counted_out
-        self._signed: m.SignedRatio | None = None
+    def __init__(self, context: Context, played: DevicePass) -> None:
+        self.pass_id = played.announce.pass_id
+        self._context = context
+        self._played = played
+        self._record: Record | None = None
+        self._early: dict[Peer, Mass] = {}
+        self._totals_kw: tuple[float, float] | None = None
+        self._ask = Resend(math.inf)
 
     @property
     def has_come(self) -> bool:
-        return self._signed is not None or not self._is_tree
+        return self._totals_kw is not None
 
-    def to_hand_in(self) -> m.SignedRatio | None:
-        """Only a cell's reader has anything."""
-        return self._sign(self._to_hand_in[0].tolist()) if len(self._to_hand_in) else None
+    def take_record(self, record: Record) -> None:
+        self._record = record
+        self._ask = Resend(self._context.now() + timeouts.RATIO_COMES_WITHIN_S, timeouts.RATIO_COMES_WITHIN_S)
+        gossiping = self._played.gossiping
+        if record.consensus == "gossip" and gossiping and gossiping.reported:
+            self._totals_kw = _borne_out(record, gossiping.reported)
+        for sender, mass in self._early.items():
+            self.hear(sender, mass)
 
-    def add_up(self, cells: m.CellRatios, leader: Peer) -> None:
-        if cells.pass_id != self.pass_id or self._also_to or not cells.ratios:
-            return
-        for host, ratio in cells.ratios.items():
-            self._verify(host, ratio, self._setting.columns.open)
-        self._to_spread = np.array([each.columns for each in cells.ratios.values()]).sum(
-            axis=0, keepdims=True
-        )
-        self._also_to = [leader, leader]  # one loss would cost the whole fleet its check
+    def hear(self, sender: Peer, mass: Mass) -> None:
+        record, played = self._record, self._played
+        if record is None:
+            self._early[sender] = mass
+        elif not self.has_come and played.alive.any():
+            self._totals_kw = _borne_out(record, mass.scaled_to(record.homes + len(record.generators)))
+            is_one_of_many = len(played.alive) == 1 and played.wiring.fleet.links is None
+            neighbours = played.role.out[:_PASSED_TO] if is_one_of_many else played.role.out
+            if self.has_come:
+                self._context.send(
+                    peers(played.wiring.fleet, neighbours), m.Ratio(self.pass_id, mass.to_bytes())
+                )
 
-    def spread(self, record: Record) -> None:
-        """The reader's host begins, once the record has named the two prices."""
-        needed = self._needed(record) if record.ratio_terms else None
-        if needed and len(self._to_spread) and self._setting.alive.any() and not self.has_come:
-            self._pass_on(self._sign(self._to_spread[0, needed].tolist()))
+    def ask_if_due(self, cell: Peer) -> float:
+        """Returns the seconds until that is next due."""
+        if self._context.now() >= self._ask.due_at:
+            self._ask.sent(self._context.now())
+            self._context.send([cell], m.AskMasses(self.pass_id))
+        return self._ask.due_at - self._context.now()
 
-    def hear(self, ratio: m.SignedRatio) -> None:
-        """Only the first that the reader's host has signed."""
-        if not self.has_come and self._setting.alive.any():
-            self._verify(self._reader_host, ratio, 3 + self._setting.columns.canaries + 1)
-            self._pass_on(ratio)
-
-    def prices(self, record: Record) -> OwnPrices:
-        agents = self._setting.wiring.agent_numbers
-        rows = np.flatnonzero(self._setting.alive & ~among(agents, record.left_out))
+    def prices(self) -> OwnPrices:
+        record, wiring = self._record, self._played.wiring
+        assert record
+        agents = wiring.agent_numbers[self._played.alive & ~among(wiring.agent_numbers, record.left_out)]
         price = np.full(len(agents), np.nan)
-        differs = np.zeros(len(agents), np.bool_)
-        needed = self._needed(record)
-        if self.has_come and needed and record.bracket and len(record.ratio_terms) == len(needed):
-            ratios = np.array([self._signed.columns], np.int64) if self._signed else self._mass[:, needed]
-            totals = own_totals(ratios, record.ratio_terms)
-            price[:], differs[:] = own_prices(record, totals, self._is_tree, self._setting.fleet.limits)
-        return OwnPrices(record.interval, agents[rows], price[rows], differs[rows])
+        if self._totals_kw and (bracket := record.bracket):
+            limits = wiring.fleet.limits
+            short_kw, long_kw = np.add(self._totals_kw, ends_kw(record.grid, bracket, limits))
+            fill = short_kw / (short_kw - long_kw) if short_kw > long_kw else 0.0
+            price[:] = prices_between(bracket.price_lo, bracket.price_hi, np.clip([fill], 0, 1), limits)
+        return OwnPrices(record.interval, agents, price)
 
-    def _pass_on(self, ratio: m.SignedRatio) -> None:
-        self._signed = ratio
-        fleet, out = self._setting.fleet, self._setting.wiring.out
-        hosts = {*out.links}
-        if len(self._setting.alive) == 1 and fleet.links is None and not len(self._to_spread):
-            by_layer = out.layer.argsort()
-            counted_before = self._counted_out[by_layer].cumsum() - self._counted_out[by_layer]
-            hosts = {*fleet.host[out.neighbour[by_layer[counted_before < _PASSED_TO]]].tolist()}
-        hosts = hosts.difference(self._setting.announce.off_roster)
-        peers = self._also_to + self._setting.wiring.peers(sorted(hosts))
-        self._setting.context.send(peers, m.Ratio(self.pass_id, ratio))
 
-    def _needed(self, record: Record) -> list[int] | None:
-        if record.price_lo is None or record.price_hi is None:
-            return None
-        return bracketing(
-            self._setting.columns, self._setting.announce.ladder, record.price_lo, record.price_hi
-        )
-
-    def _sign(self, columns: list[int]) -> m.SignedRatio:
-        return sign_ratio(self.pass_id, columns, self._setting.membership)
-
-    def _verify(self, host: int, ratio: m.SignedRatio, width: int) -> None:
-        if len(ratio.columns) != width or not is_ratio_of(
-            host, self.pass_id, ratio, self._setting.membership
-        ):
-            raise Rejected("unsigned_ratio")
+def _borne_out(record: Record, total: Mass) -> tuple[float, float] | None:
+    """Returns the totals that a sealed mass gives, if they are the record's."""
+    if record.bracket is None or len(record.ratio_terms) != len(total):
+        return None
+    own_kw = own_totals_kw(total, record.ratio_terms)
+    claimed_kw = record.bracket.total_lo_kw, record.bracket.total_hi_kw
+    agrees = all(
+        math.isclose(own, claimed, rel_tol=1e-12, abs_tol=2 * TOLERANCE_KW)
+        for own, claimed in zip(own_kw, claimed_kw, strict=True)
+    )
+    return own_kw if agrees else None

@@ -2,7 +2,6 @@
 
 Any message may be lost, duplicated or late. So the leader repeats what it sends until it is answered, and
 every message says enough about its occasion to be recognised when it is out of date.
-Arrays travel as little-endian bytes, and `view` checks an array's size.
 """
 
 from hushgrid.protocol.messages.commit import *  # noqa: F403

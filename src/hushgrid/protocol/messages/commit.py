@@ -2,11 +2,12 @@
 
 from typing import Literal
 
+import msgspec
+
 from hushgrid.protocol.messages.fields import (
     BaseMessage,
     ByAgent,
     Count,
-    Int64,
     RecordBody,
     Records,
     Seconds,
@@ -14,19 +15,17 @@ from hushgrid.protocol.messages.fields import (
 )
 from hushgrid.protocol.messages.openings import (
     AskAboutSeals,
-    AskCanarySeals,
-    AskFalseReceipts,
-    AskGeneratorSeals,
+    AskCellSums,
     AskOpening,
+    AskSealsShown,
     AskStanding,
     AuditStanding,
-    CanarySeals,
-    FalseReceipts,
-    GeneratorSeals,
+    CellSums,
     Opening,
+    Points,
+    SealsShown,
 )
 from hushgrid.protocol.messages.outer import AskHead, SignedHead, ToAuditor
-from hushgrid.protocol.messages.totals import SummedReceipts
 
 
 class AskTime(BaseMessage, frozen=True, tag="AskTime"):
@@ -75,20 +74,22 @@ class KeptRecords(BaseMessage, frozen=True, tag="KeptRecords"):
     """Newest first, as far as the log has them."""
 
 
+class ProofOfTotals(msgspec.Struct, frozen=True, array_like=True):
+    """Shows that a fresh record's totals and lines are the sums of the inputs that were proved."""
+
+    about: AskSealsShown
+    """It names the pass, the set and the two columns."""
+    inputs: Points
+    opening: ByAgent
+    """Of the sealed rows, from `proof.open_columns`."""
+
+
 class AskCountersignature(ToAuditor, frozen=True, tag="AskCountersignature"):
     """Asks for the commit of a record that the leader has signed. A stale one needs only `term`."""
 
     record: RecordBody
     term: int
-    made_from: AskGeneratorSeals | None = None
-    """It names the pass, the set and the two columns. Without it, the totals can't be confirmed."""
-    seals: ByAgent = b""
-    """int64, as the leader used them: the set's sums on those columns, and then two for each generator."""
-    receipts: SummedReceipts | None = None
-    mass_receipts: SummedReceipts | None = None
-    """As in a `CellTotal`, but only on those two columns and the canaries, from the hidden one on."""
-    totals: tuple[Int64, Int64] = (0, 0)
-    """On those two columns: exact, and sealed."""
+    proof: ProofOfTotals | None = None
 
 
 class Countersignature(BaseMessage, frozen=True, tag="Countersignature"):
@@ -101,7 +102,7 @@ AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
-    "old_outlook", "miscounted", "other_seals", "log_in_doubt", "set_grew", "false_receipt", "unconfirmed",
+    "old_outlook", "log_in_doubt", "set_grew", "unproved", "unconfirmed",
     "not_leading", "out_of_turn", "new_schedule",
 ]  # fmt: skip
 
@@ -114,7 +115,7 @@ class AuditRefusal(BaseMessage, frozen=True, tag="AuditRefusal"):
 
 AuditRequest = AskTerm | AskRecords | AskHead | AskStanding | AskAboutSeals | AskCountersignature
 AuditReply = (
-    Term | KeptRecords | SignedHead | AuditStanding | CanarySeals | Opening | FalseReceipts | GeneratorSeals
+    Term | KeptRecords | SignedHead | AuditStanding | CellSums | Opening | SealsShown
     | Countersignature | AuditRefusal
 )  # fmt: skip
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
@@ -122,9 +123,8 @@ AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskRecords: KeptRecords,
     AskHead: SignedHead,
     AskStanding: AuditStanding,
-    AskCanarySeals: CanarySeals,
+    AskCellSums: CellSums,
     AskOpening: Opening,
-    AskFalseReceipts: FalseReceipts,
-    AskGeneratorSeals: GeneratorSeals,
+    AskSealsShown: SealsShown,
     AskCountersignature: Countersignature,
 }

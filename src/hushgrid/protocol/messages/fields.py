@@ -1,26 +1,18 @@
-"""The types of fields, each with the bound that a reader holds it to, and arrays as bytes."""
+"""The types of fields, each with the bound that a reader holds it to."""
 
 from typing import Annotated, TypeVar
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from hushgrid.fleet.directory import MAX_AGENTS
 
-MAX_ROUNDS = 30_000
-
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
-Round = Annotated[int, msgspec.Meta(ge=0, le=MAX_ROUNDS)]
-Int64 = Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
-Patience = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
 Price = Annotated[float, msgspec.Meta(ge=-2e9, le=2e9)]
 # A list's length is checked before it is built: two bytes on the wire can become hundreds in memory.
 Item = TypeVar("Item")
 ByNumber = Annotated[dict[Count, Item], msgspec.Meta(max_length=1 << 20)]
 Hosts = Annotated[list[Count], msgspec.Meta(max_length=1 << 20)]
-Arrays = Annotated[list[memoryview], msgspec.Meta(max_length=64)]
 Short = Annotated[bytes, msgspec.Meta(max_length=64)]
 """A digest, a signature or a token."""
 Hash = Annotated[str, msgspec.Meta(max_length=64)]
@@ -30,11 +22,10 @@ Word = Annotated[str, msgspec.Meta(max_length=64, pattern=r"\A[A-Za-z0-9_.+-]*\Z
 ByAgent = Annotated[bytes, msgspec.Meta(max_length=8 * MAX_AGENTS)]
 SetpointsCopy = Annotated[bytes, msgspec.Meta(max_length=1 << 28)]
 RecordBody = Annotated[bytes, msgspec.Meta(max_length=MAX_AGENTS // 2)]
-Scalar = TypeVar("Scalar", bound=np.generic)
 
 
 class Malformed(Exception):
-    """Bytes that are not a message, or an array of the wrong size."""
+    """Bytes that are not a message."""
 
 
 class OtherVersion(Malformed):
@@ -46,17 +37,3 @@ class BaseMessage(msgspec.Struct, frozen=True, array_like=True):
 
 
 Records = Annotated[list[RecordBody], msgspec.Meta(max_length=256)]
-
-
-def pack(array: NDArray[np.generic]) -> memoryview:
-    return array.ravel().data.cast("B") if array.size else memoryview(b"")
-
-
-def view(data: memoryview | bytes, kind: type[Scalar], *shape: int) -> NDArray[Scalar]:
-    """`data` as an array, of any length if no shape is given."""
-    try:
-        array = np.frombuffer(data, kind)
-        array = array.reshape(shape) if shape else array
-    except ValueError as error:
-        raise Malformed("an array has the wrong size") from error
-    return array.view(np.uint8).astype(kind) if kind is np.bool_ else array

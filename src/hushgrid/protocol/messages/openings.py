@@ -1,13 +1,55 @@
-"""Between a coordinator and the auditor, to open a pass's totals. Sets of agents are packed bitmaps."""
+"""With the auditor, to prove and to open a pass's totals.
+
+A list of rows, or of commitments to rows, has the homes' sum first, and then one for each generator.
+"""
 
 from typing import Annotated
 
 import msgspec
 
-from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, Count, Hosts, Int64, Price, Short
+from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, ByNumber, Count, Hosts, Price, Short
 from hushgrid.protocol.messages.outer import ToAuditor
-from hushgrid.protocol.messages.passes import Announce
-from hushgrid.protocol.messages.totals import Folds
+from hushgrid.protocol.messages.passes import Announce, Bid
+
+Points = Annotated[list[Short], msgspec.Meta(min_length=1, max_length=1 << 16)]
+
+
+# Between whoever runs a cell and every replica. None of this opens anything, so none of it is logged.
+
+
+class OfACell(BaseMessage, frozen=True):
+    announce: Announce
+    cell: Count
+    plan: int
+
+
+class Proofs(OfACell, frozen=True, tag="Proofs"):
+    bids: ByNumber[Bid]
+    """By host, without any rows. A proof that the cell has found false is empty."""
+
+
+class AskSeals(OfACell, frozen=True, tag="AskSeals"):
+    """Asks for a commitment to the seals of a set whose proofs have all been sent."""
+
+    number: Count
+    """It counts through the plan. The reply quotes it."""
+    participants: ByAgent
+    """A bitmap of the cell's agents."""
+    one_by_one: bool = False
+
+
+class Seals(BaseMessage, frozen=True, tag="Seals"):
+    cell: Count
+    plan: int
+    number: Count
+    lacking: Hosts
+    """The hosts whose proofs this replica has not got. If there are any, the rest is empty."""
+    total: Short = b""
+    each: ByNumber[Short] = {}
+    """By member, if they were asked for one by one."""
+
+
+# Between the leader and one replica. Sets of agents are packed as in a record.
 
 
 class AskStanding(ToAuditor, frozen=True, tag="AskStanding"):
@@ -29,24 +71,25 @@ class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     """Of any set that it has opened in the interval. The homes among them may be in no later one."""
 
 
-class AskCanarySeals(ToAuditor, frozen=True, tag="AskCanarySeals"):
-    """For the cells' certificates, as a pass begins. The sealed canary hides nothing, so this is free."""
+class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):
+    """Asks what the cells' totals must commit to. With no cells, it asks only whether the pass will do."""
 
     announce: Announce
+    participants: ByNumber[ByAgent] = {}
+    """By cell, as in its total."""
 
 
-class CanarySeals(BaseMessage, frozen=True, tag="CanarySeals"):
+class CellSum(msgspec.Struct, frozen=True, array_like=True):
+    inputs: Points
+    seals: Points
+    rounding_kw: float
+    """The most by which the proofs' rounding has raised the total."""
+
+
+class CellSums(BaseMessage, frozen=True, tag="CellSums"):
     nonce: int
-    each: ByAgent
-    """int64 by agent."""
-    keys: ByAgent = b""
-    """Likewise: the pass's key for `consensus.receipts`, under each one's seal."""
-    seed: Short = b""
-    """Of the challenge, if there is an inspection. No host may see it before all have committed."""
-    digests: ByAgent = b""
-    """Then also int64 by agent: of each prover's answer for its seal."""
-    weights: Short = b""
-    """The seed of those with which receipts are folded. No host may see it."""
+    cells: ByNumber[CellSum]
+    """It has only the cells whose proofs this replica has all checked."""
 
 
 class AskOpening(ToAuditor, frozen=True, tag="AskOpening"):
@@ -55,39 +98,28 @@ class AskOpening(ToAuditor, frozen=True, tag="AskOpening"):
     column: Count
     exact: bool
     """Or else blurred."""
-    folds: Annotated[list[Folds], msgspec.Meta(max_length=2)] = []
-    """The pass is not opened for the first time if these fail, since its set could then never change."""
+    inputs: Short = b""
+    """The digest of the set's commitments. A set is fixed only if the auditor's own give the same."""
 
 
 class Opening(BaseMessage, frozen=True, tag="Opening"):
     nonce: int
-    total: Int64
-    """Of the participants' seals on that column, with any blur."""
-    canary_total: Int64
-    """Of their seals on the sealed canary. It shows that the same keys were used."""
+    total: Short
+    """Of the participants' seals on that column, with any blur. It is signed and little-endian."""
 
 
-class AskFalseReceipts(ToAuditor, frozen=True, tag="AskFalseReceipts"):
-    announce: Announce
-    folds: Annotated[list[Folds], msgspec.Meta(max_length=1 << 20)]
-    """By host, from each cell."""
+class AskSealsShown(ToAuditor, frozen=True, tag="AskSealsShown"):
+    """Asks for the seals of the homes' sum and of each generator, at the record's two prices."""
 
-
-class FalseReceipts(BaseMessage, frozen=True, tag="FalseReceipts"):
-    nonce: int
-    hosts: Hosts
-
-
-class AskGeneratorSeals(ToAuditor, frozen=True, tag="AskGeneratorSeals"):
     announce: Announce
     participants: ByAgent
     columns: tuple[Count, Count]
 
 
-class GeneratorSeals(BaseMessage, frozen=True, tag="GeneratorSeals"):
+class SealsShown(BaseMessage, frozen=True, tag="SealsShown"):
     nonce: int
-    each: ByAgent
-    """int64: two for each generator among the participants."""
+    opening: ByAgent
+    """From `proof.open_columns`."""
 
 
-AskAboutSeals = AskCanarySeals | AskOpening | AskFalseReceipts | AskGeneratorSeals
+AskAboutSeals = AskCellSums | AskOpening | AskSealsShown

@@ -18,19 +18,15 @@ from hushgrid.protocol.messages.fields import (
 )
 from hushgrid.protocol.messages.outer import HelloSummary
 from hushgrid.protocol.messages.passes import (
-    CellRatios,
-    Ratio,
+    Masses,
 )
 from hushgrid.protocol.messages.totals import (
     AwaitHosts,
     Begun,
-    FoldByHost,
-    Folded,
-    Muster,
-    Mustered,
+    Gossiped,
+    RunGossip,
     Sum,
     Summed,
-    SumWithout,
 )
 
 HEADS_LISTED = 4
@@ -44,8 +40,6 @@ class Deliver(BaseMessage, frozen=True, tag="Deliver"):
     greeted: int
     """They are only for hosts that had been greeted before the ledger was asked: so many."""
     wait_s: float = 0.0
-    ratios: CellRatios | None = None
-    """With a new record, to the cell that has the fleet's reader."""
     damaged_from: Count | None = None
     """From this interval up to these records, the ledger's can't be read, or hosts could not verify them."""
 
@@ -67,8 +61,8 @@ class Traced(BaseMessage, frozen=True, tag="Traced"):
     """Whole, and newest first, as far as hosts have shown them."""
 
 
-CellRequest = AwaitHosts | Muster | Sum | FoldByHost | SumWithout | TraceChain | Deliver
-CellReply = Begun | Mustered | Summed | Folded | Traced | Delivered
+CellRequest = AwaitHosts | Sum | RunGossip | TraceChain | Deliver
+CellReply = Begun | Summed | Gossiped | Traced | Delivered
 
 
 class CellSettings(msgspec.Struct, frozen=True, array_like=True):
@@ -108,8 +102,10 @@ class Orders(BaseMessage, frozen=True, tag="Orders"):
     requests: ByNumber[CellRequest]
     """By cell, until they are acknowledged."""
     catch_up: Deliver | None
-    ratio: Ratio | None
-    """The fleet's, for the newest record."""
+    masses: Masses | None
+    """For the newest record, until the cells have them."""
+    prepare_at: Seconds | None
+    """The market's time from which the next interval is prepared. None if its gate has no time."""
     moves: ByNumber[Count] = {}
     """By cell: how far it has been passed along the concentrators. It is kept for the next leader."""
     uptime_s: float = 0.0
@@ -130,9 +126,6 @@ Complaint = Literal[
     "nonsense",
     "spoiled_the_total",
     "false_power",
-    "disputed_a_sum",
-    "false_receipt",
-    "no_generator_row",
     "keeps_restarting",
 ]
 """Why a host, or some of its agents, lost their place in an interval."""
@@ -156,7 +149,6 @@ class PriceChecks(msgspec.Struct, frozen=True):
 
     interval: int | None = None
     agreeing: int = 0
-    differing: int = 0
     unknown: int = 0
     holding: dict[int, Word] = {}
     """Hosts whose devices hold because the record contradicts itself, and how it does."""
@@ -216,9 +208,9 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     """Of the time that most of its agents' hosts have reached, from the concentrator's monotonic clock."""
     wants_records_from: Count | None
     has_other_directory: bool
-    """Than the request's: it has, or a host has refused the pass for that."""
-    ratio: Ratio | None
-    """From the fleet's reader."""
+    """It lacks the one that the request names."""
+    has_masses_of: int | None
+    """The pass whose `Masses` it was last given."""
     turn: Count
     reply: CellReply | None
     health: HostsHealth | None

@@ -33,11 +33,10 @@ Contradiction = Literal[
 
 
 class PriceCheck(msgspec.Struct, frozen=True, array_like=True):
-    """How many participants found a record's totals from their own ratio, found others, or none."""
+    """How many participants found a record's totals from their own ratio, and how many did not."""
 
     interval: Count
     agreeing: Count
-    differing: Count
     unknown: Count
 
 

@@ -1,7 +1,7 @@
 """Within a cell's pass: between a host and its cell, and between neighbours. In the order of their use.
 
-Arrays' rows follow orders that both ends derive from the graph: a host's agents ascending, and its in-edges
-and out-edges by edge number. Hosts and agents have their cell's own numbers, unless a field says otherwise.
+Hosts have their cell's own numbers. A bitmap of a host's agents has them in ascending order. Rows, proofs and
+commitments are as in `hushgrid.proof`.
 """
 
 import hashlib
@@ -11,344 +11,266 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
-from hushgrid.consensus.masks import SECRET_ROUNDS
-from hushgrid.fleet.directory import MAX_AGENTS
+from hushgrid.consensus.plan import Role
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
+from hushgrid.proof import MAX_PROBES
+from hushgrid.proof.curve import SCALAR_BYTES
+from hushgrid.proof.rows import CELL_BYTES
 from hushgrid.protocol.messages.fields import (
-    Arrays,
     BaseMessage,
     ByAgent,
+    ByNumber,
     Count,
     Hosts,
-    Int64,
-    Patience,
     Price,
-    Round,
     Seconds,
     Short,
 )
+from hushgrid.protocol.messages.outer import HostSignature
 
-MOST_COPIES = 3
 MAX_PASSES_JOINED = 20
-"""By a host, in an interval. Each is a chance to time it."""
-MAX_PROBES = 8192
-FIRST_OPEN_ROUND = SECRET_ROUNDS + 1
-"""Rounds count through the pass: the secret ones, one for the masked inputs, then the open ones."""
-VOID, COUNTED = -2, -1
-"""In a roll call: an edge that has no turn in a tree."""
-_OTHER_COLUMNS = 64  # the canaries, the checksum, the weight, and what names the row
-
+MAX_PLANS_JOINED = 100
+"""Both are by a host, in an interval. Each is a chance to time it."""
 
 Consensus = Literal["tree", "gossip"]
 Source = Literal["tree", "gossip", "sum"]
-"""What gave a total: one device's ratio, or the leader's sum of the devices' masked values."""
+"""What carried a total. With "sum", every host handed in its own row, and no gossip converged on them."""
+
+RowBytes = Annotated[bytes, msgspec.Meta(max_length=CELL_BYTES * MAX_PROBES + SCALAR_BYTES)]
+ByMember = Annotated[list[ByAgent], msgspec.Meta(max_length=1 << 16)]
+ByEdge = Annotated[dict[int, Short], msgspec.Meta(max_length=1 << 16)]
+"""Edges are numbered by `consensus.masks.edge_number`."""
+Numbers = Annotated[bytes, msgspec.Meta(max_length=96)]
+"""A mass at two prices and a weight, as `consensus.ratio.Mass` packs them."""
 
 
-class Announce(BaseMessage, frozen=True, dict=True, tag="Announce"):
-    """Opens a pass. The first of an interval closes its gate."""
+class InPass(BaseMessage, frozen=True, forbid_unknown_fields=True):
+    """A pass has its own protocol, so a field too many is refused."""
+
+
+# Before the gate.
+
+
+class Prepare(InPass, frozen=True, tag="Prepare"):
+    """Asks a host to send a seed along each of its out-edges, and to say which seeds it holds."""
+
+    preparation: int
+    """Random."""
+    version: Count
+    """Of the cell's directory."""
+    stepped_over: Hosts
+    """The absent hosts that backup neighbours stand in for, ascending."""
+    asked_at: Seconds
+    """On the cell's clock."""
+    lacking: Hosts = []
+    """The out-neighbours that have not got this host's seed."""
+
+
+class Seed(InPass, frozen=True, tag="Seed"):
+    preparation: int
+    seed: Short
+
+
+class Ready(InPass, frozen=True, tag="Ready"):
+    """Gives the hash of each seed, by neighbour. An edge counts only if its two ends give the same."""
+
+    preparation: int
+    sent: ByNumber[Short]
+    heard: ByNumber[Short]
+    asked_at: Seconds
+    """That of the last `Prepare`, plus the time since it came. So the cell can tell the round trip."""
+    has_a_slow_disk: bool
+
+
+class Echo(InPass, frozen=True, tag="Echo"):
+    """A host sends it back at once. See `cell.echo_clock`."""
+
+    number: int
+
+
+# After it.
+
+
+class Announce(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """A pass. It is the same in every cell."""
 
     interval: Count
     number: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
     pass_id: int
-    """Random, but for its low bits. Later messages of the pass quote it, and it seeds the canaries."""
+    """Random."""
     version: Count
+    """Of the whole fleet's directory."""
     gate_closed_at: Seconds
-    off_roster: Hosts
-    """Hosts that are not in this pass, ascending. Without `backups`, perhaps only neighbouring ones."""
-    backups: bool
     probes: Annotated[list[Price], msgspec.Meta(min_length=1, max_length=MAX_PROBES)]
-    fanout: Annotated[int, msgspec.Meta(ge=0, le=64)]
-    """Neighbours a round in gossip. Zero means the tree."""
-    silence_s: Patience
-    """The least patience that the pass can have: see `wait`."""
     token: Short = b""
     """The auditor's, for this interval."""
     outlook: Short = b""
     """The digest of the outlook that applies. A host whose bids came from another sits out."""
-    cell_version: Count | None = None
-    """Of this cell's directory, if there are several cells. Seals are bound to it."""
-    reader: Count | None = None
-    """The host that then adds up the cells' ratios, by its number in the whole fleet."""
-    crashed: Annotated[bytes, msgspec.Meta(max_length=MAX_AGENTS // 8 + 1)] = b""
-    """A bitmap of agents that are not in this pass, though their hosts are. Backups step over them too."""
-    copies: Annotated[int, msgspec.Meta(ge=1, le=MOST_COPIES)] = 1
-    """Of each secret message. Nobody asks for one again, and a home with few edges can't spare any."""
-
-    @property
-    def stepped_over(self) -> tuple[tuple[int, ...], bytes]:
-        """Hosts and homes, as `draw_edges` takes them."""
-        return tuple(self.off_roster) if self.backups else (), self.crashed
-
-    @property
-    def directory_version(self) -> int:
-        """Of the one that a host holds."""
-        return self.version if self.cell_version is None else self.cell_version
-
-    @property
-    def turn(self) -> int:
-        """A request's place in its pass. Its reply has the same."""
-        return 0
+    consensus: Consensus = "tree"
 
     @cached_property
     def ladder(self) -> Floats:
         return np.array(self.probes)
 
     @cached_property
-    def absent(self) -> frozenset[int]:
-        return frozenset(self.off_roster)
-
-    @cached_property
     def digest(self) -> bytes:
-        """Of all that must be the same in every cell. Seals are bound to it."""
-        return msgspec.structs.replace(self, backups=False, cell_version=None, crashed=b"").cell_digest
-
-    @cached_property
-    def cell_digest(self) -> bytes:
-        """Of all that must be the same at every host of a cell. Neighbours' messages are bound to it."""
-        common = self if self.backups else msgspec.structs.replace(self, off_roster=[])
-        return hashlib.sha256(msgspec.msgpack.encode(common)).digest()
-
-    @property
-    def consensus(self) -> Consensus:
-        return "gossip" if self.fanout else "tree"
+        """Proofs, seals and masks are bound to it."""
+        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
 
 
-class InPass(BaseMessage, frozen=True, forbid_unknown_fields=True):
-    """A field too many is refused: an array keeps its whole frame in memory, and nothing would count it."""
+class InPlan(InPass, frozen=True):
+    plan: int
+    """Random. A cell that runs a pass again makes a new plan."""
+
+
+class Begin(InPlan, frozen=True, tag="Begin"):
+    """Opens a pass at one host. The first of an interval closes its gate, if the host's clock has not."""
+
+    announce: Announce
+    preparation: int
+    role: Role | None
+    """None if only its generators take part."""
+    without: ByAgent
+    """A bitmap of its agents that may not take part."""
+    wait_s: Seconds
+    """For its children, once it has its own row."""
+
+
+RefusalReason = Literal[
+    "not_begun", "not_prepared", "replayed_announcement", "not_caught_up", "impossible_announcement",
+    "too_many_passes", "second_token", "gate_not_closed", "missed_the_gate", "no_seal_key", "no_bids",
+    "other_outlook", "journal_failed", "left_the_pass", "other_protocol",
+]  # fmt: skip
+
+
+class Refusal(InPlan, frozen=True, tag="Refusal"):
+    reason: RefusalReason
+
+
+class Bid(msgspec.Struct, frozen=True, array_like=True):
+    """What a host's members hand in, apart from its masked row. See `consensus.members`."""
+
+    down: ByAgent
+    """A bitmap of its agents that are not in the pass."""
+    proofs: ByMember
+    """For its homes together, if any are in, and then for each generator."""
+    generators: ByMember = []
+    """Each generator's row, under its seal alone."""
+
+
+class Branch(InPlan, frozen=True, tag="Branch"):
+    """The sum of the masked rows of a host and of those below it. It goes to the host's parent."""
+
+    hosts: Annotated[list[Count], msgspec.Meta(min_length=1, max_length=1 << 16)]
+    """The sender is first."""
+    row: RowBytes
+    signed: HostSignature | None = None
+    """So a parent can show what it was given. A root needs none."""
+
+
+class Ask(InPlan, frozen=True, tag="Ask"):
+    """Lists all that a host still owes."""
+
+    heard: Count
+    """The `number` of its newest `HandIn`. It does not repeat what it sent later, which is on its way."""
+    bid: bool = False
+    row: bool = False
+    branches: Hosts = []
+    """By their first host: its own, if it is a root, or one that a child gave it."""
+    keys: Hosts = []
+    """Of its edges with these neighbours, which are absent."""
+    evidence: bool = False
+    seeds: Hosts = []
+    """Of its edges with these neighbours, which claim other masks."""
+
+
+class Evidence(msgspec.Struct, frozen=True, array_like=True):
+    """What shows that a host has added up truly, once its cell's total has failed."""
+
+    masks: ByEdge
+    """A commitment to each."""
+    given: Annotated[list[Branch], msgspec.Meta(max_length=1 << 12)]
+    """The children's branches that it added to its row."""
+
+
+class HandIn(InPlan, frozen=True, tag="HandIn"):
+    """Gives the cell some of what a host owes. An empty one says that the host is at work."""
+
+    number: Count
+    """It counts from 1 in each plan."""
+    bid: Bid | None = None
+    row: RowBytes | None = None
+    branches: Annotated[list[Branch], msgspec.Meta(max_length=1 << 12)] = []
+    keys: ByEdge = {}
+    evidence: Evidence | None = None
+    seeds: ByEdge = {}
+
+
+class Out(InPlan, frozen=True, tag="Out"):
+    """The host is absent, and its neighbours will show their keys. So it must send no row from now on."""
+
+
+# Once the price is known.
+
+
+class Gossip(InPlan, frozen=True, tag="Gossip"):
+    """Starts gossip at a host, keeps it going, and asks for its `Estimate`."""
+
+    gossip: int
+    """Random. Gossip starts again if a host is lost."""
+    columns: tuple[Count, Count]
+    fanout: Annotated[int, msgspec.Meta(ge=1, le=64)]
+    rounds: Annotated[int, msgspec.Meta(ge=1, le=30_000)]
+    """It plays until it has played so many."""
+    hosts: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
+    """How many take part."""
+    out: Hosts
+    into: Hosts
+    extra: Numbers = b""
+    """For one host: the part of the total that none of them holds."""
+
+
+class Share(InPlan, frozen=True, tag="Share"):
+    gossip: int
+    round: Count
+    next_round: Count
+    """In which this edge will next carry anything."""
+    running_sum: Numbers
+
+
+class Estimate(InPlan, frozen=True, tag="Estimate"):
+    gossip: int
+    round: Count
+    total: Numbers
+
+
+class Masses(InPass, frozen=True, tag="Masses"):
+    """Each cell's sealed total at the record's two prices, and its weight. A host adds them up."""
+
+    pass_id: int
+    cells: Annotated[list[Numbers], msgspec.Meta(max_length=1 << 14)]
+
+
+class Ratio(InPass, frozen=True, tag="Ratio"):
+    """The sum of the `Masses`, on its way from host to host."""
+
+    pass_id: int
+    mass: Numbers
+
+
+class AskMasses(InPass, frozen=True, tag="AskMasses"):
+    """From a host that none of its neighbours has given the ratio."""
 
     pass_id: int
 
 
-RefusalReason = Literal[
-    "replayed_announcement", "not_caught_up", "other_directory", "impossible_announcement",
-    "too_many_passes", "too_few_homes", "second_token", "gate_not_closed", "missed_the_gate", "no_seal_key",
-    "no_bids", "other_outlook", "journal_failed", "left_the_pass", "still_saving", "other_protocol",
-]  # fmt: skip
-
-
-class Refusal(InPass, frozen=True, tag="Refusal"):
-    reason: RefusalReason
-    pass_number: Count
-
-
-SharesKind = Literal["secret", "masked_input", "open"]
-
-
-class Shares(InPass, frozen=True, tag="Shares"):
-    """One round's messages from the agents of one host to their neighbours on another."""
-
-    round: Round
-    edges: memoryview
-    """int32, ascending: positions among the edges from the one host to the other."""
-    totals: memoryview
-    """int64, a row for each of `edges`: the edge's running total, or its sender's masked input."""
-    last: bool = True
-    """No more of this round will follow on this link."""
-    digest: Short = b""
-    """Of the announcement, in the secret rounds. So an edge counts only if both ends were shown the same."""
-    keys: ByAgent = b""
-    """For `consensus.inspection`: the link's in the secret rounds, and then one with each masked input."""
-
-    @property
-    def phase(self) -> SharesKind:
-        if self.round < SECRET_ROUNDS:
-            return "secret"
-        return "masked_input" if self.round == SECRET_ROUNDS else "open"
-
-
-class SignedRatio(msgspec.Struct, frozen=True, array_like=True):
-    columns: Annotated[list[Int64], msgspec.Meta(max_length=MAX_PROBES + 64)]
-    """The reader's mass at the two prices, then its canaries and its weight. A cell's has every probe."""
-    signature: Short
-    certificate: Annotated[bytes, msgspec.Meta(max_length=2048)]
-    """Of the reader's host."""
-
-
-class Ratio(InPass, frozen=True, tag="Ratio"):
-    """In a tree: the reader's ratio, on its way from host to host."""
-
-    ratio: SignedRatio
-
-
-class CellRatios(InPass, frozen=True, tag="CellRatios"):
-    """To the fleet's reader: what each cell's own reader has signed, by that one's host."""
-
-    ratios: Annotated[dict[Count, SignedRatio], msgspec.Meta(max_length=1 << 14)]
-
-
-class Present(InPass, frozen=True, tag="Present"):
-    alive: memoryview
-    """bool by agent."""
-    heard: memoryview
-    """bool by in-edge: its secret message has come."""
-
-    turn = 0
-
-
-class RollCall(InPass, frozen=True, tag="RollCall"):
-    """One host's part of the roll call."""
-
-    homes: Count
-    """How many are present in the whole fleet."""
-    present: memoryview
-    """bool by agent."""
-    turns_in: memoryview
-    turns_out: memoryview
-    """int16 by edge: `VOID`, `COUNTED`, or the open round in which a tree passes mass along it."""
-    rounds: Round
-    """Open rounds to run."""
-    patience_s: Patience
-    reader: Count
-    """The agent that a tree leads to."""
-
-    turn = 3
-
-
-class CommitmentRequest(InPass, frozen=True, tag="CommitmentRequest"):
-    """An inspection begins. Its edges count as in this roll call, which is sent again once it is over."""
-
-    roll: RollCall
-    challenge_hash: Short
-    key: Int64
-    """For `consensus.receipts`, under this host's seal."""
-
-    turn = 1
-
-
-class CommitmentReply(InPass, frozen=True, tag="CommitmentReply"):
-    inputs: memoryview
-    """Each agent's masked input and its receipt, encrypted."""
-    to_rows: ByAgent
-    """The commitments to those."""
-    to_edges: ByAgent
-    """To the secret messages of its counted edges that have a prover at either end: in, and then out."""
-    to_noise: Short = b""
-    """Only a prover gives it."""
-
-    turn = 1
-
-
-class ProofRequest(InPass, frozen=True, tag="ProofRequest"):
-    seed: Short
-
-    turn = 2
-
-
-class ProofReply(InPass, frozen=True, tag="ProofReply"):
-    """About the counted edges that have a prover at either end. Only a prover gives the last two."""
-
-    heard: memoryview
-    """int64 by in-edge: the digest of its answer."""
-    sent: memoryview
-    """int64, a row of trials for each out-edge."""
-    seal: ByAgent
-    opening: ByAgent
-
-    turn = 2
-
-
-class Report(InPass, frozen=True, tag="Report"):
-    """The open rounds are over, and the running sums are closed."""
-
-    alive: memoryview
-    holding: memoryview
-    """bool by agent: it still has mass."""
-    sent: memoryview
-    """int16 by out-edge: the last round in which its running sum changed, or -1."""
-    heard: memoryview
-    """int16 by in-edge: the newest open round heard, or -1."""
-    masked_inputs: memoryview
-    """bool by in-edge: a copy of the sender's masked input is held."""
-    generators: memoryview
-    """int64, a row for each of its generators: its power at each probe, under its seal alone."""
-    generators_checksum: Int64
-    """Of the sum of those rows."""
-    keys: ByAgent = b""
-    """In an inspection: those that came with the copies."""
-
-    turn = RollCall.turn
-
-
-class _InSteps(InPass, frozen=True):
-    step: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
-    """Counts through the recovery, and on through the repair."""
-
-    @property
-    def turn(self) -> int:
-        return RollCall.turn + self.step
-
-
-class RecoveryRequest(_InSteps, frozen=True, tag="RecoveryRequest"):
-    evicted: memoryview
-    """int32: this host's neighbours that are evicted."""
-    wanted: Arrays
-    """int32 for each `consensus.recovery.Fact`: positions of agents or edges."""
-    key: Int64 | None = None
-    """For `consensus.receipts`, under this host's seal."""
-
-
-class RecoveryReply(_InSteps, frozen=True, tag="RecoveryReply"):
-    given: Arrays
-    """bool for each thing wanted."""
-    rows: Arrays
-    """int64, a row for each thing given."""
-    ratio: SignedRatio | None = None
-    """From a cell's reader, with its mass."""
-    receipts: Arrays = []
-    """int64, likewise."""
-    keys: Arrays = []
-    """In an inspection, likewise: the key of its commitment, if the fact has one."""
-
-
-class RepairRequest(_InSteps, frozen=True, tag="RepairRequest"):
-    """The certificate has failed. Asks for these agents' masked inputs, as if only these edges counted."""
-
-    present: memoryview
-    """bool by agent."""
-    counted_in: memoryview
-    counted_out: memoryview
-    """bool by edge."""
-    key: Int64 | None = None
-
-
-class RepairReply(_InSteps, frozen=True, tag="RepairReply"):
-    alive: memoryview
-    """bool by agent."""
-    masked_inputs: memoryview
-    """int64, one row: their sum."""
-    sent: memoryview
-    heard: memoryview
-    """int64, a row for each edge: the canaries of its secret message, and its mismatch with its checksum."""
-    receipt: memoryview | None = None
-    """int64, for `masked_inputs`."""
-    given_up: ByAgent = b""
-    """From a prover. int64: the secret messages of the edges that it has lost, in and then out."""
-    keys: ByAgent = b""
-    """Of its commitments to those."""
-
-
-class Hurry(BaseMessage, frozen=True, tag="Hurry"):
-    """A request again, to a host that is late. It means: reply now, with what you have."""
-
-    request: Announce | CommitmentRequest | ProofRequest | RollCall | RecoveryRequest | RepairRequest
-
-
-Request = Announce | CommitmentRequest | ProofRequest | RollCall | RecoveryRequest | RepairRequest
-Reply = Present | CommitmentReply | ProofReply | Report | RecoveryReply | RepairReply
-PassFromHosts = Reply | Refusal | Shares | Ratio
-PassMessage = PassFromHosts | Request | Hurry | CellRatios
-"""The kinds whose frames carry the pass's protocol. A new kind is named in one of these two lines."""
-REPLIES: dict[type[Request], type[Reply]] = {
-    Announce: Present,
-    CommitmentRequest: CommitmentReply,
-    ProofRequest: ProofReply,
-    RollCall: Report,
-    RecoveryRequest: RecoveryReply,
-    RepairRequest: RepairReply,
-}
+ToCell = Ready | Echo | Refusal | HandIn | Estimate | AskMasses
+PassFromHosts = ToCell | Seed | Branch | Share | Ratio
+PassMessage = PassFromHosts | Prepare | Begin | Ask | Out | Gossip | Masses
+"""The kinds whose frames carry the pass's protocol."""
 
 
 def widest_row_bytes(limits: Limits) -> int:
-    """A row is one agent's or one edge's values at every price of a ladder, at most the whole grid."""
-    return 8 * (len(price_grid(limits)) + _OTHER_COLUMNS)
+    """Returns the size of a row on the whole grid."""
+    return CELL_BYTES * len(price_grid(limits)) + SCALAR_BYTES

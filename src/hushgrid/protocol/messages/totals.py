@@ -1,25 +1,10 @@
 """What the leader asks of a cell to get its total, and the answers. They travel inside `orders`."""
 
-from typing import Annotated, Literal
-
 import msgspec
 
-from hushgrid.consensus.certificate import Totals
-from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, Count, Hosts, Int64, Seconds, Short, Word
-from hushgrid.protocol.messages.passes import Announce, SignedRatio
-
-
-class CellGate(msgspec.Struct, frozen=True, array_like=True):
-    interval: Count
-    version: Count
-    """Of the cell's directory."""
-    inherited: bool
-    """An earlier leader may have begun the interval."""
-    homes_needed: int
-    """Of this cell, if every home of the others took part."""
-    agents_elsewhere: Count
-    generators_out: tuple[Count, ...] = ()
-    """By the operator's order, and by their numbers in the whole fleet."""
+from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, Count, Seconds
+from hushgrid.protocol.messages.openings import Points
+from hushgrid.protocol.messages.passes import Announce, ByMember
 
 
 class AwaitHosts(BaseMessage, frozen=True, tag="AwaitHosts"):
@@ -35,133 +20,60 @@ class Begun(BaseMessage, frozen=True, tag="Begun"):
     gate_closed_at: Seconds | None
 
 
-class Muster(BaseMessage, frozen=True, tag="Muster"):
-    """Ends any pass, and asks who could be in the next."""
-
-    gate: CellGate
-    forgive: bool
-    """There are too few without those that have been dropped."""
-    may_find_imbalance: bool = False
-    """Then a generator that was late once is asked again."""
-    too_late: ByAgent = b""
-    """A bit by agent: the homes that were left out of a set that the auditor has opened in this interval."""
-
-
-class Mustered(BaseMessage, frozen=True, tag="Mustered"):
-    hosts: Count
-    agents: Count
-    homes: Count
-    absent_hosts: Count
-    greeted: int
-    """It rises with each host that connects."""
-    reader: Count | None
-    """Its best host for adding up the cells' ratios."""
-
-
 class Sum(BaseMessage, frozen=True, tag="Sum"):
-    """Run a pass. It comes again when the auditor has given the seals."""
+    """Run a pass. If the cell has run this one already, it does so again only if more hosts have come."""
 
     announce: Announce
-    """With nobody off the roster yet. `backups` insists on them, if anybody is."""
-    hurry_in_s: float
-    """Until gossip must end."""
-    deadline_in_s: float
-    """Until the interval's, or until the leader may give up on the cell."""
-    may_find_imbalance: bool
-    """Then a generator is worth more time, and one that has only missed the pass is worth another."""
-    canary_seals: ByAgent | None = None
-    """int64 by agent."""
-    begin_in_s: float = 0.0
-    keys: ByAgent | None = None
-    """They come with the seals: see `CanarySeals`."""
-    is_last_resort: bool = False
-    """Backups, patience and copies have all been tried, so more homes may sit out for want of cover."""
-    seed: Short = b""
-    seal_digests: ByAgent = b""
-    """These come with the seals too."""
-
-
-class SummedReceipts(msgspec.Struct, frozen=True, array_like=True):
-    """For the rows that a correction is made of, or the readers' mass: see `consensus.receipts`."""
-
-    names: ByAgent
-    sums: ByAgent
-    """int64: of what went with those rows. For the auditor, only as it is `shown`."""
-    tops: ByAgent
-    """int64 by column: the sums of the rows' top halves."""
-    readers: ByAgent = b""
-    """If there are several cells: the names of their readers' rows, whose pads are in the fleet's ratio."""
-
-
-class Folds(msgspec.Struct, frozen=True, array_like=True):
-    """Of the rows that a `SummedReceipts` is for. The auditor can check them, and learns nothing."""
-
-    names: ByAgent
-    numbers: ByAgent
-    """int64: one fold for all the rows, or one for each host's, in ascending order."""
+    version: Count
+    """Of the cell's directory."""
+    homes_needed: int
+    """Of this cell, if every home of the others took part."""
+    hurry_at: Seconds
+    """From this time of the market, the cell makes do with the hosts that it has."""
+    generators_out: tuple[Count, ...] = ()
+    """By the operator's order, and by their numbers in the whole fleet."""
+    too_late: ByAgent = b""
+    """A bitmap of the homes that were left out of a set that the auditor has opened in this interval."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
-    """Certified, and still sealed at the probes."""
+    """It is still sealed. The first row is the sum of the homes' inputs, and then each generator has one."""
 
     participants: ByAgent
-    """bool by agent."""
-    total: ByAgent
-    correction: ByAgent
-    """int64 by column. The correction is all of the total that is not in the readers' mass."""
-    has_ratio: bool
-    ratio: tuple[Count, SignedRatio] | None
-    """If there are several cells: its reader's host, and what that has signed."""
-    repaired: bool
-    gossiped: Totals | None
-    generators: ByAgent
-    """int64, a row for each generator among the participants."""
-    generators_checksum: Int64 = 0
-    """Of the sum of those rows."""
-    receipts: SummedReceipts | None = None
-    mass_receipts: SummedReceipts | None = None
-    """For the correction, and for the rest of the total. Without them, no record is countersigned."""
-
-
-CellFailure = Literal[
-    "overtaken", "too_few_homes", "too_few_answered", "too_little_cover", "stripped_of_cover", "links_reset",
-    "generator_silent", "generator_back", "failed_certificate",
-]  # fmt: skip
+    """A bitmap of the cell's agents."""
+    rows: ByMember
+    inputs: Points
+    """For each row, the sum of the commitments that were proved."""
+    was_examined: bool
+    """A lie spoiled the trees' total, so every host has handed in its own row."""
+    by_tree: Count
+    """How many of the hosts' rows came in a tree."""
+    hosts: Count
 
 
 class Summed(BaseMessage, frozen=True, tag="Summed"):
-    """The counts are of agents."""
-
-    result: CellTotal | Word
-    """The word is a `CellFailure`, unless the concentrator is of a later release."""
-    newest_pass: Count = 0
-    """That any host says it has joined."""
-    rounds: Count = 0
-    answered: Count = 0
-    answered_homes: Count = 0
-    sitting_out: Count = 0
-    """For want of cover."""
-    staying: Count = 0
+    total: CellTotal | None
+    """None if too few homes are there, or if the total fails although no host is at fault."""
+    homes_at_most: Count | None
+    """How many it would have if the missing hosts came. None if no more can."""
+    has_failed: bool = False
+    without_cover: Count = 0
+    """The homes that sit out because too many of their neighbours are absent."""
     with_another_token: Count = 0
-    any_stalled: bool = False
-    waits_s: list[tuple[str, float, float]] = []
+    """The agents whose hosts have joined a pass of this interval under another token."""
+    took_s: float = 0.0
 
 
-class FoldByHost(BaseMessage, frozen=True, tag="FoldByHost"):
-    """The receipts for the cells' totals have failed, so the auditor is to check each host's."""
-
-    pass_id: int
-    weights: Short
-
-
-class Folded(BaseMessage, frozen=True, tag="Folded"):
-    folds: Annotated[list[Folds], msgspec.Meta(max_length=2)]
-    """For the correction, and for the rest of the total. None if the cell no longer has that pass."""
-
-
-class SumWithout(BaseMessage, frozen=True, tag="SumWithout"):
-    """Sum the same pass again, without the rows of these hosts. Their receipts are false."""
+class RunGossip(BaseMessage, frozen=True, tag="RunGossip"):
+    """Have the hosts of this pass converge on its total in two columns."""
 
     pass_id: int
-    hosts: Hosts
-    """By their numbers in the whole fleet."""
+    columns: tuple[Count, Count]
+    fanout: Count
+    give_up_at: Seconds
+    """In the market's time."""
+
+
+class Gossiped(BaseMessage, frozen=True, tag="Gossiped"):
+    has_converged: bool
+    rounds: Count

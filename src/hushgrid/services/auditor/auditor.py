@@ -10,7 +10,7 @@ from hushgrid.protocol.auditor import jobs
 from hushgrid.protocol.auditor.auditor import AuditorKeys, AuditorMachine
 from hushgrid.protocol.auditor.log import AuditLog
 from hushgrid.protocol.auditor.recall import Recall
-from hushgrid.protocol.messages import AuditRefusal, AuditRequest, Message
+from hushgrid.protocol.messages import AuditRefusal, AuditRequest, Message, OfACell
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
@@ -40,7 +40,7 @@ class Auditor(Driver):
         if peer.role == "coordinator" and isinstance(message, AuditRequest) and self._key_problem():
             # The coordinator answers with its directory, which may be all that is lacking.
             self._world.send([peer], AuditRefusal(message.nonce, "other_directory"))
-        else:
+        elif not (isinstance(message, OfACell) and self._key_problem()):
             super().receive(peer, message)
 
     def poll(self) -> float:

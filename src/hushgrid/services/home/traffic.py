@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from hushgrid.fleet.names import Peer, peer_name
-from hushgrid.protocol.messages import Message, Shares, encode
+from hushgrid.protocol.messages import Message, encode
 from hushgrid.protocol.world import World
 
 T = TypeVar("T")
@@ -51,7 +51,7 @@ class CountingWorld:
 
     def send(self, peers: Iterable[Peer], message: Message) -> None:
         listed = list(peers)
-        kind = "masked shares" if isinstance(message, Shares) else type(message).__name__.lower()
+        kind = type(message).__name__.lower()
         size = len(encode(message))
         with self._lock:
             for peer in listed:

@@ -1,6 +1,6 @@
 """Freezes a host's bids at each gate, and notes the passes that they go into.
 
-- Bids and the note of a pass are on disk before the host answers that pass's roll call. They go in one save.
+- Bids and the note of a pass are on disk before the host hands in anything. They go in one save.
 - If no pass soon follows a gate, the bids go on disk alone, but only if the market has confirmed their clock.
 - An agent that the host's directory lacked at the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
@@ -15,7 +15,6 @@ from collections import deque
 from dataclasses import replace
 from functools import partial
 
-import msgspec
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
@@ -26,7 +25,7 @@ from hushgrid.market.units import Index, among
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.frozen import Frozen, past
 from hushgrid.protocol.device.jobs import CloseGate, FrozenBids
-from hushgrid.protocol.device.judged import NotedPass
+from hushgrid.protocol.device.judged import NotedPass, passes_from_bytes, passes_to_bytes
 from hushgrid.protocol.messages import Announce
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import outlook_for
@@ -140,7 +139,12 @@ class Bidding:
         if any(noted.announce.token != announce.token for noted in earlier):
             raise OSError("these bids have gone into a pass under another token")
         retired = sorted(set(bidders[~among(bidders, agents)].tolist()))
-        passes = msgspec.msgpack.encode([*earlier, NotedPass(announce, retired, past(agents))])
+        noted = NotedPass(announce, retired, past(agents))
+        if noted in earlier and self._on_disk is frozen:
+            return True
+        if any(each.announce == announce and each != noted for each in earlier):
+            raise OSError("this pass has been joined under another directory")
+        passes = passes_to_bytes([*(each for each in earlier if each != noted), noted])
         # Bids that were loaded are saved again, since whoever wrote them may have died before the sync.
         bids = None if self._on_disk is frozen else frozen.to_bytes()
         self._entries.save_now("passes", interval, passes, bids)
@@ -163,8 +167,7 @@ class Bidding:
         return self._entries.load("bids", interval, partial(Frozen.from_bytes, interval)) or unconfirmed
 
     def passes(self, interval: int) -> list[NotedPass]:
-        parse = partial(msgspec.msgpack.decode, type=list[NotedPass])
-        return self._entries.load("passes", interval, parse) or []
+        return self._entries.load("passes", interval, passes_from_bytes) or []
 
     def read_for_holding(self, interval: int, agents: Index, head: Record | None) -> Frozen:
         """Returns the bids as they stand, unfrozen. If they can't be read, every agent's is unsound.

@@ -3,11 +3,14 @@
 import logging
 from typing import Any
 
+from hushgrid.fleet.wiring import peers
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
+from hushgrid.proof import prove
 from hushgrid.protocol.device import jobs
 from hushgrid.protocol.device.device import Device
+from hushgrid.protocol.device.proving import Prover, prove_bids
 from hushgrid.protocol.device.steering import Offering
 from hushgrid.protocol.messages import Contradiction
 from hushgrid.protocol.record import Record
@@ -39,7 +42,9 @@ class Host(Driver):
         expire_after: int = 12,
         take_outlook: TakeOutlook | None = None,
         last_told: LastTold | None = None,
+        prover: Prover = prove,
     ) -> None:
+        self._prover = prover
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
         self.protocol_problem: str | None = None
@@ -112,7 +117,7 @@ class Host(Driver):
 
     def _prepare_links(self) -> None:
         wiring = self._wiring
-        self._world.prepare(wiring.peers(wiring.out.links), wiring.peers(wiring.into.links))
+        self._world.prepare(peers(wiring.fleet, wiring.out), peers(wiring.fleet, wiring.into))
 
     def _run_and_log(self, job: Job[Any]) -> Any:
         try:
@@ -132,6 +137,8 @@ class Host(Driver):
                 return bidding.freeze(interval, agents, read_by, head)
             case jobs.NotePass(announce, agents, fleet):
                 return bidding.note(announce, agents, fleet)
+            case jobs.ProveBids():
+                return prove_bids(job, self._prover)
             case jobs.FollowRecord():
                 return store.follow(job, is_last_queued=job is self._last_record)
             case jobs.Hold():

@@ -1,0 +1,57 @@
+"""Ratio consensus by gossip, at one host. Its mass over its weight tends to the mean of all the hosts'.
+
+In each round it splits what it holds evenly with `fanout` of its out-neighbours, which take turns. A message
+holds the running sum of all that its edge has carried, and the receiver keeps the newest. So loss,
+duplication and reordering can't create or destroy mass: they only leave some on the edge for a while.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from hushgrid.consensus.ratio import Mass
+
+USUAL_FANOUT = 2  # the cheapest in bytes and in CPU: see journal/cheaper-gossip.md
+WEIGHT_A_HOST = 1 << 120
+"""It is as large as a masked row, so that rounding disturbs the weight no more than the mass."""
+
+
+class PushSum:
+    def __init__(self, mass: Mass, out: Sequence[int], into: Sequence[int], fanout: int) -> None:
+        self.round = 0
+        """The next that it will play."""
+        self._mass = mass
+        self._fanout = min(fanout, len(out))
+        self._sent = dict.fromkeys(out, Mass(0, 0, 0))
+        self._heard = dict.fromkeys(into, (-1, Mass(0, 0, 0)))
+        self._due = dict.fromkeys(into, 0)
+        """By in-neighbour: the round of its next message."""
+
+    @property
+    def has_heard_all(self) -> bool:
+        """Whether every message of the earlier rounds has come. A host with no in-edge has no such sign."""
+        return min(self._due.values(), default=-1) >= self.round
+
+    def total(self, hosts: int) -> Mass:
+        """Returns its estimate of the sum of so many hosts' masses."""
+        return self._mass.scaled_to(hosts * WEIGHT_A_HOST)
+
+    def play(self) -> Iterator[tuple[int, int, Mass]]:
+        """Plays a round. Yields each neighbour to send to, that edge's next round, and its running sum."""
+        places = [at for at in range(len(self._sent)) if self._has_its_turn(at, self.round)]
+        share = Mass(*(number // (len(places) + 1) for number in self._mass))
+        self._mass = Mass.sum([self._mass], [share] * len(places))
+        self.round += 1
+        neighbours = [*self._sent]
+        for at in places:
+            self._sent[neighbours[at]] = running_sum = Mass.sum([self._sent[neighbours[at]], share])
+            rounds = range(self.round, self.round + len(neighbours))
+            yield neighbours[at], next(each for each in rounds if self._has_its_turn(at, each)), running_sum
+
+    def hear(self, neighbour: int, round_number: int, next_round: int, running_sum: Mass) -> None:
+        if neighbour in self._heard and round_number > self._heard[neighbour][0]:
+            self._mass = Mass.sum([self._mass, running_sum], [self._heard[neighbour][1]])
+            self._heard[neighbour] = round_number, running_sum
+            self._due[neighbour] = next_round
+
+    def _has_its_turn(self, place: int, round_number: int) -> bool:
+        """Every edge has a turn in the first round, so that its receiver learns of the next."""
+        return not round_number or (place - round_number * self._fanout) % len(self._sent) < self._fanout

@@ -1,0 +1,123 @@
+"""A cell's plan for a pass: whose rows count, which edges count, and the trees that carry the rows.
+
+A home sits out if it has too little `cover`, or if it is in an island, whose sum the masks would not hide.
+Trees are the cell's to choose. That gives it nothing, since a masked row is safe to show to anyone. They are
+two deep: a deeper one waits longer for the dead, and loses more with each.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from hushgrid.consensus.cover import Cover
+from hushgrid.consensus.masks import edge_number
+from hushgrid.fleet.graph import Edges
+from hushgrid.market.units import Flags, Ints
+
+DEPTH = 2
+
+_Host = Annotated[int, msgspec.Meta(ge=0, lt=1 << 24)]
+_Hosts = Annotated[list[_Host], msgspec.Meta(max_length=1 << 16)]
+
+
+class Role(msgspec.Struct, array_like=True):
+    """One host's part in a plan. A host with no parent is a *root*, and hands its branch to the cell."""
+
+    out: _Hosts = []
+    into: _Hosts = []
+    """The neighbours at the ends of its counted edges, in order of layer."""
+    parent: _Host | None = None
+    children: Annotated[dict[_Host, _Hosts], msgspec.Meta(max_length=1 << 12)] = {}
+    """Each with its own children."""
+
+    def edges_with(self, host: int, neighbour: int) -> list[int]:
+        """Returns the counted edges, either way, between this role's host and a neighbour."""
+        sent = [edge_number(host, neighbour)] if neighbour in self.out else []
+        return [*sent, edge_number(neighbour, host)] if neighbour in self.into else sent
+
+
+@dataclass(frozen=True, eq=False)
+class Plan:
+    roles: dict[int, Role]
+    """By host."""
+    layers: dict[int, int]
+    """By counted edge."""
+    cover: Cover
+    needs_cover: Flags
+    """By host."""
+
+    def tree_of(self, root: int) -> list[int]:
+        children = self.roles[root].children
+        return [root, *children, *(host for below in children.values() for host in below)]
+
+    def root_of(self, host: int) -> int:
+        while (parent := self.roles[host].parent) is not None:
+            host = parent
+        return host
+
+
+def make_plan(edges: Edges, present: Flags, homes: Ints, is_prompt: Flags, cover: Cover) -> Plan:
+    """`edges` are those whose ends hold the same seed. The rest is by host. Only the prompt are in trees."""
+    present = with_cover(edges, present, homes, cover)
+    edges = edges.take(present[edges.src] & present[edges.dst])
+    roles = {host: Role() for host in np.flatnonzero(present).tolist()}
+    layers = {}
+    for src, dst, layer in zip(edges.src.tolist(), edges.dst.tolist(), edges.layer.tolist(), strict=True):
+        roles[src].out.append(dst)
+        roles[dst].into.append(src)
+        layers[edge_number(src, dst)] = layer
+    _grow_trees(roles, {*np.flatnonzero(present & is_prompt).tolist()})
+    return Plan(roles, layers, cover, cover.needed(homes) > 0)
+
+
+def with_cover(edges: Edges, present: Flags, homes: Ints, cover: Cover) -> Flags:
+    """Returns those of the present hosts that may take part over these edges."""
+    needed = cover.needed(homes)
+    while True:
+        edges = edges.take(present[edges.src] & present[edges.dst])
+        is_bare = present & (cover.count(edges.src, edges.dst) < needed)
+        if not is_bare.any():
+            is_bare = present & (needed > 0) & ~_on_the_mainland(edges, present * (needed > 0))
+        if not is_bare.any():
+            return present
+        present = present & ~is_bare
+
+
+def _on_the_mainland(edges: Edges, weights: Flags) -> Flags:
+    """Returns the hosts of the heaviest group that edges join, in either direction."""
+    group = np.arange(len(weights))
+    while (group[edges.src] != group[edges.dst]).any():
+        np.minimum.at(group, edges.src, group[edges.dst])
+        np.minimum.at(group, edges.dst, group[edges.src])
+        group = group[group]
+    is_on_it: Flags = group == np.bincount(group, weights).argmax()
+    return is_on_it
+
+
+def _grow_trees(roles: dict[int, Role], free: set[int]) -> None:
+    """Roots are taken first from the hosts with the most in-neighbours that are still free."""
+    by_children = defaultdict(list)
+    for host in sorted(free):
+        by_children[len(roles[host].into)].append(host)
+    for least in range(max(by_children, default=0), 0, -1):
+        for root in by_children[least]:
+            if root not in free:
+                continue
+            if (children := len(free.intersection(roles[root].into))) < least:
+                by_children[children].append(root)
+                continue
+            free.remove(root)
+            for child in _adopt(roles, root, free):
+                roles[root].children[child] = _adopt(roles, child, free)
+
+
+def _adopt(roles: dict[int, Role], parent: int, free: set[int]) -> list[int]:
+    children = [host for host in roles[parent].into if host in free]
+    free.difference_update(children)
+    for child in children:
+        roles[child].parent = parent
+        roles[parent].children[child] = []
+    return children

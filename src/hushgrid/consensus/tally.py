@@ -1,0 +1,126 @@
+"""Adding up a cell's masked rows, and knowing what is still owed.
+
+    total = roots' branches - branches of the absent + rows handed in alone ± masks of edges to the absent
+
+An absent host costs its branch, and not its tree: its parent shows what it was given, and those below it hand
+in their own rows. Its neighbours show the keys of the edges that they shared with it.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+
+from hushgrid.consensus.masks import ends_of, mask_from_key
+from hushgrid.consensus.plan import Plan
+from hushgrid.proof import Context, Row
+
+
+class Tally:
+    def __init__(self, plan: Plan, context: Context) -> None:
+        self.plan = plan
+        self.inside = set(plan.roles)
+        """The hosts whose rows count."""
+        self.rows: dict[int, Row] = {}
+        self.branches: dict[int, tuple[frozenset[int], Row]] = {}
+        """By its first host: the hosts in each, and the sum of their rows."""
+        self.masks: dict[int, Row] = {}
+        """By edge, from the keys that have been shown."""
+        self.owing_branch = {host for host, role in plan.roles.items() if role.parent is None}
+        self.owing_row: set[int] = set()
+        self.owing_keys: dict[int, set[int]] = {}
+        """By host: its edges to the absent."""
+        self._context = context
+        self._carried: dict[int, list[int]] = {}
+        self._cuts: dict[int, list[int]] = {}
+        """Both are by root: the hosts that its branch brings, and the highest absent ones in it."""
+
+    @property
+    def owing_cuts(self) -> dict[int, list[int]]:
+        """By parent: the absent children whose branches it has yet to show."""
+        owing = defaultdict(list)
+        for child in (child for cuts in self._cuts.values() for child in cuts if child not in self.branches):
+            parent = self.plan.roles[child].parent
+            assert parent is not None
+            owing[parent].append(child)
+        return owing
+
+    @property
+    def by_tree(self) -> int:
+        return sum(len(hosts) for hosts in self._carried.values() if len(hosts) > 1)
+
+    def take_row(self, host: int, row: Row) -> None:
+        self.rows.setdefault(host, row)
+        self.owing_row.discard(host)
+
+    def take_branch(self, top: int, hosts: Collection[int], row: Row) -> None:
+        if top in self.branches:
+            return
+        self.branches[top] = frozenset(hosts), row
+        if top in self.owing_branch:
+            if not self.plan.roles[top].children:
+                self.take_row(top, row)
+            self._settle(top)
+
+    def take_key(self, host: int, edge: int, key: bytes) -> None:
+        if edge in self.owing_keys.get(host, ()):
+            self.masks[edge] = mask_from_key(self._context, key, self.plan.layers[edge])
+            self.owing_keys[host].remove(edge)
+            if not self.owing_keys[host]:
+                del self.owing_keys[host]
+
+    def leave_out(self, host: int) -> list[int]:
+        """Returns the other hosts that must leave with it, since it was their last cover."""
+        leaving = [host] if host in self.inside else []
+        self.inside.discard(host)
+        for absent in leaving:
+            role = self.plan.roles[absent]
+            self.owing_row.discard(absent)
+            self.owing_keys.pop(absent, None)
+            for neighbour in sorted(self.inside.intersection([*role.out, *role.into])):
+                self.owing_keys.setdefault(neighbour, set()).update(role.edges_with(absent, neighbour))
+                if self._is_bare(neighbour):
+                    self.inside.remove(neighbour)
+                    leaving.append(neighbour)
+        for root in {self.plan.root_of(absent) for absent in leaving}:
+            if root in self._carried or (root in self.owing_branch and root not in self.inside):
+                self._settle(root)
+        return leaving[1:]
+
+    def give_up_trees(self) -> None:
+        """From now on every host owes its own row."""
+        self.owing_branch, self._carried, self._cuts = set(), {}, {}
+        self.owing_row = self.inside - self.rows.keys()
+
+    def total(self) -> Row:
+        """Returns the sum of the sealed inputs of those inside, once nothing is owed."""
+        alone = self.inside.difference(*self._carried.values())
+        added = [*(self.branches[root][1] for root in self._carried), *(self.rows[host] for host in alone)]
+        less = [self.branches[child][1] for cuts in self._cuts.values() for child in cuts]
+        for edge, mask in self.masks.items():
+            src, dst = ends_of(edge)
+            if src in self.inside:
+                added.append(mask)
+            elif dst in self.inside:
+                less.append(mask)
+        return Row.sum(self._context.probes, added, less)
+
+    def _is_bare(self, host: int) -> bool:
+        role, cover = self.plan.roles[host], self.plan.cover
+        staying = self.inside.intersection([*role.out, *role.into])
+        return bool(self.plan.needs_cover[host]) and not any(cover.hides(host, other) for other in staying)
+
+    def _settle(self, root: int) -> None:
+        """Works out what a tree brings, once its root has handed in its branch or is absent."""
+        self.owing_branch.discard(root)
+        self._carried.pop(root, None)
+        self._cuts.pop(root, None)
+        carried = [root] if root in self.inside else []
+        for host in carried:
+            for child in self.branches[root][0].intersection(self.plan.roles[host].children):
+                if child in self.inside:
+                    carried.append(child)
+                else:
+                    self._cuts.setdefault(root, []).append(child)
+        if carried:
+            self._carried[root] = carried
+        missing = self.inside.intersection(self.plan.tree_of(root)).difference(carried)
+        self.owing_row |= {host for host in missing if host not in self.rows}

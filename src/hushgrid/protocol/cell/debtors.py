@@ -1,0 +1,110 @@
+"""The one timing rule: a host that owes something is absent after three asks and a patience of silence.
+
+Silence is timed by the `echo_clock`. A host's patience follows from the directory, the ladder and its round
+trip. No host has a history. One that answers without paying is at work, and has a fixed time for that.
+"""
+
+from collections.abc import Callable, Collection, Set
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.echo_clock import FEW_HOSTS, EchoClock
+from hushgrid.protocol.step import Context
+
+_ASKS = 3
+_ROUND_TRIPS = 4
+
+
+class Patience(NamedTuple):
+    silence_s: float
+    work_s: float
+
+
+class Pace(NamedTuple):
+    silence_s: float
+    """The tuning's. It scales every patience."""
+    spare_s: float
+    """The most that the deadline leaves for any one wait, beyond a single home's."""
+
+    def patience(self, agents: int, generators: int, probes: int, extra_trip_s: float) -> Patience:
+        """Returns that of a host. The more that would be lost with it, the longer it may be silent."""
+        silence_s = timeouts.A_HOMES_SILENCE * self.silence_s + timeouts.SENDING_S_A_PROBE * probes
+        work_s = timeouts.A_HOMES_WORK_S
+        if agents > 1 or generators:
+            factor = timeouts.A_GENERATORS_SILENCE if generators else timeouts.A_LARGE_HOSTS_SILENCE
+            silence_s = max(silence_s, min(factor * self.silence_s, self.spare_s))
+            work_s = min(timeouts.A_LARGE_HOSTS_WORK_S, self.spare_s)
+        work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
+        return Patience(silence_s + _ROUND_TRIPS * min(extra_trip_s, timeouts.LONGEST_TRIP_S), work_s)
+
+
+@dataclass(slots=True)
+class Debt:
+    since: float
+    heard_at: float
+    asked_at: float
+    asks: int = 0
+    """Since it was last heard."""
+
+
+def is_absent(debt: Debt, patience: Patience, clock: float, queue_ends_at: float) -> bool:
+    """Until `queue_ends_at`, a host that answers may be waiting its turn for something that many share."""
+    at_work_until = max(debt.since + patience.work_s, queue_ends_at)
+    if debt.heard_at > at_work_until:
+        return clock > at_work_until + patience.silence_s
+    return debt.asks >= _ASKS and clock > debt.heard_at + patience.silence_s
+
+
+def is_a_crowd(hosts: int, among: int) -> bool:
+    """Returns whether so many hosts are more likely to share a cause than to have failed one by one."""
+    return hosts > max(FEW_HOSTS, among / 3)
+
+
+class Debtors:
+    def __init__(
+        self,
+        context: Context,
+        fleet: Fleet,
+        pace: Pace,
+        patience: Callable[[int], Patience],
+        ask_every_s: float = timeouts.ASK_EVERY_S,
+    ) -> None:
+        self.clock = EchoClock(context, fleet)
+        self._stands_s = min(timeouts.CLOCK_STANDS_S, pace.spare_s)
+        self._patience = patience
+        self._ask_every_s = ask_every_s
+        self._debts: dict[int, Debt] = {}
+        self._queue_ends_at = 0.0
+
+    def have_been_asked(self, hosts: Collection[int]) -> None:
+        now = self.clock.now
+        self._debts |= {host: Debt(now, now, now, 1) for host in hosts}
+
+    def hear(self, host: int, has_paid: bool = False) -> None:
+        """If it has paid anything, whatever it still owes is a new debt."""
+        now = self.clock.now
+        if debt := self._debts.get(host):
+            self._debts[host] = Debt(now, now, now) if has_paid else Debt(debt.since, now, debt.asked_at)
+
+    def review(self, owing: Set[int], present: Collection[int]) -> tuple[list[int], list[int]]:
+        """Returns the hosts that are to be asked now, and those that are absent."""
+        self.clock.tick(present if self._debts else (), self._stands_s)
+        now, shows = self.clock.now, self.clock.shows
+        if is_a_crowd(len(owing), len(present)):
+            self._queue_ends_at = 2 * now
+        self._debts = {host: self._debts.get(host) or Debt(now, now, -float("inf")) for host in sorted(owing)}
+        to_ask, absent = [], []
+        for host, debt in self._debts.items():
+            if shows > debt.since and is_absent(debt, self._patience(host), shows, self._queue_ends_at):
+                absent.append(host)
+            elif now >= debt.asked_at + self._pause_s(debt):
+                debt.asked_at, debt.asks = now, debt.asks + 1
+                to_ask.append(host)
+        return to_ask, absent
+
+    def _pause_s(self, debt: Debt) -> float:
+        """While the last ask may be in a queue, another would only lengthen that."""
+        may_be_queued = self.clock.shows + timeouts.ASK_EVERY_S < debt.asked_at
+        return max(self._ask_every_s, may_be_queued * (debt.asked_at - self.clock.shows))

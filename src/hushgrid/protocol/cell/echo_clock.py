@@ -1,0 +1,74 @@
+"""A clock that stops while a host's silence may not be its own fault.
+
+Ten times a second, the cell sends an echo to some hosts that it draws by lot. The clock shows when the newest
+round was sent that five sixths of them have returned, if the round before it is back too. So while a broker,
+a line or this process is behind, the clock is behind by as much. If only half return, it runs 2 s late, and
+it never stands for more than 10 s. It runs at most at twice the real speed, so it never jumps.
+"""
+
+import random
+from collections.abc import Collection
+from dataclasses import dataclass
+from itertools import pairwise
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.wiring import peers
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.step import Context
+
+FEW_HOSTS = 2
+"""So many may be dead by chance, however small the cell."""
+_HOSTS_A_ROUND = 48
+
+
+@dataclass
+class _Round:
+    sent_at: float
+    hosts: int
+    missing: set[int]
+
+    def is_back(self, share: float) -> bool:
+        return len(self.missing) < self.hosts and len(self.missing) <= max(
+            FEW_HOSTS, (1 - share) * self.hosts
+        )
+
+
+class EchoClock:
+    def __init__(self, context: Context, fleet: Fleet) -> None:
+        self.now = 0.0
+        """Real seconds since it was made, less those for which this process was paused."""
+        self.shows = 0.0
+        self._context = context
+        self._fleet = fleet
+        self._draw = random.Random(context.nonce())
+        self._rounds: dict[int, _Round] = {}
+        self._ticked_at = context.now()
+        self._sent_at = self._echoed = 0.0
+
+    def tick(self, hosts: Collection[int], stands_s: float) -> None:
+        """It draws from `hosts`. With none, nobody is being waited for, so it keeps up with the real time."""
+        passed_s = min(self._context.now() - self._ticked_at, timeouts.LONGEST_TICK_S)
+        self._ticked_at = self._context.now()
+        self.now += passed_s
+        for before, last in pairwise(self._rounds.values()):
+            for share, late_s in ((5 / 6, 0.0), (1 / 2, timeouts.HALF_ECHOED_LAG_S)):
+                if before.is_back(share) and last.is_back(share):
+                    self._echoed = max(self._echoed, last.sent_at - late_s)
+        self._echoed = max(self._echoed, self.now - stands_s * bool(hosts))
+        self.shows = min(self._echoed, self.shows + 2 * passed_s)
+        if hosts and self.now >= self._sent_at + timeouts.ASK_EVERY_S:
+            self._send_a_round(hosts)
+
+    def hear(self, host: int, echo: m.Echo) -> None:
+        if echo.number in self._rounds:
+            self._rounds[echo.number].missing.discard(host)
+
+    def _send_a_round(self, hosts: Collection[int]) -> None:
+        spent = [number for number, each in self._rounds.items() if each.sent_at < self._echoed]
+        for number in spent:
+            del self._rounds[number]
+        drawn = self._draw.sample(sorted(hosts), min(len(hosts), _HOSTS_A_ROUND))
+        echo, self._sent_at = m.Echo(self._draw.getrandbits(32)), self.now
+        self._rounds[echo.number] = _Round(self.now, len(drawn), {*drawn})
+        self._context.send(peers(self._fleet, drawn), echo)

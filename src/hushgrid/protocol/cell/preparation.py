@@ -1,0 +1,131 @@
+"""Having a cell's hosts exchange seeds, and knowing who holds which. It goes on until the interval ends.
+
+A host is asked once it is connected and up to date, and again if it restarts or falls silent. So `ready`
+always has the hosts that a pass could begin with. Nothing here depends on a bid, a ladder or the auditor.
+"""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from hushgrid.consensus.masks import edge_number
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import Edges
+from hushgrid.fleet.wiring import host_edges, peers
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience
+from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.step import Context
+
+
+class Preparation:
+    def __init__(self, context: Context, fleet: Fleet, pace: Pace, stepped_over: Sequence[int] = ()) -> None:
+        self.number = context.nonce()
+        self.stepped_over = [*stepped_over]
+        self.edges = host_edges(fleet, stepped_over)
+        self.invited: set[int] = set()
+        self.awaited: set[int] = set()
+        """Those that are neither ready nor absent."""
+        self.ready: dict[int, m.Ready] = {}
+        self.changed_at = context.now()
+        """When a host last became ready."""
+        self._context = context
+        self._fleet = fleet
+        self._pace = pace
+        self._debtors = Debtors(context, fleet, pace, self._patience)
+        self._absent: set[int] = set()
+        self._absent_asked_at = -math.inf
+        self._trips_s: dict[int, float] = {}
+        self._senders: defaultdict[int, set[int]] = defaultdict(set)
+        for src, dst in zip(self.edges.src.tolist(), self.edges.dst.tolist(), strict=True):
+            self._senders[dst].add(src)
+        self._lacking: dict[int, Resend] = {}
+        """The hosts that lack a seed, and when their neighbours are next told."""
+
+    def invite(self, hosts: Iterable[int]) -> None:
+        self.awaited.update(hosts)
+        self.invited |= self.awaited
+
+    def forget(self, host: int) -> None:
+        """It has gone or restarted, so it must be invited again."""
+        self.doubt(host)
+        self._absent.discard(host)
+        self.invited.discard(host)
+
+    def doubt(self, host: int) -> None:
+        """It has fallen silent. It is ready again once it answers, and nobody waits for that."""
+        self.ready.pop(host, None)
+        self._lacking.pop(host, None)
+        self.awaited.discard(host)
+        self._absent |= self.invited & {host}
+
+    def tick(self) -> None:
+        to_ask, absent = self._debtors.review(
+            self.awaited, self.invited - self._absent if self.awaited else ()
+        )
+        for host in absent:
+            self.doubt(host)
+        if self._context.now() >= self._absent_asked_at + self._pace.silence_s:
+            self._absent_asked_at = self._context.now()
+            to_ask += sorted(self._absent)
+        if to_ask:
+            self._ask(to_ask, [])
+        self._have_seeds_sent_again()
+
+    def hear(self, host: int, message: m.Ready | m.Echo) -> None:
+        if isinstance(message, m.Echo):
+            return self._debtors.clock.hear(host, message)
+        if message.preparation != self.number or host not in self.invited:
+            return
+        now = self._context.now()
+        self._trips_s[host] = min(self._trips_s.get(host, math.inf), max(0.0, now - message.asked_at))
+        if host not in self.ready:
+            self.changed_at = now
+            self._lacking[host] = Resend()
+        elif len(message.heard) < len(self.ready[host].heard):
+            return  # a later one has overtaken it
+        self.ready[host] = message
+        self.awaited.discard(host)
+        self._absent.discard(host)
+        if self._senders[host] <= message.heard.keys():
+            self._lacking.pop(host, None)
+
+    def extra_trips_s(self) -> dict[int, float]:
+        """Returns, by host, how much longer its round trip is than the usual one."""
+        usual_s = statistics.median_low(self._trips_s.values() or [0.0])
+        return {host: max(0.0, trip_s - usual_s) for host, trip_s in self._trips_s.items()}
+
+    def agreed(self) -> tuple[Edges, dict[int, bytes]]:
+        """Returns the edges whose two ends hold the same seed, and the hash of each one's."""
+        hashes, ready = {}, self.ready
+        is_agreed = np.zeros(len(self.edges.src), np.bool_)
+        for at, (src, dst) in enumerate(zip(self.edges.src.tolist(), self.edges.dst.tolist(), strict=True)):
+            if (
+                src in ready
+                and dst in ready
+                and (sent := ready[src].sent.get(dst, b"")) == ready[dst].heard.get(src)
+            ):
+                hashes[edge_number(src, dst)], is_agreed[at] = sent, True
+        return self.edges.take(is_agreed), hashes
+
+    def _patience(self, host: int) -> Patience:
+        """Until a host has answered, it may be a far one."""
+        agents = int(self._fleet.host_sizes[host])
+        return self._pace.patience(max(2, agents), agents - int(self._fleet.host_homes[host]), 0, 0.0)
+
+    def _have_seeds_sent_again(self) -> None:
+        now, lacking = self._context.now(), defaultdict(list)
+        for dst, resend in self._lacking.items():
+            if now >= resend.due_at:
+                resend.sent(now)
+                for src in self._senders[dst] - self.ready[dst].heard.keys():
+                    lacking[src].append(dst)
+        for src in sorted(lacking.keys() & self.ready.keys()):
+            self._ask([src], lacking[src])
+
+    def _ask(self, hosts: list[int], lacking: list[int]) -> None:
+        prepare = m.Prepare(self.number, self._fleet.version, self.stepped_over, self._context.now(), lacking)
+        self._context.send(peers(self._fleet, hosts), prepare)

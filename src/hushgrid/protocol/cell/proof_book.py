@@ -1,0 +1,124 @@
+"""The bids that a cell's hosts have handed in. It checks their proofs, and passes the true ones on.
+
+They go to every replica of the auditor, so any of them can open the pass. One that lacks some says so when it
+is asked for the seals, and is sent them again.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from hushgrid.consensus.members import Members, members_of
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import to_bitmap
+from hushgrid.fleet.names import Peer
+from hushgrid.proof import Commitment, Member, Row, verify
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import pass_context
+from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work
+from hushgrid.protocol.world import Membership
+from hushgrid.system.errors import Rejected
+
+_BATCH_BYTES = 900_000
+
+
+class SealsOfASet(NamedTuple):
+    of_the_homes: Commitment
+    by_member: dict[int, Commitment]
+    """It has each generator's, and the others' if they were asked for."""
+
+
+class ProofBook:
+    def __init__(self, context: Context, membership: Membership, fleet: Fleet, announce: m.Announce) -> None:
+        self.plan = context.nonce()
+        self.context = pass_context.of_a_plan(announce, fleet, self.plan)
+        self.members: dict[int, Members] = {}
+        """By host."""
+        self.inputs: dict[int, Commitment] = {}
+        self.generator_rows: dict[int, Row] = {}
+        """Both are by member. Only one whose proof is true has an input."""
+        self._context = context
+        self._membership = membership
+        self._fleet = fleet
+        self._about = announce, fleet.cell_number, self.plan
+        self._replicas = [Peer("auditor", replica) for replica in range(membership.auditors)]
+        self._bids: dict[int, m.Bid] = {}
+        self._unchecked: list[int] = []
+        self._unchecked_bytes = 0
+        self._asks = self._first_ask = 0
+        self._sent_again_after: dict[Peer, int] = {}
+        self._seals: SealsOfASet | None = None
+
+    @property
+    def has_a_batch(self) -> bool:
+        return self._unchecked_bytes >= _BATCH_BYTES
+
+    def take(self, host: int, bid: m.Bid) -> None:
+        """Raises `Rejected` unless the bid has just what its members must give."""
+        exchange_key = self._membership.exchange_key_of(self._fleet.host_numbers[host])
+        members = members_of(self._fleet, host, exchange_key, bid.down)
+        if (len(bid.proofs), len(bid.generators)) != (len(members.all), len(members.generators)):
+            raise Rejected("impossible_bid")
+        for generator, row in zip(members.generators, bid.generators, strict=True):
+            self.generator_rows[generator.number] = Row.read(row, self.context.probes)
+        self.members[host] = members
+        self._bids[host] = m.Bid(bid.down[: self._fleet.host_sizes[host] // 8 + 1], bid.proofs)
+        self._unchecked.append(host)
+        self._unchecked_bytes += sum(map(len, bid.proofs))
+
+    def check(self) -> list[tuple[int, Member]]:
+        """Checks the proofs that have come since the last time. Returns the false ones' hosts and members."""
+        hosts, self._unchecked, self._unchecked_bytes = self._unchecked, [], 0
+        proofs = {
+            host: [*zip(self.members[host].all, self._bids[host].proofs, strict=True)] for host in hosts
+        }
+        self.inputs |= verify(self.context, [each for own in proofs.values() for each in own]).inputs
+        false = [
+            (host, member) for host in hosts for member, _ in proofs[host] if member.number not in self.inputs
+        ]
+        for host, _ in false:
+            true = [proof if member.number in self.inputs else b"" for member, proof in proofs[host]]
+            self._bids[host] = replace(self._bids[host], proofs=true)
+        self._send(self._replicas, hosts)
+        return false
+
+    def participants(self, members: Iterable[Member]) -> bytes:
+        """Returns a bitmap of the cell's agents that these members answer for."""
+        agents = np.zeros(self._fleet.agents, np.bool_)
+        numbers = [agent for member in members for agent in member.agents]
+        agents[np.searchsorted(self._fleet.agent_numbers, numbers)] = True
+        return to_bitmap(agents)
+
+    def seals(self, participants: bytes, one_by_one: bool = False) -> Work[SealsOfASet]:
+        """Returns the auditor's commitments to their seals, once a replica has all their proofs."""
+        self._seals, self._first_ask, resend = None, self._asks + 1, Resend()
+        while self._seals is None:
+            if self._context.now() >= resend.due_at:
+                resend.sent(self._context.now())
+                self._asks += 1
+                self._context.send(
+                    self._replicas, m.AskSeals(*self._about, self._asks, participants, one_by_one)
+                )
+            yield
+        return self._seals
+
+    def hear(self, replica: Peer, seals: m.Seals) -> None:
+        if seals.lacking and seals.number > self._sent_again_after.get(replica, 0):
+            self._sent_again_after[replica] = self._asks
+            self._send([replica], sorted(self._bids.keys() & seals.lacking))
+        elif not seals.lacking and seals.number >= self._first_ask:
+            by_member = {member: Commitment.read(point) for member, point in seals.each.items()}
+            self._seals = SealsOfASet(Commitment.read(seals.total), by_member)
+
+    def _send(self, replicas: list[Peer], hosts: list[int]) -> None:
+        batch, size = {}, 0
+        for host in hosts:
+            batch[host] = self._bids[host]
+            size += sum(map(len, batch[host].proofs))
+            if size >= _BATCH_BYTES or host == hosts[-1]:
+                self._context.send(replicas, m.Proofs(*self._about, batch))
+                batch, size = {}, 0

@@ -1,0 +1,80 @@
+"""A host's part in a preparation: it sends a seed along each out-edge, and keeps those that it is sent.
+
+No bid can reach this module. Seeds are never saved, so a host that restarts draws new ones.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from hushgrid.consensus.masks import SEED_BYTES, SecretEdge, edge_number, hash_of
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import Wiring, peers
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.step import Context
+from hushgrid.system.errors import Rejected
+
+
+@dataclass(frozen=True, eq=False)
+class Prepared:
+    """All that a pass needs of a preparation."""
+
+    wiring: Wiring
+    sent: Mapping[int, SecretEdge]
+    heard: Mapping[int, SecretEdge]
+    """Both are by neighbour."""
+
+
+class SeedExchange:
+    def __init__(self, context: Context, cell: Peer, preparation: int, wiring: Wiring) -> None:
+        """It sends its seeds at once."""
+        self.preparation = preparation
+        self._context = context
+        self._cell = cell
+        self._wiring = wiring
+        self._sent = {
+            dst: SecretEdge(edge_number(wiring.host, dst), layer, context.entropy(SEED_BYTES))
+            for dst, layer in wiring.out.items()
+        }
+        self._heard: dict[int, SecretEdge] = {}
+        self._asks = 0
+        self._cells_clock_s = 0.0
+        """What the last `Prepare` said, less this host's clock when it came."""
+        self._has_a_slow_disk = False
+        self._send_seeds([*self._sent])
+
+    def prepared(self) -> Prepared:
+        return Prepared(self._wiring, self._sent, dict(self._heard))
+
+    def answer(self, prepare: m.Prepare, has_a_slow_disk: bool) -> None:
+        self._asks += 1
+        self._cells_clock_s = prepare.asked_at - self._context.now()
+        self._has_a_slow_disk = has_a_slow_disk
+        self._send_seeds(sorted(self._sent.keys() & prepare.lacking))
+        self._report()
+
+    def hear(self, host_number: int, seed: bytes) -> None:
+        """Only a neighbour's first seed counts, so none can change one that this host has reported."""
+        src = self._wiring.fleet.own_host.get(host_number, -1)
+        if src not in self._wiring.into:
+            raise Rejected("not_a_neighbour")
+        if src not in self._heard:
+            self._heard[src] = SecretEdge(edge_number(src, self._wiring.host), self._wiring.into[src], seed)
+            self._report()
+
+    def _send_seeds(self, neighbours: list[int]) -> None:
+        for dst in neighbours:
+            self._context.send(
+                peers(self._wiring.fleet, [dst]), m.Seed(self.preparation, self._sent[dst].seed)
+            )
+
+    def _report(self) -> None:
+        """It waits for all its seeds only until it is asked again."""
+        has_all = len(self._heard) == len(self._wiring.into)
+        if self._asks > 1 or (self._asks and has_all):
+            sent, heard = (
+                {neighbour: hash_of(edge.seed) for neighbour, edge in edges.items()}
+                for edges in (self._sent, self._heard)
+            )
+            asked_at = max(0.0, self._context.now() + self._cells_clock_s)
+            ready = m.Ready(self.preparation, sent, heard, asked_at, self._has_a_slow_disk)
+            self._context.send([self._cell], ready)
