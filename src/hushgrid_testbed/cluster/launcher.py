@@ -23,6 +23,7 @@ from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, Server, server_nam
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
+from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
@@ -214,7 +215,8 @@ class Launcher:
         provisioned = self.prepared.provisioned
         fleet = provisioned.directory.fleet
         write_lines(self.run.root / "named.jsonl", named_lines(self.run, self.records, fleet))
-        convert_logs(self.run.message_logs, fleet, provisioned.seal_key, self.run.transcripts)
+        secrets = Secrets(provisioned.seal_key, provisioned.directory.exchange_key, blur_key=b"")
+        convert_logs(self.run.message_logs, fleet, secrets, self.run.transcripts)
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
         return write_summary(self.run, self.records, clearing_s, usage)

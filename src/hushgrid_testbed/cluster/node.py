@@ -19,13 +19,12 @@ from hushgrid.transport.config import load_config
 from hushgrid_testbed.cluster.run_folder import Plan, RunFolder
 from hushgrid_testbed.faults.injection import FaultyCoordinator, FaultyHost
 from hushgrid_testbed.field.faults import Returns
-from hushgrid_testbed.transcripts.recorder import LogWriter, Recorder, thinning
+from hushgrid_testbed.transcripts.recorder import Recorder, append_to_log
 
 # An emulator keeps turning to homes that are in no cache. It pays for each small page that it touches, and
 # for each block that is not the one last freed.
 _MALLOC = "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=1000:glibc.malloc.mxfast=0"
 HUGE_PAGES = {"GLIBC_TUNABLES": _MALLOC, "PYTHONMALLOC": "malloc"}
-_LOGGED_WHOLE_UP_TO = 400  # homes: tests of an operator that cheats read every column from the logs
 
 Watched = Callable[[Equipment], Equipment]
 Altered = Callable[[World], World]
@@ -126,10 +125,7 @@ def _serve_auditor(run: RunFolder, name: str) -> None:
 def _recorded(run: RunFolder, plan: Plan, name: str, world: World, build: Callable[[World], Node]) -> Node:
     if not plan.record_transcripts:
         return build(world)
-    log = LogWriter(run.message_logs, name)
-    return Recorder(
-        parse_peer(name), log if plan.homes <= _LOGGED_WHOLE_UP_TO else thinning(log), world, build
-    )
+    return Recorder(parse_peer(name), partial(append_to_log, run.message_logs), world, build)
 
 
 def _lying(plan: Plan) -> AbstractContextManager[object]:

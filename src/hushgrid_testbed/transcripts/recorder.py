@@ -1,8 +1,7 @@
 """Logs what one node sends and receives.
 
 A message is logged before it is sent, and the log is not buffered, so a SIGKILL loses nothing that anyone
-else has seen. Each life of a node has files of its own, one a pass, so a torn last entry spoils no other.
-The receiver of a round logs only which edges it was about: the numbers are in the sender's log.
+else has seen. Each process has files of its own, so a torn last entry spoils no other.
 """
 
 import os
@@ -17,7 +16,6 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import Node, World
 from hushgrid_testbed.faults.injection import Relay
-from hushgrid_testbed.transcripts.thinning import thinned
 
 NO_PASS = -1
 
@@ -34,19 +32,19 @@ class Entry(NamedTuple):
     """The pass that a request to the auditor names. Its reply has it too."""
 
     @property
-    def pass_id(self) -> int:
-        return int(getattr(self.unhurried().message, "pass_id", self.asked_about))
-
-    def unhurried(self) -> "Entry":
-        """A `Hurry` stands for its request, whose first copy may have been lost."""
-        return self._replace(message=self.message.request) if isinstance(self.message, m.Hurry) else self
+    def subject(self) -> int:
+        """The random number of the plan, or else the preparation, or else the pass, that it belongs to."""
+        for name in ("plan", "preparation", "pass_id"):
+            if (number := getattr(self.message, name, None)) is not None:
+                return int(number)
+        return self.asked_about
 
 
 Sink = Callable[[Entry], None]
 
 
 class Recorder:
-    """Any node, with its messages copied to `sink`. A message's arrays are good only during that call."""
+    """Any node, with its messages copied to `sink`."""
 
     def __init__(self, name: Peer, sink: Sink, world: World, build: Callable[[World], Node]) -> None:
         self._name, self._sink, self._wall = name, sink, world.wall
@@ -56,10 +54,7 @@ class Recorder:
         self.poll = self.node.poll
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        logged = message
-        if isinstance(message, m.Shares):
-            logged = msgspec.structs.replace(message, totals=memoryview(b""))
-        self._sink(Entry(self._wall(), self._name, False, peer, logged, self._tapped.asked_about(message)))
+        self._sink(Entry(self._wall(), self._name, False, peer, message, self._tapped.asked_about(message)))
         self.node.receive(peer, message)
 
 
@@ -84,29 +79,13 @@ class _Tapped(Relay):
         self.world.send(listed, message)
 
 
-def thinning(sink: Sink) -> Sink:
-    """Passes on only the columns that the tables will keep."""
-
-    def thin(entry: Entry) -> None:
-        if entry.sent and isinstance(entry.message, m.Shares):
-            entry = entry._replace(message=thinned(entry.message))
-        sink(entry)
-
-    return thin
-
-
-class LogWriter:
-    """A sink that appends to `folder/PASS/NAME.PID`."""
-
-    def __init__(self, folder: Path, name: str) -> None:
-        self._folder, self._file_name = folder, f"{name}.{os.getpid()}"
-
-    def __call__(self, entry: Entry) -> None:
-        data = msgspec.msgpack.encode([*entry[:4], m.encode(entry.message), entry.asked_about])
-        folder = self._folder / str(entry.pass_id)
-        folder.mkdir(parents=True, exist_ok=True)
-        with (folder / self._file_name).open("ab") as file:
-            file.write(_LENGTH.pack(len(data)) + data)
+def append_to_log(folder: Path, entry: Entry) -> None:
+    """Appends to `folder/SUBJECT/PID`."""
+    data = msgspec.msgpack.encode([*entry[:4], m.encode(entry.message), entry.asked_about])
+    path = folder / str(entry.subject) / str(os.getpid())
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        file.write(_LENGTH.pack(len(data)) + data)
 
 
 def read_log(path: Path) -> Iterator[Entry]:
