@@ -3,6 +3,7 @@
     host -> host            dialled when there is first something to send; frames go one way
     host -> coordinator     to each, and kept up; frames go both ways
     coordinator -> auditor  likewise, to each replica, and to each concentrator
+    concentrator -> auditor likewise, to each replica, for its cells' proofs
 
 Nobody else is let in. There is at most one link each way for a peer: a new one replaces the old, which may
 be the remains of a machine that lost power.
@@ -29,6 +30,7 @@ from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import (
     ANSWERS,
+    PROOFS_QUEUE_BYTES,
     QUEUE_BYTES,
     REVIEW_EVERY_S,
     Events,
@@ -39,6 +41,7 @@ from hushgrid.transport.peers import (
 _KEEPS_LINKS_TO: dict[Role, list[Role]] = {
     "host": ["coordinator"],
     "coordinator": ["auditor", "concentrator"],
+    "concentrator": ["auditor"],
 }
 
 _ASKS_FOR_DIRECTORY = b"any directory newer than "
@@ -89,7 +92,7 @@ class Links:
         if len(frame) > limit_bytes:
             self._events.drop("too_large_to_send", peer)
         else:
-            link.send(frame, limit_bytes + QUEUE_BYTES)
+            link.send(frame, limit_bytes + (PROOFS_QUEUE_BYTES if peer.role == "auditor" else QUEUE_BYTES))
 
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
         """Dial these hosts, and again whenever their links are lost. Replaces the last call's."""
@@ -133,7 +136,9 @@ class Links:
         peer = credential.peer
         if link.dialled is not None and peer != link.dialled:
             raise Rejected("wrong_peer")
-        if link.dialled is None and (peer.role != ANSWERS[self._config.role] or peer == self._config.peer):
+        if link.dialled is None and (
+            peer.role not in ANSWERS[self._config.role] or peer == self._config.peer
+        ):
             raise Rejected("wrong_peer")
         if (reason := objection(self._membership.directory, credential)) is not None:
             if reason == "unknown_peer":
@@ -143,7 +148,7 @@ class Links:
             self._acceptor.slow_down(link)
             raise Rejected("cut_off")
         link.deframer.limit_bytes = self.frame_limit_bytes(peer)
-        if peer.role == self._config.role:
+        if peer.role == self._config.role or "auditor" in (peer.role, self._config.role):
             link.chunk_bytes = BULK_CHUNK_BYTES
 
     def signed_directory(self) -> bytes:
@@ -164,7 +169,7 @@ class Links:
             self._answered[peer] = link
         else:
             self._retry_s.pop(peer, None)
-        if self._config.role == "auditor":
+        if self._config.role == "auditor" and peer.role == "coordinator":
             self.send(peer, encode(NewDirectory(self._membership.signed)))
         if peer.role != self._config.role:
             self._events.connected(peer)

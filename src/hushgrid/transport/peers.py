@@ -9,17 +9,19 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.sizes import largest_frame_bytes
 
-ANSWERS: dict[Role, Role] = {
-    "host": "host",
-    "coordinator": "host",
-    "auditor": "coordinator",
-    "concentrator": "coordinator",
+ANSWERS: dict[Role, list[Role]] = {
+    "host": ["host"],
+    "coordinator": ["host"],
+    "auditor": ["coordinator", "concentrator"],
+    "concentrator": ["coordinator"],
 }
-"""By a node's role, the only role that may dial it. Through a broker, only hosts call."""
+"""By a node's role, the only roles that may dial it. Through a broker, only hosts call."""
 REVIEW_EVERY_S = 10.0
 REPORT_EVERY_CPU_S = 0.002  # most messages cost far less, and are not worth a report each
 QUEUE_BYTES = 64 << 20
 """Of frames that wait to be sent to one peer, beyond the largest that it may be sent."""
+PROOFS_QUEUE_BYTES = 2 << 30
+"""The same for an auditor: it holds the proofs of 50,000 homes on the whole grid."""
 _MOST_UNLISTED = 256  # or a broker could make up names until a host ran out of memory
 
 
