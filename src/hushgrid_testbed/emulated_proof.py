@@ -20,8 +20,13 @@ from hushgrid.proof.transcript import S_BYTES, Z_BYTES
 _WORDS = curve.SCALAR_BYTES // 8
 
 
-def prove_openly(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fresh: bytes) -> Proved:
-    """Takes what `prove` takes, and gives an input with the same cells. `fresh` is not used."""
+def prove_openly(
+    context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fresh: bytes, moved: bytes = b""
+) -> Proved:
+    """Takes what `prove` takes, and gives an input with the same cells. `fresh` is not used.
+
+    A forger gives a point as `moved`, which is added to C.
+    """
     probes = context.probes
     each = member.roots_per_probe
     roots = roots_of(context, member, bid_kw)
@@ -33,6 +38,8 @@ def prove_openly(context: Context, member: Member, secret: bytes, bid_kw: ArrayL
     first_fall = int(falls[0]) - member.rating
     falls[0] = max(first_fall, 0)
     commitment = _sum(on_falls, falls, max(-first_fall, 0), 1)
+    if moved:
+        commitment = native.add_points(commitment + moved, b"")
     t1 = _sum(on_roots, a, 1)
     state = transcript.after_t1(transcript.after_commitment(context, member, commitment), t1)
     picks = np.frombuffer(transcript.picks_from(state, len(a)), np.uint8).reshape(-1, TRIALS)

@@ -1,22 +1,23 @@
-"""Homes that get round their own host's checks, claim a false power, and forge their proofs.
+"""Agents that get round their own host's checks, claim a false power, and forge their proofs.
 
-The host reads, checks and saves the true bid, and the lie is added where that bid becomes a row of the pass.
-This is the testbed's only code that knows how a row and a proof are made.
+The host reads, checks and saves the true bid, and the lie is added where that bid is proved. A claim that is
+within the member's rating gets a true proof. A host's homes are one member, with the sum of their ratings.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
-from typing import Any
 from unittest.mock import patch
 
 import numpy as np
 
-from hushgrid.consensus import inputs
-from hushgrid.consensus.proof import Challenge, Opening, Prover
-from hushgrid.market.bids import Bids
-from hushgrid.market.units import UNITS_PER_KW, Floats, Index, Ints
-from hushgrid.protocol.device import proofs
+from hushgrid.market.units import Floats
+from hushgrid.proof import UNITS_PER_KW, Context, Member, Proved, Row, commit_sealed
+from hushgrid.proof.curve import SCALAR_BYTES
+from hushgrid.proof.rows import CELL_BYTES
+from hushgrid.protocol.device.jobs import ProveBids
+from hushgrid.protocol.device.proving import Prover, prove_bids
+from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import lie_at
 
 
@@ -26,40 +27,36 @@ def lying(liars: Collection[int], lie_kw: float) -> Iterator[Counter[int]]:
 
     It yields a count, by liar, of the false rows made so far.
     """
-    lies = Counter[int]()
-    honest, numbers = inputs.responses, np.array([*liars], np.int32)
+    lies, everyone = Counter[int](), frozenset(liars)
 
-    def responses(bids: Bids, agents: Index, probes: Floats, *more: Any) -> Ints:
-        rows = honest(bids, agents, probes, *more)
-        lie = np.rint(lie_at(probes, lie_kw) * UNITS_PER_KW).astype(np.int64)
-        rows[np.isin(agents, numbers), : len(probes)] += lie
-        lies.update(np.intersect1d(agents, numbers).tolist())
-        return rows
+    def prove_false_bids(job: ProveBids, honest: Prover) -> list[Proved]:
+        def prove(context: Context, member: Member, secret: bytes, bid_kw: Floats, fresh: bytes) -> Proved:
+            own = everyone.intersection(member.agents)
+            lies.update(own)
+            claim_kw = bid_kw + len(own) * lie_at(np.array(context.prices), lie_kw) if own else bid_kw
+            prover = forge if own and np.abs(claim_kw).max() > member.rating_kw else honest
+            return prover(context, member, secret, claim_kw, fresh)
 
-    if not len(numbers):
+        return prove_bids(job, prove)
+
+    with patch("hushgrid.services.host.host.prove_bids", prove_false_bids):
         yield lies
-        return
-    with patch.object(inputs, "responses", responses), patch.object(proofs, "Prover", _Forger):
-        yield lies
 
 
-class _Forger(Prover):
-    """A prover that, with an input beyond its rating, chooses its noise so as to pass the most trials.
+def forge(context: Context, member: Member, secret: bytes, claim_kw: Floats, fresh: bytes) -> Proved:
+    """Commits to any claim, and answers every challenge as for the nearest true one. It is a `Prover`.
 
-    A pair of noise brings a span of four ratings back within the rating. It starts that span at the lowest
-    sum that it expects, and opens whichever of the pair comes nearer.
+    Its row matches its commitment, so only the check of the proof stands between the claim and the total.
     """
+    true = prove_openly(context, member, secret, claim_kw, fresh).input
+    claims = zip(claim_kw.tolist(), true.cells(), strict=True)
+    excess = [(int(kw * UNITS_PER_KW) - cell) // member.scale for kw, cell in claims]
+    proof = prove_openly(context, member, secret, claim_kw, fresh, commit_sealed(row_of(excess)).data).proof
+    return Proved(proof, true + row_of(cell * member.scale for cell in excess))
 
-    def __init__(self, *arguments: Any) -> None:
-        super().__init__(*arguments)
-        self._is_beyond = bool(np.abs(self._input).max() > self._rating)
-        if self._is_beyond:
-            chosen = np.full_like(self._noise, max(0, -self._input.min() - self._rating))
-            self._commit(self._committed + (chosen - self._noise).repeat(2))
-            self._noise = chosen
 
-    def prove(self, challenge: Challenge) -> Opening:
-        if not self._is_beyond:
-            return super().prove(challenge)
-        sums = challenge.centred(self._input, self._rating)
-        return self._open(challenge, sums + self._noise[challenge.in_trial] > self._rating)
+def row_of(cells: Iterable[int]) -> Row:
+    """Returns the row that has these cells, and no blinding."""
+    return Row(
+        b"".join(cell.to_bytes(CELL_BYTES, "little", signed=True) for cell in cells) + bytes(SCALAR_BYTES)
+    )

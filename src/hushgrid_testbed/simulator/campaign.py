@@ -11,16 +11,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import asdict
 
-from hushgrid.consensus.certificate import is_exact
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags
-from hushgrid.protocol.messages import Message, decode, encode
+from hushgrid.protocol.cell.cell_pass import CellPass
+from hushgrid.protocol.messages import CellTotal, Message, decode, encode
 from hushgrid.protocol.world import Node, World
 from hushgrid_testbed.check.cover import lacks_cover
 from hushgrid_testbed.check.evidence import Lies
@@ -72,12 +72,13 @@ class Telling:
         fleet = story.setup.fleet
         founding = ~np.isin(fleet.agent_numbers, story.newcomers)
         self.authority = Authority(dataclasses.replace(fleet, active=founding))
-        self._eavesdropper = Eavesdropper(fleet)
+        self._eavesdropper = Eavesdropper()
         self._cheater = Cheater(story.cheat) if story.cheat else None
         self._hits: list[Counter[str]] = []
         """Of each node that has run: how often each fault met a message of its own."""
         self._named: defaultdict[int, list[int]] = defaultdict(list)
-        self._inexact: list[str] = []
+        self._totals: defaultdict[int, dict[tuple[int, int], CellTotal]] = defaultdict(dict)
+        """By interval, and then by pass and cell: the last that was added up."""
         setup = dataclasses.replace(story.setup, wrap=self._wrap, membership=self.authority.membership)
         self.cluster = Cluster(setup, story.seed)
         most = self._draw.randint(2, 8) if most_blows is None else most_blows
@@ -96,18 +97,16 @@ class Telling:
         story = self._story
         with ExitStack() as stack:
             lies = stack.enter_context(lying(story.liars, story.lie_kw))
-            stack.enter_context(self._eavesdropper.knowing_the_inputs())
+            stack.enter_context(self._eavesdropper.knowing_the_seals())
             stack.enter_context(self._reading_the_logs())
-            stack.enter_context(patch("hushgrid.protocol.cell.cell_pass.is_exact", self._watched_certificate))
+            stack.enter_context(self._watching_the_totals())
             self._play_until_peace()
             self.nemesis.withdraw_idle_excuses()
             findings = [*self._judged(), *self._beyond_the_judge()]
             faults = [*self._standing_faults(lies), *self.nemesis.blows]
             if self._cheater:
                 findings += self._cheated(self._cheater)
-                faults.append(
-                    Blow(self._cheater.cheat, f"then the operator {story.cheat}", self._has_cheated)
-                )
+                faults.append(Blow(self._cheater.cheat, f"then a server {story.cheat}", self._has_cheated))
         return Played(self.cluster, faults, [*dict.fromkeys(findings + self._eavesdropper.findings())])
 
     def change_directory(self, _: Peer, seconds: float) -> Evidence:
@@ -143,11 +142,15 @@ class Telling:
             world = Misbehaving(world, self._story.misbehaving[peer.number], hits)
         elif peer.role == "host":
             world = self._eavesdropper.tapped(peer, world)
-        elif peer.runs_cells and self._cheater:
-            world = self._cheater.altered(world)
-        node = self._story.setup.wrap(peer, world, build)
-        self._hits += [hits, node.hits] if isinstance(node, FaultyHost | FaultyCoordinator) else []
-        return node
+
+        def counted(world: World) -> Node:
+            node = self._story.setup.wrap(peer, world, build)
+            self._hits += [hits, node.hits] if isinstance(node, FaultyHost | FaultyCoordinator) else []
+            return node
+
+        return (
+            self._cheater.altered(world, counted) if self._cheater and peer.role != "host" else counted(world)
+        )
 
     def _play_until_peace(self) -> None:
         timetable = self.cluster.setup.timetable
@@ -198,12 +201,17 @@ class Telling:
         if (host := named_host(record.getMessage())) is not None:
             self._named[self.cluster.interval - 1] += self._story.setup.fleet.agents_of(host).tolist()
 
-    def _watched_certificate(self, *arguments: Any) -> bool:
-        """The sum is exact whatever fails, so an error is a bug, even though a repair would hide it."""
-        exact = is_exact(*arguments)
-        if not exact and SPOILERS.isdisjoint(self._story.misbehaving.values()):
-            self._inexact.append(f"interval {self.cluster.interval}: a pass failed its certificate")
-        return exact
+    @contextmanager
+    def _watching_the_totals(self) -> Iterator[None]:
+        add_up = CellPass._total
+
+        def watched(played: CellPass) -> CellTotal:
+            announce, total = played.setting.announce, add_up(played)
+            self._totals[announce.interval][announce.pass_id, played._fleet.cell_number] = total
+            return total
+
+        with patch.object(CellPass, "_total", watched):
+            yield
 
     def _standing_faults(self, lies: Counter[int]) -> Iterator[Blow]:
         """Those that last the whole story."""
@@ -239,7 +247,10 @@ class Telling:
         return next((fleet for fleet in fleets if fleet.home_count == counted), fleets[0]).active
 
     def _beyond_the_judge(self) -> Iterator[str]:
-        yield from self._inexact
+        for interval, totals in self._totals.items():  # an examination would hide a wrong sum
+            is_honest = SPOILERS.isdisjoint(self._story.misbehaving.values())
+            if is_honest and any(total.was_examined for total in totals.values()):
+                yield f"interval {interval}: a total was false, though no host had spoiled it"
         period_s = self.cluster.setup.timetable.period_s or 0.0
         for record in self.cluster.ledger.records:
             if record.reason == "no_certificate":

@@ -1,31 +1,44 @@
-"""An operator that alters its coordinators and concentrators, in one of a few ways.
+"""An operator that alters its coordinators and concentrators, or an auditor that lies, in one of a few ways.
 
-Such an operator can always stop the market, so its intervals are held only to the rules of safety.
+Either can always stop the market, so their intervals are held only to the rules of safety. The servers are
+honest ones, with what they send and hear altered.
 """
 
-from collections.abc import Iterable, Iterator
-from functools import partial
-from typing import Literal, get_args
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Literal, TypeVar, get_args
 
-import numpy as np
-from msgspec.structs import replace
+import msgspec
+from msgspec.structs import asdict, replace
 
-from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.plan import Role
 from hushgrid.fleet.names import Peer
+from hushgrid.proof import UNITS_PER_KW, Commitment, Row, commit_sealed
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.auditor.log import SetFixed
+from hushgrid.protocol.auditor.log import Countersigned, SetFixed
 from hushgrid.protocol.record import Record, pack_flags, parse_record, unpack_flags
 from hushgrid.protocol.signing import sign_record
-from hushgrid.protocol.world import World
+from hushgrid.protocol.world import Node, World
 from hushgrid_testbed.faults.injection import Relay
-from hushgrid_testbed.simulator.cluster import Cluster
+from hushgrid_testbed.faults.misdeeds import spoiled
+from hushgrid_testbed.simulator.cluster import Build, Cluster
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
 
-Cheat = Literal["forks_the_chain", "skips_the_auditor", "grows_a_set", "strips_a_home"]
+T = TypeVar("T")
+
+Cheat = Literal[
+    # On hosts.
+    "forks_the_chain", "skips_the_auditor", "strips_a_home", "asks_for_every_key",
+    # On the auditor.
+    "grows_a_set", "adds_a_member", "repeats_a_member",
+    "forges_the_totals", "forges_a_line", "picks_the_price",
+    # A concentrator's, on the leader.
+    "forges_a_cells_total",
+    # The auditor's.
+    "opens_falsely", "gives_false_seals",
+]  # fmt: skip
 CHEATS: tuple[Cheat, ...] = get_args(Cheat)
 
-_ANSWER_S = 1.0  # the auditor drops a request if the next is already waiting
-_REPORT_S = 0.1
+_ROW_IS_MADE_S = 0.1
 
 
 class Cheater:
@@ -37,36 +50,60 @@ class Cheater:
         self.cheat = cheat
         self.has_struck = False
         self._first_interval: int | None = None
-        self._forged: set[str] = set()
-        """The hashes of its records."""
-        self._asked_in: set[int] = set()
-        self._stripped: dict[int, Peer] = {}
-        """By pass."""
+        self._forged: set[str | None] = set()
+        """The hashes of the records that it sent to hosts, and the signatures of those for the auditor."""
+        self._false_passes: set[int] = set()
+        """Those in which it has asked to open a member that gave no proof."""
+        self._victims: dict[int, tuple[Peer, int]] = {}
+        """By interval: a host with homes, and the pass in which it is picked on."""
+        self._plans: set[tuple[Peer, int]] = set()
+        """Each victim's plans in that pass."""
 
     def begin(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._first_interval = cluster.interval
 
-    def altered(self, world: World) -> World:
-        return _Altered(world, self)
+    def altered(self, world: World, build: Build) -> Node:
+        return _Misled(build(_Altered(world, self)), self)
 
     def findings(self) -> Iterator[str]:
-        """Those that only it can bring about. The auditor's log and the masks have checks of their own."""
+        """Yields those that only it can bring about. The judge and the check on masks find the rest."""
         for act in self._cluster.acts:
             if act.setpoints.hash in self._forged:
                 yield f"interval {act.setpoints.interval}, host {act.host}: acted on a forged record"
+        for entry in self._cluster.audit_log.confirmed:
+            if isinstance(entry, Countersigned) and parse_record(entry.record).signature in self._forged:
+                yield f"interval {entry.interval}: the auditor signed a forged record"
+            if isinstance(entry, SetFixed) and entry.pass_id in self._false_passes:
+                yield f"interval {entry.interval}: the auditor opened a member that gave no proof"
 
     def send(self, world: World, peer: Peer, message: m.Message) -> None:
         if self._first_interval is None:
-            return world.send([peer], message)
-        match self.cheat, message:
-            case "forks_the_chain" | "skips_the_auditor", m.Commit() if peer.role == "host":
-                self._send_a_forgery(world, peer, message)
-            case "grows_a_set", m.AskOpening():
-                return self._open_without_a_home_and_then_with_it(world, peer, message)
-            case "strips_a_home", _ if peer.role == "host" and self._is_stripping(world, peer, message):
-                return None
-        return world.send([peer], message)
+            world.send([peer], message)
+        elif peer.role != "host":
+            world.send([peer], self._to_a_server(message))
+        elif isinstance(message, m.Commit) and self.cheat in ("forks_the_chain", "skips_the_auditor"):
+            self._send_a_forgery(world, peer, message)
+            world.send([peer], message)
+        elif not self._picks_on(world, peer, message):
+            world.send([peer], message)
+
+    def heard(self, message: m.Message) -> m.Message:
+        """A leader that grows a set drops the pass that it has opened, and forgets who was left out of it."""
+        if self.cheat != "grows_a_set" or self._cluster_interval not in self._victims:
+            return message
+        match message:
+            case m.Opening(nonce) if not self.has_struck:
+                return m.AuditRefusal(nonce, "unproved")
+            case m.AuditStanding():
+                return replace(message, left_out=b"")
+        return message
+
+    @property
+    def _cluster_interval(self) -> int | None:
+        return None if self._first_interval is None else self._cluster.interval
+
+    # On hosts.
 
     def _send_a_forgery(self, world: World, host: Peer, commit: m.Commit) -> None:
         """It goes just ahead of the true record, to a host that has acted on the one before."""
@@ -82,51 +119,119 @@ class Cheater:
         """A fork has the auditor's signature too, as if its key were stolen."""
         if self.cheat == "skips_the_auditor":
             return replace(true, countersignature=bytes(32).hex())
-        keys = FixedMembership(self._cluster.setup.fleet, 0)
-        fork = sign_record(replace(true, prev_hash=bytes(32).hex(), countersignature=None), 0, keys)
+        fork = self._signed(replace(true, prev_hash=bytes(32).hex(), countersignature=None))
         return replace(fork, countersignature=FixedAuditorKeys().countersign(fork.countersigned_part).hex())
 
-    def _open_without_a_home_and_then_with_it(self, world: World, auditor: Peer, asked: m.AskOpening) -> None:
-        """The two totals would differ by that home. Nothing else is asked in the interval."""
-        fleet, announce = self._cluster.setup.fleet, asked.announce
-        if announce.interval in self._asked_in:
-            return
-        self._asked_in.add(announce.interval)
-        fewer = unpack_flags(asked.participants, fleet.agents).copy()
-        fewer[(fewer & ~fleet.generator).argmax()] = False
-        without = m.AskOpening(-1, asked.interval, announce, pack_flags(fewer), asked.column, exact=False)
-        next_pass = replace(announce, number=announce.number + 1)
-        again = replace(without, nonce=-2, announce=next_pass, participants=asked.participants)
-        world.send([auditor], without)
-        self._cluster.network.after(_ANSWER_S, partial(self._ask_again, world, auditor, again, fewer))
+    def _picks_on(self, world: World, host: Peer, message: m.Message) -> bool:
+        """Returns whether the message is kept from a victim. Each interval has one, in its first pass."""
+        fleet, strips = self._cluster.setup.fleet, self.cheat in ("strips_a_home", "asks_for_every_key")
+        if (
+            isinstance(message, m.Begin)
+            and message.role
+            and (strips or self.cheat in ("grows_a_set", "adds_a_member"))
+        ):
+            homes, own = fleet.host_homes[host.number], (host, message.announce.pass_id)
+            if (homes == 1 if strips else homes) and self._victims.setdefault(
+                message.announce.interval, own
+            ) == own:
+                self._plans.add((host, message.plan))
+                if strips:
+                    self._strip(world, host, message, message.role)
+        return isinstance(message, m.InPlan) and (host, message.plan) in self._plans
 
-    def _ask_again(self, world: World, auditor: Peer, again: m.AskOpening, fewer: np.ndarray) -> None:
-        sets = (each for each in self._cluster.audit_log.entries if isinstance(each, SetFixed))
-        self.has_struck |= any(
-            (each.interval, each.participants) == (again.interval, pack_flags(fewer)) for each in sets
+    def _strip(self, world: World, host: Peer, begin: m.Begin, role: Role) -> None:
+        """Gives a home no edges, or asks for the key of each in turn. It asks for its row too."""
+        self.has_struck = True
+        edges = Role() if self.cheat == "strips_a_home" else Role(role.out, role.into)
+        world.send([host], replace(begin, role=edges))
+
+        def ask() -> None:
+            for neighbour in (*role.out, *role.into):
+                world.send([host], m.Ask(begin.plan, 0, row=True, keys=[neighbour]))
+
+        self._cluster.network.after(_ROW_IS_MADE_S, ask)
+
+    # On servers.
+
+    def _to_a_server(self, message: m.Message) -> m.Message:
+        altered: m.Message
+        match self.cheat, message:
+            case "grows_a_set" | "adds_a_member", m.AskOpening() as asked if asked.interval in self._victims:
+                return self._opening_with_the_victim(asked)
+            case "repeats_a_member", m.Proofs(announce, bids=bids) if len(bids) > 1:
+                self._false_passes.add(announce.pass_id)
+                altered = replace(message, bids=dict.fromkeys(bids, bids[min(bids)]))
+            case "forges_the_totals" | "forges_a_line" | "picks_the_price", m.AskCountersignature(
+                record=body
+            ):
+                altered = replace(message, record=self._false_record(parse_record(body)).body)
+            case "forges_a_cells_total", _:
+                altered = _with_each(message, m.CellTotal, _false_total)
+            case "opens_falsely", m.Opening(total=total):
+                less = int.from_bytes(total, "little", signed=True) - UNITS_PER_KW
+                altered = replace(message, total=less.to_bytes(len(total), "little", signed=True))
+            case "gives_false_seals", m.Seals(total=total) if total:
+                altered = replace(message, total=(Commitment(total) + Commitment(total)).data)
+            case _:
+                return message
+        self.has_struck |= altered != message
+        return altered
+
+    def _opening_with_the_victim(self, asked: m.AskOpening) -> m.AskOpening:
+        """Adds the victim to the pass that lacks it, or opens that pass blurred so as to run another."""
+        fleet, (victim, pass_id) = self._cluster.setup.fleet, self._victims[asked.interval]
+        participants, agents = (
+            unpack_flags(asked.participants, fleet.agents).copy(),
+            fleet.agents_of(victim.number),
         )
-        world.send([auditor], again)
+        if asked.announce.pass_id != pass_id:
+            self.has_struck |= self.cheat == "grows_a_set" and bool(participants[agents].any())
+            return asked
+        if self.cheat == "grows_a_set":
+            return replace(asked, exact=False)
+        self.has_struck = participants[agents] = True
+        self._false_passes.add(pass_id)
+        return replace(asked, participants=pack_flags(participants))
 
-    def _is_stripping(self, world: World, host: Peer, message: m.Message) -> bool:
-        """In each pass, one host is told that none of its edges counts, and then asked for its inputs."""
-        request = message.request if isinstance(message, m.Hurry) else message
-        if not isinstance(request, m.InPass):
-            return False
-        roll = request.roll if isinstance(request, m.CommitmentRequest) else request
-        has_homes = self._cluster.setup.fleet.host_homes[host.number] > 0
-        if isinstance(roll, m.RollCall) and has_homes and roll.pass_id not in self._stripped:
-            self._stripped[roll.pass_id] = host
-            self.has_struck |= any(roll.present)
-            void_in, void_out = (
-                m.pack(np.full_like(m.view(turns, np.int16), m.VOID))
-                for turns in (roll.turns_in, roll.turns_out)
-            )
-            world.send([host], replace(roll, turns_in=void_in, turns_out=void_out))
-            agents = np.arange(len(roll.present), dtype=np.int32)
-            wanted = [m.pack(agents if fact is Fact.OWN_INPUT else agents[:0]) for fact in Fact]
-            asking = m.RecoveryRequest(roll.pass_id, 1, m.pack(agents[:0]), wanted)
-            self._cluster.network.after(_REPORT_S, partial(world.send, [host], asking))
-        return self._stripped.get(request.pass_id) == host
+    def _false_record(self, true: Record) -> Record:
+        """Returns one that still adds up, so that only the proofs give it away."""
+        if (bracket := true.bracket) is None or true.status != "fresh":
+            return true
+        if self.cheat == "forges_the_totals":
+            low_kw, high_kw = bracket.total_lo_kw + bracket.fill, bracket.total_hi_kw + bracket.fill - 1
+            false = replace(true, total_lo_kw=low_kw, total_hi_kw=high_kw)
+        elif self.cheat == "forges_a_line":
+            lines = {agent: kw + 1 for agent, kw in true.generators.items()}
+            false = replace(true, generators=lines, homes_kw=true.homes_kw - len(lines))
+        else:
+            false = replace(true, price=bracket.price + (bracket.price_hi - bracket.price) / 2)
+        if false == true:
+            return true
+        false = self._signed(false)
+        self._forged.add(false.signature)
+        return false
+
+    def _signed(self, record: Record) -> Record:
+        coordinator = record.coordinator or 0
+        return sign_record(record, coordinator, FixedMembership(self._cluster.setup.fleet, coordinator))
+
+
+def _false_total(true: m.CellTotal) -> m.CellTotal:
+    """Returns one with a kilowatt more, and a commitment to match."""
+    row = spoiled(true.rows[0])
+    inputs = Commitment(true.inputs[0]) + commit_sealed(Row(row) - Row(true.rows[0]))
+    return replace(true, rows=[row, *true.rows[1:]], inputs=[inputs.data, *true.inputs[1:]])
+
+
+def _with_each(value: Any, kind: type[T], alter: Callable[[T], T]) -> Any:
+    """Returns a message with every part of this kind altered."""
+    if isinstance(value, kind):
+        return alter(value)
+    if isinstance(value, msgspec.Struct):
+        return replace(value, **_with_each(asdict(value), kind, alter))
+    if isinstance(value, dict):
+        return {key: _with_each(each, kind, alter) for key, each in value.items()}
+    return [_with_each(each, kind, alter) for each in value] if isinstance(value, list) else value
 
 
 class _Altered(Relay):
@@ -137,3 +242,13 @@ class _Altered(Relay):
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         for peer in peers:
             self._cheater.send(self.world, peer, message)
+
+
+class _Misled:
+    def __init__(self, node: Node, cheater: Cheater) -> None:
+        self.connected, self.disconnected, self.poll = node.connected, node.disconnected, node.poll
+        self._node = node
+        self._cheater = cheater
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        self._node.receive(peer, self._cheater.heard(message))

@@ -35,7 +35,7 @@ def amiss_in_peace(
     acts = Acts.from_journals(cluster.setpoints(record.interval), cluster.own_prices(record.interval))
     awaited = _healthy(cluster, record.interval)[acts.agent] & ~acts.stale
     took_s = np.fmax.reduce(acts.acted_at[awaited], initial=record.committed_at) - record.gate_closed_at
-    limit_s = _LIMITS_S[story.severity] + record.passes * story.setup.tuning.spread_s
+    limit_s = _LIMITS_S[story.severity]
     if story.severity == "mild" and gossips:
         limit_s += _GOSSIP_S
     if took_s > limit_s:

@@ -12,18 +12,17 @@ from typing import Any
 from unittest.mock import patch
 from weakref import WeakKeyDictionary
 
-import numpy as np
-from hushgrid.consensus.inspection import Inspection
-from hushgrid.consensus.recovery import Fact, Recovery
-from hushgrid.consensus.running_sums import HeardSums
-from hushgrid.protocol.device.open_phase import OpenPhase
-
-from hushgrid.consensus.masks import Masks
+from hushgrid.consensus.gossip import PushSum
+from hushgrid.consensus.masks import mask_from_key
+from hushgrid.consensus.tally import Tally
 from hushgrid.market import dispatch
+from hushgrid.proof import verifier
 from hushgrid.protocol import signing
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.device.chain import Chain
+from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.messages import Deliver
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.work import Work
@@ -44,7 +43,7 @@ def _deliver_before_appending() -> AbstractContextManager[object]:
 
 @contextmanager
 def _answer_before_saving() -> Iterator[None]:
-    """A host answers the roll call at once, and saves its bids only when it needs them again."""
+    """A host hands in at once, and saves its bids only when it needs them again."""
     note, follow = Bidding.note, Store.follow
     unsaved: WeakKeyDictionary[Bidding, tuple[Any, ...]] = WeakKeyDictionary()
 
@@ -58,26 +57,6 @@ def _answer_before_saving() -> Iterator[None]:
         follow(store, *arguments, **more)
 
     with patch.object(Bidding, "note", put_off), patch.object(Store, "follow", saving_first):
-        yield
-
-
-def without_facts(*dropped: Fact) -> AbstractContextManager[object]:
-    add_up = Recovery._sum
-    return patch.object(
-        Recovery, "_sum", lambda self, fact: add_up(self, fact) * np.int64(fact not in dropped)
-    )
-
-
-@contextmanager
-def without_certificate() -> Iterator[None]:
-    """A cell checks it, the leader checks the checksum again, and the auditor checks the receipts."""
-    with (
-        patch("hushgrid.protocol.cell.cell_pass.is_exact", lambda *_: True),
-        patch("hushgrid.protocol.coordinator.sealed_totals.SealedTotals.is_damaged", lambda _: False),
-        patch("hushgrid.protocol.coordinator.unsealing.Unsealing.is_damaged", lambda _: False),
-        patch("hushgrid.consensus.receipts.FoldCheck.passes", True),
-        patch("hushgrid.consensus.receipts.bear_out", lambda *_: True),
-    ):
         yield
 
 
@@ -99,13 +78,15 @@ def _edited(function: Callable[..., Any], old: str, new: str) -> Iterator[None]:
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
     "deliver-before-appending": _deliver_before_appending,
     "answer-before-saving": _answer_before_saving,
-    "drop-a-correction": lambda: without_facts(Fact.OPEN_SENT),
-    "no-masks": lambda: _edited(Masks._sized, ">>= 63 - FIRST_MASK_BITS + DECAY_BITS * round_number", "&= 0"),
-    "old-running-sum-wins": lambda: _edited(HeardSums.hear, "< round_number", "!= round_number"),
-    "any-proof-holds": lambda: _edited(
-        Inspection._holds, "return bool(in_range(", "return True or bool(in_range("
+    "drop-a-correction": lambda: _edited(Tally.total, "less.append(mask)", "pass"),
+    "no-masks": lambda: _edited(mask_from_key, "return edge", "return Row.sum(context.probes, []) or edge"),
+    "old-running-sum-wins": lambda: _edited(PushSum.hear, "round_number >", "round_number !="),
+    "any-proof-holds": lambda: patch.object(verifier, "_batches", lambda *_: []),
+    "device-trusts-the-plan": lambda: patch.object(Masking, "covers", lambda *_: True),
+    "device-shows-its-last-key": lambda: _edited(Masking.give_up, "if not hiding", "if False"),
+    "auditor-trusts-the-lines": lambda: _edited(
+        AuditorMachine._true_terms, "and record.generators ==", "and"
     ),
-    "device-trusts-roll-call": lambda: _edited(OpenPhase.taking_part, " & is_covered", ""),
     "follows-a-fork": lambda: _edited(
         Chain.follow, "not (record.follows(self.head) or passes_over)", "False"
     ),

@@ -1,70 +1,107 @@
-"""A check on the masks: whether the operator and the auditor together could read a home from one message.
+"""A check on the masks: whether the operator and the auditor could read a home from all that its host sends.
 
-They hear all that its host sends, and know its seal. So no message may hold its sealed input, or a multiple
-of that, with too little noise to hide a bid. Seals are uniform, so the ratios between an input's first few
-numbers pick it out wherever it stands. That needs no knowledge of the messages' layout.
+They know its seal, and the mask of any edge whose key or seed the host has shown. So none of its rows may
+come near that seal, with or without those masks. Any field of a row's size is taken for a row.
+
+Homes that share a host hide each other, so only a home that is alone in its member is checked.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from dataclasses import dataclass, field
 from unittest.mock import patch
 
 import msgspec
-import numpy as np
 
+from hushgrid.consensus.masks import ends_of
+from hushgrid.consensus.members import seal_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
-from hushgrid.market.bids import Bids
-from hushgrid.market.units import Floats, Index, Ints, Limits
-from hushgrid.protocol.device import device_pass
-from hushgrid.protocol.messages import Message
+from hushgrid.proof import Context, Member, Row, edge_key, edge_mask
+from hushgrid.proof.masks import SEAL_BITS
+from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import World
 from hushgrid_testbed.faults.injection import Relay
 
-_NUMBERS = 5
-_TOLERANCE = 2.0**-24  # of a seal's size, which is about 50 MW. The least mask is 2**-11
+_COLUMNS = 3
+_NEAR = 1 << SEAL_BITS - 16  # 268 GW. A masked row is so near at all three columns once in 2^50
+
+
+@dataclass
+class _Heard:
+    """What is known of one home in its newest plan. A row is kept as its first few cells."""
+
+    home: int
+    host: int
+    """Its number in its cell."""
+    context: Context
+    seal: Row
+    rows: dict[tuple[int, ...], str] = field(default_factory=dict)
+    """Each is less the seal, and has the kind of message that held it."""
+    masks: dict[int, list[int]] = field(default_factory=dict)
+    """By edge, as the host added them."""
+
+    def giveaway(self) -> str | None:
+        shown = [sum(column) for column in zip([0] * _COLUMNS, *self.masks.values(), strict=True)]
+        for row, kind in self.rows.items():
+            if all(abs(cell - mask) < _NEAR for cell, mask in zip(row, shown, strict=True)):
+                return kind
+        return None
 
 
 class Eavesdropper:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self) -> None:
         self.exposed: dict[int, str] = {}
         """By home, the kind of message that gave it away."""
-        self.messages = 0
+        self.rows = 0
         """How many were searched."""
-        self._fleet = fleet
-        self._ratios: defaultdict[int, dict[int, Floats]] = defaultdict(dict)
-        """By host and home: those of its newest sealed input."""
+        self._heard: dict[int, _Heard] = {}
+        """By host."""
+        self._masks: dict[bytes, list[int]] = {}
+        """By key."""
 
     @contextmanager
-    def knowing_the_inputs(self) -> Iterator[None]:
-        """This is the only part that knows where a pass makes them."""
-        honest = device_pass.inputs  # type: ignore[attr-defined]
+    def knowing_the_seals(self) -> Iterator[None]:
+        """This is the only part that knows where a pass makes its seals and masks."""
 
-        def inputs(bids: Bids, limits: Limits, agents: Index, probes: Floats, *more: Any) -> Ints:
-            rows = honest(bids, limits, agents, probes, *more)
-            for agent, row in zip(agents.tolist(), rows, strict=True):
-                if not self._fleet.generator[agent] and len(probes) >= _NUMBERS:
-                    self._ratios[self._fleet.host[agent]][agent] = row[1:_NUMBERS] / row[: _NUMBERS - 1]
-            return rows
+        def seal(context: Context, fleet: Fleet, member: Member, key: bytes) -> Row:
+            row = seal_of(context, fleet, member, key)
+            agent = int(fleet.agent_numbers.searchsorted(member.number))
+            could_hide = len(fleet.carrying) > 1 and context.probes >= _COLUMNS
+            if len(member.agents) == 1 and fleet.homes[agent] and could_hide:
+                host = int(fleet.host[agent])
+                self._heard[fleet.host_numbers[host]] = _Heard(member.number, host, context, row)
+            return row
 
-        with patch.object(device_pass, "inputs", inputs):
+        def mask(context: Context, key: bytes, secret_round: int) -> Row:
+            row = edge_mask(context, key, secret_round)
+            self._masks[key] = [row.cell(column) for column in range(_COLUMNS)]
+            return row
+
+        with (
+            patch("hushgrid.protocol.device.device_pass.seal_of", seal),
+            patch("hushgrid.consensus.masks.edge_mask", mask),
+        ):
             yield
 
     def tapped(self, host: Peer, world: World) -> World:
         return _Tapped(world, self, host.number)
 
-    def hear(self, host: int, message: Message) -> None:
-        if not (homes := self._ratios[host]):
+    def hear(self, host: int, message: m.Message) -> None:
+        if (heard := self._heard.get(host)) is None:
             return
-        self.messages += 1
-        for numbers in _arrays_in(message):
-            with np.errstate(divide="ignore", invalid="ignore"):
-                ratios = numbers[1:] / numbers[:-1]
-            for home, own in homes.items():
-                if _holds(ratios, own):
-                    self.exposed.setdefault(home, type(message).__name__)
+        for row in _rows_in(message, len(heard.seal.data)):
+            self.rows += 1
+            unsealed = tuple(row.cell(column) - heard.seal.cell(column) for column in range(_COLUMNS))
+            heard.rows[unsealed] = type(message).__name__
+        if isinstance(message, m.HandIn):
+            from_seeds = {edge: edge_key(heard.context, seed, edge) for edge, seed in message.seeds.items()}
+            for edge, key in (message.keys | from_seeds).items():
+                sign = -1 if ends_of(edge)[0] == heard.host else 1
+                if key in self._masks:
+                    heard.masks[edge] = [sign * cell for cell in self._masks[key]]
+        if kind := heard.giveaway():
+            self.exposed.setdefault(heard.home, kind)
 
     def findings(self) -> list[str]:
         return [f"home {home} was not masked in a {kind}" for home, kind in self.exposed.items()]
@@ -76,22 +113,16 @@ class _Tapped(Relay):
         self._eavesdropper = eavesdropper
         self._host = host
 
-    def send(self, peers: Iterable[Peer], message: Message) -> None:
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         self._eavesdropper.hear(self._host, message)
         self.world.send(peers, message)
 
 
-def _holds(ratios: Floats, own: Floats) -> bool:
-    starts = ratios[: len(ratios) - len(own) + 1]
-    near = np.flatnonzero(np.abs(starts - own[0]) < _TOLERANCE * abs(own[0]))
-    return any(np.allclose(ratios[at : at + len(own)], own, rtol=_TOLERANCE, atol=0) for at in near)
-
-
-def _arrays_in(value: object) -> Iterator[Ints]:
+def _rows_in(value: object, size: int) -> Iterator[Row]:
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.astuple(value)
     if isinstance(value, tuple | list):
         for each in value:
-            yield from _arrays_in(each)
-    elif isinstance(value, bytes | memoryview) and (size := memoryview(value).nbytes) >= 8 * _NUMBERS:
-        yield np.frombuffer(value, np.int64, size // 8)
+            yield from _rows_in(each, size)
+    elif isinstance(value, bytes) and len(value) == size:
+        yield Row(value)

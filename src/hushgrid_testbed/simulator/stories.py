@@ -8,7 +8,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.open_rounds import USUAL_FANOUT
+from hushgrid.consensus.gossip import USUAL_FANOUT
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Index
@@ -140,7 +140,7 @@ def _in_cells(seed: int, setup: Setup) -> Setup:
     return dataclasses.replace(
         setup,
         fleet=dataclasses.replace(fleet, hosts=len(host_cell), host=host, **divided),  # type: ignore[arg-type]
-        tuning=replace(_tuning(0), spread_s=seed % 3),
+        tuning=_tuning(0),
         concentrators=draw.choice([0, 1, 2, 2]),
     )
 
