@@ -161,9 +161,7 @@ def losing_the_leader_and_its_sealed_totals(moment, crashes):
 
 
 @pytest.mark.parametrize("crashes", [0, 1, 12])
-@pytest.mark.parametrize(
-    ("moment", "reason"), [("AskOpening", None), ("AskGeneratorSeals", "auditor_refused")]
-)
+@pytest.mark.parametrize(("moment", "reason"), [("AskOpening", None), ("AskSealsShown", "auditor_refused")])
 def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_opened(moment, reason, crashes):
     cluster = losing_the_leader_and_its_sealed_totals(moment, crashes)
     assert reasons(cluster) == [reason]
@@ -180,7 +178,7 @@ def test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals(monkeypatch):
         return submit(process, work)
 
     def strike(peer, name):
-        if name == "sending AskGeneratorSeals":
+        if name == "sending AskSealsShown":
             cluster.on_moment = lambda *_: None
             cluster.kill(peer, down_s=3)
 
@@ -202,14 +200,14 @@ def test_sealed_totals_that_the_store_fails_to_take_are_saved_again(monkeypatch,
     monkeypatch.setattr(VirtualLedger, "post", failing)
     cluster = cluster_for(steady(200, 1), coordinators=1)
     if leader_dies:
-        once_at(cluster, "sending AskGeneratorSeals", 0, lambda: cluster.kill(LEADER, down_s=3))
+        once_at(cluster, "sending AskSealsShown", 0, lambda: cluster.kill(LEADER, down_s=3))
     cluster.run()
     assert reasons(cluster) == [None]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N47: only one pass may be opened exactly")
 def test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened():
-    assert reasons(losing_the_leader_and_its_sealed_totals("AskGeneratorSeals", 0)) == [None]
+    assert reasons(losing_the_leader_and_its_sealed_totals("AskSealsShown", 0)) == [None]
 
 
 @pytest.mark.parametrize("down_s", [3, 25])

@@ -243,7 +243,7 @@ def steps_of(victim, concentrators):
     cluster.on_moment = lambda peer, name: peer == victim and names.append(name)
     play_until(cluster, 8)
     steps = [(place, name) for place, name in enumerate(names) if name != names[place - 1]]
-    assert {"sending Announce", "sending RollCall", "sending Commit"} <= {name for _, name in steps}
+    assert {"sending Begin", "sending Proofs", "sending Commit"} <= {name for _, name in steps}
     return [(place + later, name) for place, name in steps for later in (0, 3)]
 
 

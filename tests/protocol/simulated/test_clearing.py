@@ -6,25 +6,22 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-from msgspec import structs
 
-from hushgrid.consensus.recovery import Fact
-from hushgrid.consensus.repair import Repair
+from hushgrid.consensus import tally
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
+from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.cell.exchange import Exchange
-from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_another
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from hushgrid_testbed.simulator.planted import without_certificate, without_facts
 from hushgrid_testbed.transcripts.recorder import Recorder
+from tests.findings.simulated import once_at
 from tests.protocol.simulated.support import STANDARD, TUNINGS, cluster_for
 
-STALLED_HOST_S = 3.2
-"""Virtual seconds, if it is a neighbour of every host: they wait a patience for it, which makes t 1.1."""
-
+STALLED_HOST_S = 2.0
+"""Virtual seconds: a patience, and one more step for the keys."""
 
 known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N45: nothing remembers a stall")
 
@@ -69,62 +66,21 @@ def test_a_seed_replays_exactly():
     assert hashes(1) == hashes(1) != hashes(2)
 
 
-class CrashInEveryPass(Relay):
-    """One more home on this host dies just after each time that the masked inputs go out."""
+def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it():
+    def played():
+        cluster = cluster_for(ordinary(12, 1), hosts=15, deadline_s=8.0)
+        cluster.notes.append({"interval": 0, "kind": "sabotage"})  # so that the interval may be stale
+        cluster.notes.append({"interval": 0, "kind": "host_kill", "agents": [9]})
+        once_at(cluster, "sending Begin", 0, lambda: cluster.kill(Peer("host", 9), down_s=10))
+        cluster.run()
+        return cluster
 
-    node = None
-
-    def __init__(self, world):
-        super().__init__(world)
-        self.victims, self.struck = itertools.count(1), set()
-
-    def send(self, peers, message):
-        super().send(peers, message)
-        if (
-            isinstance(message, m.Shares)
-            and message.phase == "masked_input"
-            and message.pass_id not in self.struck
-        ):
-            self.struck.add(message.pass_id)
-            self.node.device.lose(self.node.device.agents[[next(self.victims)]])
-
-
-def churning(consensus: str):
-    def wrap(peer, world, build):
-        if peer != Peer("host", 3):
-            return build(world)
-        relay = CrashInEveryPass(world)
-        relay.node = build(relay)
-        return relay.node
-
-    cluster = cluster_for(
-        ordinary(100, 1), wrap=wrap, tuning=structs.replace(TUNINGS[consensus], max_passes=4)
-    )
-    cluster.notes.append({"interval": 0, "kind": "sabotage"})  # so that the interval may be stale
-    return cluster
-
-
-@pytest.mark.parametrize("consensus", TUNINGS)
-def test_without_recovery_churn_makes_a_phantom_imbalance_and_the_certificate_catches_it(consensus):
-    corrections = [fact for fact in Fact if fact is not Fact.MASS]
-    (settled := churning(consensus)).run()
-    assert reasons(settled) == [None]
-
-    with without_facts(*corrections):
-        (repaired := churning(consensus)).run()
-    assert [(record.status, record.consensus) for record in repaired.ledger.records] == [("fresh", "sum")]
-    assert audit(repaired) == []
-
-    with without_facts(*corrections), patch.object(Repair, "total", lambda _: 0):
-        (unsettled := churning(consensus)).run()
-    assert reasons(unsettled) == ["no_certificate"]
+    settled = played()
+    with patch.object(tally, "mask_from_key", lambda context, *_: Row.sum(context.probes, [])):
+        unsettled = played()
+    assert (reasons(settled), audit(settled)) == ([None], [])
+    assert (reasons(unsettled), audit(unsettled)) == (["no_certificate"], [])
     assert unsettled.ledger.records[0].price is None
-    assert audit(unsettled) == []
-
-    with without_facts(*corrections), without_certificate():
-        (fooled := churning(consensus)).run()
-    assert abs(fooled.ledger.records[0].imbalance_kw or fooled.ledger.records[0].total_lo_kw) > 1e6
-    assert audit(fooled)
 
 
 def with_a_host_that_stalls_for_three_intervals():
@@ -170,13 +126,13 @@ def test_a_one_way_cut_between_live_hosts_leaves_nobody_out(hosts):
     assert times_s(cluster)[1] < 1.0  # virtual seconds: the dead link is not waited for again
 
 
-def test_when_all_other_hosts_are_cut_off_the_last_clears_on_backup_neighbours():
+def test_when_all_other_hosts_are_cut_off_the_last_clears_alone():
     market = HARD_MARKETS["zero_price"](90)
     cluster = cluster_for(replace(market, rows=market.rows[:1]), hosts=3)
     away = cluster.hosts[1:]
 
     def cut(peer, name):
-        if name == "sending Shares" and not cluster.network.is_cut(away[0], cluster.hosts[0]):
+        if name == "sending Seed" and not cluster.network.is_cut(away[0], cluster.hosts[0]):
             paths = [(near, far) for near in away for far in [cluster.hosts[0], *cluster.coordinators]]
             cluster.network.cut(paths + [path[::-1] for path in paths], 30)
 
@@ -246,7 +202,7 @@ def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(nam
         return Recorder(peer, lambda entry: widths.extend(probes(entry)), world, build)
 
     def probes(entry):
-        return [len(entry.message.probes)] if isinstance(entry.message, m.Announce) else []
+        return [len(entry.message.announce.probes)] if isinstance(entry.message, m.Begin) else []
 
     cluster = cluster_for(replace(market, rows=market.rows[:1]), faults=STANDARD, wrap=wrap)
     cluster.run()
@@ -284,16 +240,11 @@ def test_after_an_outage_passes_that_take_a_whole_period_still_catch_up():
     assert reasons(cluster)[-15:] == [None] * 15
 
 
-def test_gossip_is_spent_only_on_a_window_that_a_tree_has_placed(monkeypatch):
-    announced, begin = [], Exchange.__init__
-
-    def noting(exchange, *arguments):
-        begin(exchange, *arguments)
-        announced.append(exchange.announce.consensus)
-
-    monkeypatch.setattr(Exchange, "__init__", noting)
-    cluster = cluster_for(ordinary(2000, 2), hosts=4, tuning=TUNINGS["gossip"])
+def test_gossip_is_spent_only_once_the_price_is_known():
+    cluster, moments = cluster_for(ordinary(2000, 2), hosts=4, tuning=TUNINGS["gossip"]), []
+    cluster.on_moment = lambda _, name: moments.append(name)
     cluster.run()
-    assert announced == ["tree", "gossip"] * 2
+    steps = [name for name in moments if name in ("sending AskOpening", "sending Share")]
+    assert [name for name, _ in itertools.groupby(steps)] == ["sending AskOpening", "sending Share"] * 2
     assert [record.consensus for record in cluster.ledger.records] == ["gossip"] * 2
     assert audit(cluster) == []

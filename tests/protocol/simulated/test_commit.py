@@ -76,7 +76,7 @@ def test_a_leader_that_wakes_up_deposed_has_nothing_signed():
     deposed, answers = story.leader, []
     process = story.cluster.network.processes[deposed]
     story.alter = lambda _, said: (isinstance(said, m.AuditRefusal) and answers.append(said.reason)) or said
-    once_at(story.cluster, "sending AskGeneratorSeals", 2, lambda: process.pause(20))
+    once_at(story.cluster, "sending AskSealsShown", 2, lambda: process.pause(20))
     story.assert_one_chain_that_clears()
     assert "not_leading" in answers
     assert story.statuses == ["fresh"] * INTERVALS

@@ -14,27 +14,27 @@ ONE_GENERATOR = replace(MARKET, rows=HARD_MARKETS["zero_price"](9).rows[1:] * 2)
 Step = tuple[int, str]
 
 
-def steps_from_certificate_to_acting(market, coordinators: int, role: str | None = None) -> list[Step]:
-    """Every step that any node takes from the first certificate to the next gate, by its place in the run."""
+def steps_from_equation_to_acting(market, coordinators: int, role: str | None = None) -> list[Step]:
+    """Every step that any node takes from the first equation to the next gate, by its place in the run."""
     cluster, taken = cluster_for(market, hosts=3, coordinators=coordinators), []
     cluster.on_moment = lambda peer, name: taken.append((peer.role, name))
     cluster.run()
     roles, names = zip(*taken, strict=True)
-    first = names.index("sending CanarySeals")
+    first = names.index("sending Seals")
     steps = list(enumerate(names))[first : names.index("sending AskStanding", first)]
     return [step for step in steps if role in (None, roles[step[0]])]
 
 
 def steps_before_the_auditor_logs_the_record(market, coordinators: int) -> list[Step]:
-    steps = steps_from_certificate_to_acting(market, coordinators, "auditor")
+    steps = steps_from_equation_to_acting(market, coordinators, "auditor")
     return steps[: [name for _, name in steps].index("sending Countersignature") - 1]
 
 
 @pytest.mark.parametrize("coordinators", [1, 3])
 @pytest.mark.parametrize("blow", ["kill", "power_loss", "blackout", "pause"])
 @pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
-def test_a_crash_at_every_step_between_the_certificate_and_the_devices_acting(market, blow, coordinators):
-    steps = steps_from_certificate_to_acting(market, coordinators)
+def test_a_crash_at_every_step_between_the_equation_and_the_devices_acting(market, blow, coordinators):
+    steps = steps_from_equation_to_acting(market, coordinators)
     assert {"before appending", "after appending", "sending Commit", "after acting"} <= {n for _, n in steps}
     in_the_next_two = steps_before_the_auditor_logs_the_record(market, coordinators) * (blow == "power_loss")
     check_a_crash_at([step for step in steps if step not in in_the_next_two], market, blow, coordinators)
@@ -94,7 +94,7 @@ def strike_at(place, blow, cluster):
 
 
 @pytest.mark.parametrize(
-    ("asking", "tries"), [("AskGeneratorSeals", []), ("AskCountersignature", ["before appending"])]
+    ("asking", "tries"), [("AskSealsShown", []), ("AskCountersignature", ["before appending"])]
 )
 def test_a_leader_that_wakes_up_deposed_appends_nothing(asking, tries):
     cluster, paused, appended_at = cluster_for(MARKET, hosts=3, coordinators=3), [], []

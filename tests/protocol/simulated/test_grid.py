@@ -128,7 +128,7 @@ def test_a_successor_finishes_with_the_bid_that_was_opened_and_keeps_the_control
     lower = replace(TERMS, target_kw=10.0, limit_kw=20.0)
 
     def strike(peer, name):
-        if name == "sending AskGeneratorSeals" and "controls" not in struck:
+        if name == "sending AskSealsShown" and "controls" not in struck:
             struck.add("controls")
             order(cluster, terms={"target_kw": 10.0, "limit_kw": 20.0})
             cluster.kill(peer, down_s=30)

@@ -5,8 +5,8 @@ from collections import Counter
 
 import numpy as np
 import pytest
-
 from hushgrid.consensus.recovery import Fact
+
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
@@ -182,7 +182,7 @@ def test_the_last_home_of_a_cell_does_not_hold_up_the_fleet_if_it_has_just_resta
     cluster.notes.append({"interval": 0, "kind": "agent_crash", "agents": [3, 4, 5, 6]})
 
     def restart(peer, moment):
-        if (peer, moment) == (last, "sending Shares") and not nemesis.blows:
+        if (peer, moment) == (last, "sending Branch") and not nemesis.blows:
             nemesis.deal(nemesis.kill, last, 0.3)
 
     cluster.on_moment = restart

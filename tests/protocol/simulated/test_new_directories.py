@@ -24,8 +24,8 @@ _EVERYONE = range(2 + _HOSTS)  # the auditor starts first
 _STORIES = {
     # As with a key's renewal and its revocation. A host keeps only its newest two.
     "two in one clearing": [
-        ("sending Announce", 2, _COORDINATOR + _FIRST_HOST),
-        ("sending RollCall", 3, _EVERYONE),
+        ("sending Begin", 2, _COORDINATOR + _FIRST_HOST),
+        ("sending Proofs", 3, _EVERYONE),
     ],
     "a host has it first": [("sending Commit", 2, _FIRST_HOST), ("before appending", 2, _EVERYONE)],
 }
@@ -88,7 +88,7 @@ def test_agents_that_are_retired_after_their_bids_were_frozen_get_no_setpoint(mo
         publish(active=~np.isin(np.arange(cluster.setup.fleet.agents), retired))
         cluster.kill(leader_of(cluster), down_s=60)
 
-    once_at(cluster, "sending RollCall", 0, kill_the_leader_and_retire)
+    once_at(cluster, "sending Proofs", 0, kill_the_leader_and_retire)
     cluster.run()
     assert cluster.ledger.records[0].status == "fresh"
     assert not any(np.isin(act.setpoints.agent, retired).any() for act in cluster.acts)
@@ -106,13 +106,13 @@ def test_agents_that_are_enrolled_after_the_bids_were_frozen_take_part_with_thei
         publish(active=np.ones_like(newcomers))
         cluster.kill(leader_of(cluster), down_s=60)
 
-    once_at(cluster, "sending RollCall", 0, kill_the_leader_and_enrol)
+    once_at(cluster, "sending Proofs", 0, kill_the_leader_and_enrol)
     cluster.run()
     assert (cluster.ledger.records[0].homes, audit(cluster)) == (120, [])
 
 
 @pytest.mark.parametrize(
-    "moment", ["Announce", "Present", "RollCall", "Report", "RecoveryRequest", "AskCanarySeals", "AskOpening"]
+    "moment", ["Seed", "Begin", "HandIn", "Branch", "Proofs", "AskSeals", "AskCellSums", "AskOpening"]
 )
 def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(monkeypatch, moment):
     """As one that revokes the leader's old certificate does."""
@@ -151,7 +151,7 @@ def test_a_directory_that_comes_after_the_only_set_is_opened_does_not_cost_it(mo
     assert [(record.status, record.passes) for record in cluster.ledger.records] == [("fresh", 1)]
 
 
-@pytest.mark.parametrize("moment", ["AskOpening", "AskGeneratorSeals", "AskCountersignature"])
+@pytest.mark.parametrize("moment", ["AskOpening", "AskSealsShown", "AskCountersignature"])
 def test_a_successor_that_lacks_the_directory_of_the_exact_pass_still_finishes_it(monkeypatch, moment):
     published, memberships = [], []
 

@@ -8,7 +8,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import CloseGate, NotePass
-from hushgrid.protocol.timeouts import ONE_HOME_EXTRA_S, SILENCE_S
+from hushgrid.protocol.timeouts import MOST_FOR_TRIPS_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -43,21 +43,20 @@ def on_a_slow_line(homes, delay_s):
     return cluster
 
 
-@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 5.0)])
-def test_a_host_on_a_slow_line_is_left_out_only_once(homes, delay_s):
-    assert outcomes(on_a_slow_line(homes, delay_s)) == [ODD_OUT] + [ALL_IN] * (INTERVALS - 1)
+@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 2.3)])
+def test_a_host_on_a_slow_line_is_never_left_out(homes, delay_s):
+    assert outcomes(on_a_slow_line(homes, delay_s)) == [ALL_IN] * INTERVALS
 
 
 def test_a_host_whose_reply_comes_too_late_is_never_waited_for():
     cluster = on_a_slow_line(2, 7.8)
     assert outcomes(cluster) == [ODD_OUT] * INTERVALS
-    assert max(clearing_s(cluster)) < 1.5 * SILENCE_S
+    assert max(clearing_s(cluster)) < 2 * SILENCE_S
 
 
 @pytest.mark.parametrize("delay_s", [1.4, 2.0, 2.9, 5.0])
-def test_one_home_has_its_extra_time_once_a_pass_however_well_it_is_known(delay_s):
-    steps = 3
-    assert max(clearing_s(on_a_slow_line(1, delay_s))) < steps * 1.4 * SILENCE_S + ONE_HOME_EXTRA_S
+def test_one_home_costs_a_bounded_time_however_slow_its_line(delay_s):
+    assert max(clearing_s(on_a_slow_line(1, delay_s))) < SILENCE_S + MOST_FOR_TRIPS_S
 
 
 def test_a_host_with_a_slow_disk_is_never_left_out():
@@ -92,10 +91,10 @@ def test_on_a_narrow_ladder_a_far_home_with_a_slow_disk_is_never_left_out(saving
     )
     cluster.run()
     assert outcomes(cluster) == [ALL_IN] * INTERVALS
-    assert len(cluster.network.processes[ODD].node.device._passes[-1].probes) < 200
+    assert len(cluster.network.processes[ODD].node.device._joined[-1].probes) < 200
 
 
-@pytest.mark.parametrize("moment", ["sending Shares", "sending Present"])
+@pytest.mark.parametrize("moment", ["sending Seed", "sending Begin", "sending HandIn"])
 def test_generators_that_stall_once_cause_no_shortage(moment):
     cluster = fleet_with(lambda generators, _: generators)
     once_at(cluster, moment, 2, lambda: cluster.network.processes[ODD].pause(2.5))
@@ -103,38 +102,31 @@ def test_generators_that_stall_once_cause_no_shortage(moment):
     assert outcomes(cluster) == [ALL_IN] * INTERVALS
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_a_host_that_always_stalls_is_never_waited_for_although_it_carries_generators(seed):
+@pytest.mark.parametrize(("delay_ms", "is_waited_for"), [(2000, True), (8000, False)])
+def test_a_host_with_a_generator_that_always_stalls_is_waited_for_five_seconds(delay_ms, is_waited_for):
     market = steady(200, INTERVALS)
     generators = np.array(market.roles) == "generator"
-    cluster = cluster_for(market, 8, seed, faults=Faults(seed, slow_hosts=1, slow_delay_ms=2000))
+    cluster = cluster_for(market, 8, faults=Faults(slow_hosts=1, slow_delay_ms=delay_ms))
     stalled = cluster.setup.faults.slow(cluster.setup.fleet)[0]
     host = cluster.setup.fleet.host.copy()
     host[generators.argmax()] = stalled
-    cluster = cluster_for(market, 8, seed, faults=cluster.setup.faults, host=host)
+    cluster = cluster_for(market, 8, faults=cluster.setup.faults, host=host)
     cluster.run()
-    assert [out for _, out in outcomes(cluster)] == [{stalled}] * INTERVALS
-    assert max(clearing_s(cluster)) < 3.2 * SILENCE_S  # most hosts wait for its secrets, which stretches t
+    assert [out for _, out in outcomes(cluster)] == [set() if is_waited_for else {stalled}] * INTERVALS
+    assert max(clearing_s(cluster)) < (2.5 if is_waited_for else 5.5) * SILENCE_S
 
 
-@pytest.mark.parametrize("homes", [2, 8])
-def test_a_host_that_cuts_off_its_homes_in_turn_costs_one_pass(homes):
+@pytest.mark.parametrize(("homes", "outcome"), [(1, ODD_OUT), (2, ALL_IN)])
+def test_a_host_that_cuts_itself_off_costs_no_time_and_no_pass(homes, outcome):
     def send(world, peer, message):
-        now = cluster.network.processes[ODD].node.device.current
-        if isinstance(message, m.Present):
-            hears = now.wiring.into.local_index != now.announce.number % homes
-            message = replace(message, heard=m.pack(m.view(message.heard, np.bool_) & hears))
-        elif isinstance(message, m.Shares) and message.phase == "secret" and len(message.edges):
-            edges, out = m.view(message.edges, np.int32), now.wiring.out
-            kept = out.local_index[edges + out.links[peer.number].start] != now.announce.number % homes
-            totals = m.view(message.totals, np.int64, len(edges), -1)
-            message = replace(message, edges=m.pack(edges[kept]), totals=m.pack(totals[kept]))
-        world.send([peer], message)
+        if not isinstance(message, m.Seed):
+            world.send([peer], replace(message, heard={}) if isinstance(message, m.Ready) else message)
 
     cluster = fleet_with(some_homes(homes), wrap=sending_through(ODD, send))
     agents = cluster.setup.fleet.agents_of(ODD.number).tolist()
     cluster.notes.append({"interval": 0, "until": INTERVALS, "kind": "misbehaving", "agents": agents})
     cluster.run()
-    assert outcomes(cluster) == [ODD_OUT] * INTERVALS
-    assert [record.passes for record in cluster.ledger.records] == [2] * INTERVALS
+    assert outcomes(cluster) == [outcome] * INTERVALS
+    assert [record.passes for record in cluster.ledger.records] == [1] * INTERVALS
+    assert max(clearing_s(cluster)) < 0.5
     assert audit(cluster) == []

@@ -30,16 +30,16 @@ def test_a_home_whose_neighbours_have_all_crashed_on_live_hosts_takes_part(seed)
     assert (record.status, record.left_out.tolist()) == ("fresh", crashed.tolist())
 
 
-def test_a_roll_call_that_wrongly_finds_too_little_cover_does_not_excuse_itself(monkeypatch):
-    monkeypatch.setattr(cover, "_EDGES", 13)
-    cluster = cluster_for(steady(100, 1))
+def test_a_plan_that_wrongly_finds_too_little_cover_does_not_excuse_itself(monkeypatch):
+    monkeypatch.setattr(cover.Cover, "needed", lambda _, homes, host=None: 13 * (homes == 1))
+    cluster = cluster_for(steady(20, 1), hosts=23, deadline_s=10.0)
     cluster.run()
     assert cluster.ledger.records[0].reason == "too_little_cover"
     assert any("no fault to explain it" in finding for finding in audit(cluster))
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_copies_of_secret_messages_keep_the_promises_when_most_are_lost(seed):
+def test_seeds_that_are_sent_again_keep_the_promises_when_most_are_lost(seed):
     cluster = cluster_for(steady(200, 1), hosts=40, seed=seed, faults=Faults(seed, loss=0.65))
     cluster.run()
     assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
@@ -47,14 +47,13 @@ def test_copies_of_secret_messages_keep_the_promises_when_most_are_lost(seed):
 
 def test_a_thin_pass_is_opened_if_the_hosts_that_came_back_spoil_the_next():
     def send(world, peer, message):
-        """Half of the hosts answer only pings. After the first pass, they all do."""
-        request = message.request if isinstance(message, m.Hurry) else message
-        if not (isinstance(request, m.Announce) and (peer.number % 2 or request.number > 1)):
+        """Half of the hosts answer pings and prepare, and never hear of a pass."""
+        if not (isinstance(message, m.Begin | m.Ask) and peer.number % 2):
             world.send([peer], message)
 
     cluster = cluster_for(steady(200, 1), hosts=4, wrap=sending_through(LEADER, send))
     cluster.run()
-    assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 3})], 2)
+    assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 3})], 1)
 
 
 def test_a_fresh_record_that_is_committed_at_the_last_moment_is_acted_on():

@@ -49,7 +49,7 @@ def test_a_leader_names_even_the_newest_homes_in_a_fleet_that_has_retired_some(m
     [
         ("sending Countersignature", 0),
         ("after appending", 1),
-        ("sending Announce", 1),
+        ("sending Begin", 1),
         ("sending Opening", 1),
     ],
 )

@@ -45,7 +45,7 @@ class Setting:
     """All that a pass takes from its preparation."""
 
     announce: m.Announce
-    preparation: int
+    ready: dict[int, m.Ready]
     hosts: set[int]
     """Those that have a role, and those that take part only with generators."""
     plan: Plan
@@ -161,7 +161,7 @@ class CellPass:
         self._not_begun.difference_update(hosts)
         for host in hosts:
             own = setting.plan.roles.get(host), self._withouts.get(host, b""), self._wait_s(host)
-            begin = m.Begin(self.book.plan, setting.announce, setting.preparation, *own)
+            begin = m.Begin(self.book.plan, setting.announce, setting.ready[host].exchange, *own)
             self._context.send(peers(self._fleet, [host]), begin)
 
     def _wait_s(self, host: int) -> float:
@@ -180,7 +180,7 @@ class CellPass:
 
     # What it hears.
 
-    def note_gone(self, host: int, complaint: m.Complaint) -> None:
+    def _note_gone(self, host: int, complaint: m.Complaint) -> None:
         """It stays in if it has paid all that it will ever owe, since its bid is on its disk."""
         self._gone.setdefault(host, complaint)
         self._awaited.discard(host)
@@ -197,23 +197,21 @@ class CellPass:
                 self._take(host, message)
             except Rejected:
                 self._roster.exclude(host, "nonsense")
-                self.note_gone(host, "nonsense")
+                self._note_gone(host, "nonsense")
                 raise
 
     def _take_refusal(self, host: int, reason: m.RefusalReason) -> None:
         complaint: m.Complaint = "refused"
         match reason:
-            case "not_begun" | "not_caught_up" if host not in self._heard:
+            case "not_begun" | "not_caught_up":
                 self._not_begun.add(host)
                 return self._debtors.hear(host)
-            case "not_begun" | "not_caught_up":
-                return  # it was late in coming, or else the host has restarted and will say hello
             case "not_prepared" | "left_the_pass":
-                return self.note_gone(host, "disconnected")
+                return self._note_gone(host, "disconnected")
             case "missed_the_gate" | "gate_not_closed" | "second_token" | "no_seal_key" | "other_outlook":
                 complaint = reason
         self._roster.exclude(host, complaint)
-        self.note_gone(host, complaint)
+        self._note_gone(host, complaint)
 
     def _take(self, host: int, hand_in: m.HandIn) -> None:
         """Only the first of each thing counts."""

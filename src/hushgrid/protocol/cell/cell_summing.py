@@ -6,7 +6,7 @@ generator that has come back, and for a leader that has too few homes.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 import numpy as np
 
@@ -84,15 +84,13 @@ class CellSumming:
             self.current.book.hear(replica, seals)
 
     def forget(self, host: int) -> None:
-        """It has gone, or restarted."""
+        """It has gone, or restarted. A pass goes on asking it, since only its link may have been reset."""
         self._preparation.forget(host)
-        if self.current:
-            self.current.note_gone(host, "disconnected")
 
-    def prepare(self) -> Work[None]:
-        """Returns once each host that is here now is ready or absent."""
+    def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
+        """Returns once each of these hosts that is here now is ready or absent. By default that is all."""
         self.tick(at_once=True)
-        awaited = set(self._preparation.awaited)
+        awaited = self.fleet.carrying if hosts is None else hosts
         while awaited := awaited & self._preparation.awaited:
             yield
 
@@ -144,7 +142,9 @@ class CellSumming:
                 self._hopeless(played, request, hurry_at if runs_left else -math.inf)
             )
             for host in played.lost:
-                self._preparation.doubt(host)
+                is_silent = self.roster.complaints[host] == "silent"
+                (self._preparation.doubt if is_silent else self._preparation.forget)(host)
+            yield from self.prepare(self._with_generators())
             if self._context.now() >= hurry_at or not self._could_be_better(played, request):
                 return
 
@@ -161,9 +161,7 @@ class CellSumming:
         return is_hopeless
 
     def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
-        back = self._ready() - played.present
-        has_generators = self.roster.by_host(self.roster.eligible & self.fleet.generator)
-        generator_is_back = any(has_generators[h] and self.roster.complaints.get(h) != "silent" for h in back)
+        generator_is_back = bool(self._with_generators() & self._ready() - played.present)
         could_have_enough = self._homes_on(self._expected) >= request.homes_needed
         return could_have_enough and (
             self._result is NoTotal.BROKEN_OFF or bool(played.bare) or generator_is_back
@@ -210,12 +208,14 @@ class CellSumming:
         plan = make_plan(agreed[0], self._with_rows(), self._homes(), is_prompt, cover_in(self.fleet))
         for host in np.flatnonzero(bare).tolist():
             self.roster.note(host, "isolated")
-        with_generators = self.fleet.host[self.roster.eligible & self.fleet.generator].tolist()
-        hosts = self._ready().intersection(with_generators) | plan.roles.keys()
-        return Setting(announce, preparation.number, hosts, plan, agreed[1], extra_trips_s, self._pace)
+        hosts = self._ready() & self._with_generators() | plan.roles.keys()
+        return Setting(announce, dict(preparation.ready), hosts, plan, agreed[1], extra_trips_s, self._pace)
 
     def _ready(self) -> set[int]:
         return {*filter(self._is_up_to_date, self._preparation.ready.keys() & self.roster.hosts())}
+
+    def _with_generators(self) -> set[int]:
+        return {*self.fleet.host[self.roster.eligible & self.fleet.generator].tolist()}
 
     def _with_rows(self) -> Flags:
         hosts = np.zeros(self.fleet.hosts, np.bool_)

@@ -37,7 +37,9 @@ class Pace(NamedTuple):
             silence_s = max(silence_s, min(factor * self.silence_s, self.spare_s))
             work_s = min(timeouts.A_LARGE_HOSTS_WORK_S, self.spare_s)
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
-        return Patience(silence_s + _ROUND_TRIPS * min(extra_trip_s, timeouts.LONGEST_TRIP_S), work_s)
+        if extra_trip_s < timeouts.MOST_FOR_TRIPS_S:
+            silence_s += min(_ROUND_TRIPS * extra_trip_s, timeouts.MOST_FOR_TRIPS_S)
+        return Patience(silence_s, work_s)
 
 
 @dataclass(slots=True)

@@ -82,7 +82,7 @@ class Preparation:
             return
         now = self._context.now()
         self._trips_s[host] = min(self._trips_s.get(host, math.inf), max(0.0, now - message.asked_at))
-        if host not in self.ready:
+        if host not in self.ready or self.ready[host].exchange != message.exchange:
             self.changed_at = now
             self._lacking[host] = Resend()
         elif len(message.heard) < len(self.ready[host].heard):

@@ -110,10 +110,8 @@ class Device:
                     self._mind_the_clocks()
             case Connected(peer) if self._head_request:
                 self._head_request.connected(peer)
-            case Disconnected(peer):
-                if self._head_request:
-                    self._head_request.disconnected(peer)
-                self._passes.end(lambda running: running.cell == peer)
+            case Disconnected(peer) if self._head_request:
+                self._head_request.disconnected(peer)
         return self._context.end_step()
 
     def _tick(self) -> float:

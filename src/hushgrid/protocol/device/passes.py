@@ -166,7 +166,7 @@ class Passes:
         exchange = self._exchanges.get(cell)
         if begin.plan in self._plans:
             return
-        if exchange is None or exchange.preparation != begin.preparation:
+        if exchange is None or exchange.number != begin.exchange:
             return self._refuse(cell, begin, "not_prepared")
         if len(self._plans) >= m.MAX_PLANS_JOINED:
             return self._refuse(cell, begin, "too_many_passes")

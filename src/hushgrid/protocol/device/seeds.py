@@ -28,6 +28,7 @@ class SeedExchange:
     def __init__(self, context: Context, cell: Peer, preparation: int, wiring: Wiring) -> None:
         """It sends its seeds at once."""
         self.preparation = preparation
+        self.number = context.nonce()
         self._context = context
         self._cell = cell
         self._wiring = wiring
@@ -76,5 +77,5 @@ class SeedExchange:
                 for edges in (self._sent, self._heard)
             )
             asked_at = max(0.0, self._context.now() + self._cells_clock_s)
-            ready = m.Ready(self.preparation, sent, heard, asked_at, self._has_a_slow_disk)
+            ready = m.Ready(self.preparation, self.number, sent, heard, asked_at, self._has_a_slow_disk)
             self._context.send([self._cell], ready)

@@ -76,6 +76,8 @@ class Ready(InPass, frozen=True, tag="Ready"):
     """Gives the hash of each seed, by neighbour. An edge counts only if its two ends give the same."""
 
     preparation: int
+    exchange: int
+    """Random. A host that restarts draws another, with other seeds, so it can't join a plan of the old."""
     sent: ByNumber[Short]
     heard: ByNumber[Short]
     asked_at: Seconds
@@ -128,7 +130,7 @@ class Begin(InPlan, frozen=True, tag="Begin"):
     """Opens a pass at one host. The first of an interval closes its gate, if the host's clock has not."""
 
     announce: Announce
-    preparation: int
+    exchange: int
     role: Role | None
     """None if only its generators take part."""
     without: ByAgent
