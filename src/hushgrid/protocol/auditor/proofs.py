@@ -4,6 +4,7 @@ It keeps the newest plan of each cell from each sender, in memory. A cell sends 
 that has lost them. Once a set is in the log, its seals follow from the directory alone.
 """
 
+import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -21,6 +22,8 @@ from hushgrid.proof import Commitment, Member, Row, commit_sealed, verify_all
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import pass_context
 from hushgrid.system.errors import Rejected
+
+log = logging.getLogger(__name__)
 
 
 class Secrets(NamedTuple):
@@ -113,7 +116,7 @@ class CellProofs:
 
     def seals_one_by_one(self) -> dict[int, bytes]:
         homes = ((host, own.homes) for host, own in self._members.items() if own.homes)
-        return {member.number: commit_sealed(self._seal(host, member)).data for host, member in homes}
+        return {member.number: commit_sealed(self._sure_seal(host, member)).data for host, member in homes}
 
     def seals_of(self, participants: Flags) -> list[Row]:
         """Returns the `seals` of a set that is in the log, whether or not this replica has its proofs."""
@@ -136,13 +139,19 @@ class CellProofs:
         seal_key = self._secrets.seal_key(self._fleet.host_numbers[host])
         return seal_of(self._context, self._fleet, member, seal_key)
 
+    def _sure_seal(self, host: int, member: Member) -> Row:
+        """Draws it until two draws agree, since a member is blamed if its own seal does not fit its row."""
+        while (seal := self._seal(host, member)) != self._seal(host, member):
+            log.error("two draws of the same seal differ; test this machine's memory")
+        return seal
+
     def _seal_of_homes(self, hosts: Iterable[tuple[int, Members]]) -> Row:
         return Row.sum(
             self._context.probes, [self._seal(host, own.homes) for host, own in hosts if own.homes]
         )
 
     def _generators_seals(self, hosts: Iterable[tuple[int, Members]]) -> dict[int, Row]:
-        seals = {each.number: self._seal(host, each) for host, own in hosts for each in own.generators}
+        seals = {each.number: self._sure_seal(host, each) for host, own in hosts for each in own.generators}
         return dict(sorted(seals.items()))
 
 

@@ -82,6 +82,10 @@ class CellPass:
     def run(self, is_hopeless: Callable[[], bool]) -> Work[m.CellTotal | NoTotal]:
         self._debtors.have_been_asked(self.present)
         self._begin(sorted(self.present))
+        return (yield from self.add_up(is_hopeless))
+
+    def add_up(self, is_hopeless: Callable[[], bool]) -> Work[m.CellTotal | NoTotal]:
+        """Doing it again mends a total that has been damaged since, and a replica that lacks the proofs."""
         while (yield from self._collect(is_hopeless)):
             total = self._total()
             seals = yield from self.book.seals(total.participants, one_by_one=self._examination is not None)

@@ -2,7 +2,7 @@
 
 Whatever one host does is dealt with inside a pass. The one fallback is to run the pass again, with the same
 bids and seals and a new plan. That is for a crowd that was cut off, for homes that lost their cover, for a
-generator that has come back, and for a leader that has too few homes.
+generator that has come back, for a total that fails by no host's fault, and for a leader that lacks homes.
 """
 
 import math
@@ -107,9 +107,7 @@ class CellSumming:
             yield from self._run_until_good(request, hurry_at)
             self._again.sent(self._context.now())
         elif self.current and isinstance(self._result, m.CellTotal):
-            yield from self.current.book.seals(
-                self._result.participants
-            )  # a replica may have lost the proofs
+            self._result = yield from self.current.add_up(lambda: False)
         return self._summed(self._context.now() - began_at)
 
     def gossip(self, request: m.RunGossip, give_up_at: float) -> Work[m.Gossiped]:
@@ -164,7 +162,7 @@ class CellSumming:
         generator_is_back = bool(self._with_generators() & self._ready() - played.present)
         could_have_enough = self._homes_on(self._expected) >= request.homes_needed
         return could_have_enough and (
-            self._result is NoTotal.BROKEN_OFF or bool(played.bare) or generator_is_back
+            isinstance(self._result, NoTotal) or bool(played.bare) or generator_is_back
         )
 
     def _await_a_crowd(self, hurry_at: float) -> Work[None]:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hushgrid.consensus.gossip import USUAL_FANOUT
 from hushgrid.market.search import Search
+from hushgrid.proof import false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.contradiction import contradiction
@@ -169,6 +170,9 @@ class Clearing:
         unsealing, nonce = self._unsealing, self._context.nonce
         if unsealing.sealed.announce.consensus == "gossip" and (yield from self._gossip()):
             unsealing.consensus = "gossip"
+        if false_rows(dict(enumerate(unsealing.sealed.committed_rows()))):  # seals are shown only once
+            log.error("the sealed totals have changed in memory; test this machine")
+            return self._end_pass("unproved")
         asked_at = self._context.now()
         seals = yield from self._auditor.answer(unsealing.ask_for_the_seals(nonce()), m.SealsShown)
         round_trip_s = min(self._context.now() - asked_at, timeouts.AUDITOR_ANSWERS_WITHIN_S)

@@ -235,7 +235,7 @@ class Summing:
             return "too_little_cover"
         if self.totals and homes >= self._fewest_homes():
             return None
-        is_false = any(
+        is_false = self._gate.interval in self._cells.accused.values() or any(
             each.has_failed or (self._has_any(c) and c not in self.totals) for c, each in self._summed.items()
         )
         return "no_certificate" if is_false else "too_few_homes"

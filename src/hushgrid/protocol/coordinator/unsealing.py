@@ -15,7 +15,7 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
 from hushgrid.market.units import balance_tolerance_kw
-from hushgrid.proof import Commitment, Row, false_rows
+from hushgrid.proof import Commitment, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
@@ -107,9 +107,7 @@ class Unsealing:
             operator=sealed.operator,
             consensus=self.consensus,
         )
-        if isinstance(finding, Imbalance):  # the auditor checks only a fresh record's rows
-            if false_rows(dict(enumerate(sealed.committed_rows()))):
-                raise Rejected("damaged_rows")
+        if isinstance(finding, Imbalance):
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw)
         assert finding
         generators = np.flatnonzero(self._participants & self._fleet.generator).tolist()
