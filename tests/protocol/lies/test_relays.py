@@ -1,0 +1,107 @@
+"""A host that lies about what it passes on is named, and those whose rows it carried keep their places."""
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.proof import Row
+from hushgrid.protocol import messages as m
+from tests.protocol.lies.support import alter_its_branch, flipped, with_more
+from tests.protocol.street import GENERATORS, HOMES, Street, at_every_place, home_at
+
+in_both_layouts = pytest.mark.parametrize("form", ["tree", "cells"])
+with_children = pytest.mark.parametrize("place", ["root", "relay"])
+
+
+def more(branch):
+    return replace(branch, row=with_more(branch.row))
+
+
+@in_both_layouts
+@at_every_place
+def test_one_that_adds_to_its_branch_is_named_though_its_own_row_is_true(place, form):
+    liar, street = home_at(place, form).host, Street(form)
+    alter_its_branch(street, liar, more)
+    assert street.outcome(liar) == ({liar}, {liar: "spoiled_the_total"})
+
+
+@with_children
+def test_so_is_one_that_names_a_child_whose_row_it_has_dropped(place):
+    home, street, given = home_at(place), Street(), []
+    street.alter(home.children[0], m.Branch, lambda branch: given.append(branch) or branch)
+    alter_its_branch(street, home.host, lambda own: replace(own, row=(Row(own.row) - Row(given[0].row)).data))
+    assert street.outcome(home.host) == ({home.host}, {home.host: "spoiled_the_total"})
+
+
+@with_children
+def test_so_is_one_that_hides_its_childrens_names_so_that_they_count_twice(place):
+    liar, street = home_at(place).host, Street()
+    alter_its_branch(street, liar, lambda branch: replace(branch, hosts=branch.hosts[:1]))
+    assert street.outcome(liar) == ({liar}, {liar: "spoiled_the_total"})
+
+
+@with_children
+def test_it_cannot_put_its_lie_in_a_childs_mouth(place):
+    def frame(said):
+        if not said.evidence:
+            return said
+        first, *others = said.evidence.given
+        return replace(said, evidence=replace(said.evidence, given=[more(first), *others]))
+
+    liar, street = home_at(place).host, Street()
+    alter_its_branch(street, liar, more)
+    street.alter(liar, m.HandIn, frame)
+    assert street.outcome(liar) == ({liar}, {liar: "nonsense"})
+
+
+def test_a_parent_that_hides_its_childs_false_branch_is_named_in_its_place():
+    def hide(said):
+        return replace(said, evidence=said.evidence and replace(said.evidence, given=[]))
+
+    child, street = home_at("leaf"), Street()
+    alter_its_branch(street, child.host, more)
+    street.alter(child.parent, m.HandIn, hide)
+    assert street.outcome(child.parent) == ({child.parent}, {child.parent: "spoiled_the_total"})
+
+
+def test_a_parent_that_misstates_a_dead_childs_branch_is_left_out():
+    def misstate(said):
+        return replace(said, branches=[more(each) if each.signed else each for each in said.branches])
+
+    child, street = home_at("leaf"), Street()
+    street.alter(child.host, m.HandIn, lambda _: None)
+    street.alter(child.parent, m.HandIn, misstate)
+    named = {child.host: "silent", child.parent: "nonsense"}
+    assert street.outcome(*named) == ({*named}, named)
+
+
+@pytest.mark.parametrize("place", ["relay", "leaf"])
+@pytest.mark.parametrize("change", [more, lambda _: None], ids=["not as signed", "withheld"])
+def test_a_branch_that_its_parent_cannot_use_costs_nobody_a_place(change, place):
+    street = Street()
+    street.alter(home_at(place).host, m.Branch, change)
+    assert street.outcome() == (set(), {})
+    assert street.struck and street.record.consensus == "tree"
+
+
+@in_both_layouts
+def test_hosts_that_pass_on_a_false_ratio_keep_no_device_from_the_right_price(form):
+    street = Street(form)
+    street.alter("host", m.Ratio, lambda said: replace(said, mass=flipped(said.mass, 60)))
+    assert street.outcome() == (set(), {})
+    assert street.struck and len(street.that_tell_the_price()) == GENERATORS + HOMES
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda said: replace(said, running_sum=flipped(said.running_sum, 100)),
+        lambda said: None,
+        lambda said: said if said.round < 45 else None,
+    ],
+    ids=["false", "withheld", "withheld at the end"],
+)
+def test_nor_does_a_home_that_spoils_its_shares_in_gossip(change):
+    street = Street("gossip")
+    street.alter(home_at("leaf").host, m.Share, change)
+    assert street.outcome() == (set(), {})
+    assert street.struck and len(street.that_tell_the_price()) == GENERATORS + HOMES
