@@ -7,26 +7,19 @@ from pathlib import Path
 import pytest
 
 from hushgrid.protocol import phases
-from hushgrid.protocol.cell.cell_summing import CellSumming
 from hushgrid.protocol.coordinator.clearing import Clearing
 from hushgrid.protocol.coordinator.leader import Leader
 
 PROTOCOL = Path(phases.__file__).parent
 
 
-@pytest.mark.parametrize(
-    "moves", [phases.DEVICE_MOVES, phases.CELL_MOVES, phases.CLEARING_MOVES, phases.LEADER_MOVES]
-)
+@pytest.mark.parametrize("moves", [phases.CLEARING_MOVES, phases.LEADER_MOVES])
 def test_every_phase_is_listed_and_can_be_reached_from_the_first(moves):
     first: Enum = phases.Phases(moves).now
     reached = {first}
     while more := set().union(*(moves[phase] for phase in reached)) - reached:
         reached |= more
     assert reached == set(moves) == set(type(first))
-
-
-def test_a_device_only_moves_forward():
-    assert all(to.value > phase.value for phase, moves in phases.DEVICE_MOVES.items() for to in moves)
 
 
 def test_a_move_that_is_not_in_the_table_is_a_bug():
@@ -37,7 +30,6 @@ def test_a_move_that_is_not_in_the_table_is_a_bug():
 def test_every_phase_of_a_coordinator_has_its_method():
     assert set(Leader._WORK) == set(phases.LeaderPhase)
     assert set(Clearing._WORK) == set(phases.ClearingPhase) - {phases.ClearingPhase.DECIDED}
-    assert set(CellSumming._WORK) == set(phases.CellPhase) - {phases.CellPhase.SUMMED}
 
 
 def test_no_other_module_of_the_protocol_sets_a_timeout():

@@ -7,10 +7,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from hushgrid.consensus import tally
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
-from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_another
@@ -75,18 +73,31 @@ def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it():
         cluster.run()
         return cluster
 
+    def without_the_keys(tally, total=Tally.total):
+        with patch.object(tally, "masks", {}):
+            return total(tally)
+
     settled = played()
-    with patch.object(tally, "mask_from_key", lambda context, *_: Row.sum(context.probes, [])):
+    with patch.object(Tally, "total", without_the_keys):
         unsettled = played()
     assert (reasons(settled), audit(settled)) == ([None], [])
     assert (reasons(unsettled), audit(unsettled)) == (["no_certificate"], [])
     assert unsettled.ledger.records[0].price is None
 
 
+def generators_apart(homes: int, hosts: int, faults: Faults):
+    """Places the agents so that the host that stalls has no generator, which would be waited for."""
+    fleet = cluster_for(ordinary(homes, 1), hosts).setup.fleet
+    return np.where(fleet.generator, (faults.slow(fleet)[0] + 1) % hosts, fleet.host)
+
+
 def with_a_host_that_stalls_for_three_intervals():
     faults = Faults(slow_hosts=1, slow_delay_ms=2000)
     cluster = cluster_for(
-        ordinary(200, 4), hosts=8, faults=faults, timetable=Timetable(4.0, EPOCH + 1, 4.0, 4)
+        ordinary(200, 4),
+        host=generators_apart(200, 8, faults),
+        faults=faults,
+        timetable=Timetable(4.0, EPOCH + 1, 4.0, 4),
     )
     (slow,) = faults.slow(cluster.setup.fleet).tolist()
     cluster.network.run_until(lambda: cluster.interval == 3, 100)
@@ -143,9 +154,9 @@ def test_when_all_other_hosts_are_cut_off_the_last_clears_alone():
     assert np.array_equal(record.left_out, np.flatnonzero(cluster.setup.fleet.host > 0))
 
 
-@pytest.mark.parametrize(("delay_ms", "reason"), [(2000, None), (8000, "too_few_homes")])
+@pytest.mark.parametrize(("delay_ms", "reason"), [(2000, None), (8000, None), (30_000, "too_few_homes")])
 def test_too_few_homes_are_refused(delay_ms, reason):
-    """Unless a later try has patience enough for the rest."""
+    """A host that the cell can't do without is waited for."""
     cluster = cluster_for(
         ordinary(20, 2), faults=Faults(slow_hosts=1, slow_delay_ms=delay_ms), fleet={"min_homes": 19}
     )
@@ -171,9 +182,10 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     ("period_s", "limit_s"), [(4.0, STALLED_HOST_S), pytest.param(2.5, 0.5, marks=known_stall)]
 )
 def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on(period_s, limit_s):
+    faults = Faults(slow_hosts=1, slow_delay_ms=2000)
     timetable = Timetable(period_s, EPOCH + 1, 10.0, 16)
     cluster = cluster_for(
-        ordinary(60, 16), 8, faults=Faults(slow_hosts=1, slow_delay_ms=2000), timetable=timetable
+        ordinary(60, 16), host=generators_apart(60, 8, faults), faults=faults, timetable=timetable
     )
     slow = Peer("host", int(cluster.setup.faults.slow(cluster.setup.fleet)[0]))
     cluster.network.after(
@@ -211,14 +223,14 @@ def test_a_large_fleet_with_a_flat_curve_needs_few_passes_and_no_huge_ladder(nam
     assert cluster.ledger.records[0].passes <= 2 and max(widths) <= most_probes
 
 
-def test_the_rest_clear_without_hosts_that_reach_only_the_coordinator():
-    cluster = cluster_for(ordinary(120, 1), hosts=12)
-    away = cluster.hosts[8:]
-    paths = [(near, far) for near in away for far in cluster.hosts[:8]]
+def test_the_rest_clear_without_an_island_of_homes():
+    cluster = cluster_for(ordinary(30, 1), hosts=33)
+    away = cluster.hosts[22:]
+    paths = [(near, far) for near in away for far in cluster.hosts[:22]]
     cluster.network.cut(paths + [path[::-1] for path in paths], 1000)
     cluster.run()
     assert reasons(cluster) == [None]
-    assert np.array_equal(cluster.ledger.records[0].left_out, np.flatnonzero(cluster.setup.fleet.host >= 8))
+    assert np.array_equal(cluster.ledger.records[0].left_out, np.flatnonzero(cluster.setup.fleet.host >= 22))
 
 
 def test_gossip_that_would_miss_the_deadline_gives_way_to_the_sum():

@@ -4,17 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.recovery import Fact
 from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid_testbed.faults.injection import Faults, Relay
-from hushgrid_testbed.faults.misdeeds import misbehaving
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.faults.misdeeds import Misbehaving, misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from hushgrid_testbed.transcripts.cells import graph_of
 from tests.findings.simulated import health, once_at, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 
@@ -28,77 +27,28 @@ def start(send, homes=20, hosts=21, intervals=2, **setup):
     return box[0]
 
 
-def pass_of(cluster, peer):
-    return cluster.network.processes[peer].node.device.current
-
-
 def assert_fine(cluster):
     assert all(why == "fresh" and out <= {LIAR.number} for why, out in outcomes(cluster)), outcomes(cluster)
 
 
-@pytest.mark.parametrize("lie", [False, True])
-def test_a_running_sum_on_a_void_edge(lie):
-    """It keeps one link void, then claims to have sent mass on it."""
+@pytest.mark.parametrize("hosts", [lambda own: own[:1], lambda own: [*own, *range(21)], lambda own: own * 2])
+def test_a_branch_that_names_other_hosts_than_it_holds(hosts):
+    """Each home lies in turn."""
+    for liar in range(3, 9):
 
-    def send(cluster, world, peer, message):
-        own = pass_of(cluster, LIAR)
-        if own:
-            victim, edges = next(iter(own.wiring.out.links.items()))
-            if isinstance(message, m.Shares) and peer.number == victim:
-                return
-            if isinstance(message, m.Report) and lie:
-                own.open.rounds.sent[np.array([edges.start])] = 1 << 40
-                sent = m.view(message.sent, np.int16).copy()
-                sent[edges.start] = 0
-                message = replace(message, sent=m.pack(sent))
-        world.send([peer], message)
+        def send(world, peer, message):
+            if isinstance(message, m.HandIn):
+                message = replace(
+                    message, branches=[replace(b, hosts=hosts(b.hosts)) for b in message.branches]
+                )
+            world.send(
+                [peer],
+                replace(message, hosts=hosts(message.hosts)) if isinstance(message, m.Branch) else message,
+            )
 
-    cluster = start(send)
-    cluster.run(200)
-    assert_fine(cluster)
-
-
-def test_balanced_running_sums_with_a_negative_weight():
-    """It holds weight -X, and says that +X is still on an edge."""
-
-    def send(cluster, world, peer, message):
-        if isinstance(message, m.Report):
-            rounds = pass_of(cluster, LIAR).open.rounds
-            (place,) = rounds.sent.places(np.array([0]))
-            rounds.sent.stored[place, -1] += 1 << 62
-            rounds.mass[0, -1] -= 1 << 62
-            sent = m.view(message.sent, np.int16).copy()
-            sent[0] = 999
-            message = replace(message, sent=m.pack(sent), holding=m.pack(np.ones(1, np.bool_)))
-        world.send([peer], message)
-
-    cluster = start(send)
-    cluster.run(200)
-    assert_fine(cluster)
-
-
-@pytest.mark.parametrize("min_homes", [1, 10])
-def test_spoil_one_link_and_then_sit_out(min_homes):
-    spoiled = {}
-
-    def send(cluster, world, peer, message):
-        own = pass_of(cluster, LIAR)
-        secret = own and isinstance(message, m.Shares) and message.phase == "secret"
-        if secret and spoiled.setdefault(own.announce.interval, (message.pass_id, peer)) == (
-            message.pass_id,
-            peer,
-        ):
-            message = replace(message, totals=m.pack(m.view(message.totals, np.int64) + (1 << 40)))
-        if (
-            isinstance(message, m.Present)
-            and spoiled.get(own.announce.interval, [message.pass_id])[0] != message.pass_id
-        ):
-            message = replace(message, alive=m.pack(np.zeros(1, np.bool_)))
-        world.send([peer], message)
-
-    cluster = start(send, fleet={"min_homes": min_homes})
-    cluster.run(200)
-    assert_fine(cluster)
+        cluster = cluster_for(steady(6, 1), 9, liar, wrap=sending_through(Peer("host", liar), send))
+        cluster.run(200)
+        assert outcomes(cluster) in ([("fresh", set())], [("fresh", {liar})])
 
 
 def test_a_hello_that_invents_an_earlier_pass():
@@ -111,24 +61,6 @@ def test_a_hello_that_invents_an_earlier_pass():
     cluster = start(send, fleet={"min_homes": 10})
     cluster.run(200)
     assert_fine(cluster)
-
-
-def test_a_forged_masked_input_of_a_crashed_neighbour():
-    def send(cluster, world, peer, message):
-        if isinstance(message, m.RecoveryReply):
-            rows = list(message.rows)
-            rows[Fact.MASKED_INPUT] = m.pack(m.view(rows[Fact.MASKED_INPUT], np.int64) + (1 << 40))
-            message = replace(message, rows=rows)
-        if isinstance(message, m.Report):
-            message = replace(message, masked_inputs=m.pack(np.ones(len(message.masked_inputs), np.bool_)))
-        world.send([peer], message)
-
-    blamed = []
-    cluster = start(send, homes=2000, hosts=8, intervals=6, faults=Faults(1, agent_churn=0.02))
-    for interval in range(2):
-        cluster.network.run_until(lambda interval=interval: cluster.interval > interval, 600)
-        blamed.append({h.host for h in health(cluster).hosts if h.complaint == "spoiled_the_total"})
-    assert set().union(*blamed) <= {LIAR.number}
 
 
 @pytest.mark.parametrize("stall", [False, True])
@@ -164,30 +96,22 @@ def test_a_slow_clock_and_a_late_commit(clock_s):
 
 def test_two_homes_cannot_frame_a_third():
     cluster = cluster_for(steady(20, 1), 21)
-    graph = graph_of(cluster.setup.fleet, ())
-    victim = Peer("host", 7)
-    liars = sorted(set(graph.src[graph.dst == victim.number].tolist()) - {0})[:2]
-
-    class Spoiling(Relay):
-        def send(self, peers, message):
-            if peers == [victim] and isinstance(message, m.Shares) and message.phase == "secret":
-                message = replace(message, totals=m.pack(m.view(message.totals, np.int64) + (1 << 40)))
-            super().send(peers, message)
+    liars = [host for host in Wiring(cluster.setup.fleet, 7).into if host > 2][:2]
 
     def wrap(peer, world, build):
-        return build(Spoiling(world) if peer.role == "host" and peer.number in liars else world)
+        is_a_liar = peer.role == "host" and peer.number in liars
+        return build(Misbehaving(world, "false_edge") if is_a_liar else world)
 
     cluster = cluster_for(steady(20, 1), 21, wrap=wrap)
     cluster.run(200)
-    assert outcomes(cluster) == [("fresh", set())]
-    assert {host.host for host in health(cluster).hosts if host.complaint} == {victim.number, *liars}
+    assert outcomes(cluster) == [("fresh", {*liars})]
+    assert {host.host for host in health(cluster).hosts if host.complaint} == {*liars}
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_homes_that_crash_beside_a_liar_are_not_held_against_their_hosts(seed):
-    """Their masked inputs hold its spoiled flow, so they look false, and so do those that hand them in."""
     faults = Faults(seed, agent_churn=0.1)
-    wrap = misbehaving(LIAR, "spoils_every_edge")
+    wrap = misbehaving(LIAR, "false_row")
     cluster = cluster_for(steady(600, 3), 8, seed, wrap=wrap, faults=faults, tuning=Tuning("gossip"))
     cluster.run()
     cluster.notes.append(
@@ -206,7 +130,7 @@ def test_one_hiccup_does_not_keep_a_slowish_host_out_for_good():
     """It always needs more than the short timeout that it then gets."""
 
     def send(cluster, world, peer, message):
-        delay_s = (7.0 if cluster.interval == 1 else 1.0) * isinstance(message, m.Present)
+        delay_s = (7.0 if cluster.interval == 1 else 1.0) * isinstance(message, m.HandIn)
         cluster.network.after(delay_s, lambda: world.send([peer], message))
 
     cluster = start(send, homes=100, hosts=5, intervals=6, timetable=Timetable(20.0, EPOCH + 1, 15.0, 6))

@@ -111,7 +111,8 @@ def test_a_home_that_is_back_before_the_gate_can_be_the_cause_of_too_little_cove
 def test_one_that_is_still_down_cannot(monkeypatch):
     assert a_cell_loses_one_home_and_then_the_other_four(down_s=78.0).ledger.records[2].status == "fresh"
     cluster = a_cell_loses_one_home_and_then_the_other_four(
-        78.0, lambda: monkeypatch.setattr(cover, "_EDGES", 13)
+        78.0,
+        lambda: monkeypatch.setattr(cover.Cover, "needed", lambda _, homes, host=None: 13 * (homes == 1)),
     )
     assert cluster.ledger.records[2].reason == "too_little_cover"
     assert any("interval 2" in finding and "no fault to explain it" in finding for finding in audit(cluster))

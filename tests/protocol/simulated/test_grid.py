@@ -162,7 +162,7 @@ def test_the_judge_sees_a_false_figure_and_so_do_devices_if_it_matters(lie, word
     true = cluster.ledger.records[1]
     false = cluster.ledger.records[1] = replace(true, **lie)
     assert any(words in finding for finding in audit(cluster))
-    announce = Announce(1, 1, 0, 1, 0.0, [], False, price_grid((FLOOR, CAP)).tolist(), 0, 1.0)
+    announce = Announce(1, 1, 0, 1, 0.0, price_grid((FLOOR, CAP)).tolist())
     assert contradiction(true, announce, (FLOOR, CAP)) is None
     assert (contradiction(false, announce, (FLOOR, CAP)) is not None) == devices_hold
     assert false.countersigned_part != true.countersigned_part

@@ -5,7 +5,6 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from hushgrid.consensus.recovery import Fact
 
 from hushgrid.fleet.graph import draw_edges
 from hushgrid.fleet.names import Peer
@@ -61,13 +60,13 @@ def excuse(cluster, host):
 
 
 @pytest.mark.parametrize("home", [9, 20])
-def test_a_home_with_few_edges_that_loses_them_pass_after_pass_is_not_taken_for_cutting_itself_off(home):
+def test_a_home_with_few_edges_that_loses_them_gets_backup_neighbours(home):
     """All its neighbours but two have crashed, and nothing ever passes between it and those two."""
     unlucky, lost_in = Peer("host", home), set()
 
     def is_lost(sender, receiver, message):
-        if isinstance(message, m.Shares) and {sender, receiver} in [{unlucky, each} for each in last_two]:
-            lost_in.add(message.pass_id)
+        if isinstance(message, m.Seed) and {sender, receiver} in [{unlucky, each} for each in last_two]:
+            lost_in.add(message.preparation)
             return True
         return False
 
@@ -79,15 +78,12 @@ def test_a_home_with_few_edges_that_loses_them_pass_after_pass_is_not_taken_for_
         cluster.network.processes[host].node.device.lose(crashed)
     cluster.notes.append({"interval": 0, "kind": "agent_crash", "agents": crashed.tolist()})
     cluster.run()
-    assert len(lost_in) == cluster.ledger.records[0].passes > 1
+    assert lost_in
     assert (outcomes(cluster), audit(cluster)) == ([("fresh", set(crashed.tolist()))], [])
 
 
-HALF = pytest.param(30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are blamed"))
-
-
-@pytest.mark.parametrize("its_homes", [20, HALF])
-def test_the_neighbours_of_a_large_host_that_cuts_itself_off_are_not_left_out_with_it(its_homes):
+@pytest.mark.parametrize("its_homes", [20, 30])
+def test_the_neighbours_of_a_large_host_that_cuts_itself_off_are_not_left_out(its_homes):
     """Of 60 homes. The others have a host each."""
     bad, hits = Peer("host", 61 - its_homes), Counter()
 
@@ -97,61 +93,23 @@ def test_the_neighbours_of_a_large_host_that_cuts_itself_off_are_not_left_out_wi
     cluster = cluster_for(solar(60), host=one_to_a_host(60).clip(max=bad.number), wrap=wrap)
     excuse(cluster, bad)
     cluster.run()
-    if not hits or cluster.ledger.records[0].passes == 1:
-        raise RuntimeError("the fault did not spoil a pass")
-    assert (outcomes(cluster), audit(cluster)) == ([("fresh", {bad.number})], [])
-
-
-def test_a_false_copy_of_a_crashed_homes_input_does_not_cost_the_other_homes_of_its_host():
-    """Each home of host 1 in turn crashes once its input has gone out. Host 4 spoils all that it hands in."""
-    bad, host, false_copies = Peer("host", 4), np.append([0] * GENERATORS, 1 + np.arange(16) % 4), 0
-    for crashed in np.flatnonzero(host == 1).astype(np.int32):
-        handed_in = []
-
-        class Watched(Misbehaving):
-            def send(self, peers, message, handed_in=handed_in):
-                if isinstance(message, m.RecoveryReply) and len(message.rows[Fact.MASKED_INPUT]):
-                    handed_in.append(message)
-                super().send(peers, message)
-
-        cluster = cluster_for(
-            steady(16, 1),
-            host=host,
-            wrap=lambda peer, world, build: build(Watched(world, "false_answer") if peer == bad else world),
-        )
-
-        def crash(peer, moment, cluster=cluster, crashed=crashed):
-            device = cluster.network.processes[Peer("host", 1)].node.device
-            if (
-                peer == Peer("host", 1)
-                and ((device.current and device.current.next_round) or 0) > m.FIRST_OPEN_ROUND
-            ):
-                device.lose(crashed[None])
-
-        cluster.on_moment = crash
-        excuse(cluster, bad)
-        cluster.notes.append({"interval": 0, "kind": "agent_crash", "agents": [int(crashed)]})
-        cluster.run()
-        (record,) = cluster.ledger.records
-        assert (record.status, audit(cluster)) == ("fresh", [])
-        assert set(record.left_out) <= {crashed, *np.flatnonzero(host == bad.number)}
-        false_copies += bool(handed_in)
-    assert false_copies
+    if not hits:
+        raise RuntimeError("the fault did not strike")
+    assert (outcomes(cluster), audit(cluster)) == ([("fresh", set())], [])
 
 
 @pytest.mark.parametrize("cells", [{}, in_cells(10, 10)], ids=["one cell", "cells"])
 @pytest.mark.parametrize("repeat", ["fails", "is too slow"])
 def test_a_thin_total_is_opened_if_the_pass_that_was_to_better_it_comes_to_nothing(repeat, cells):
-    """Half of the homes answer only pings, and so seem to be back. Then nobody hears of a later pass."""
-    passes = set()
+    """Half of the homes never hear of the pass, and yet seem to be back. Then nobody hears of a later plan."""
+    first_plans = {}
 
     def send(world, peer, message):
-        request = message.request if isinstance(message, m.Hurry) else message
-        if isinstance(request, m.Announce):
-            passes.add(request.number)
-            if request.number > 1 and repeat == "is too slow":
+        if isinstance(message, m.Begin | m.Ask):
+            is_later = first_plans.setdefault(peer, message.plan) != message.plan
+            if is_later and repeat == "is too slow":
                 cluster.network.processes[peer].pause(60.0)
-            if peer.number % 2 or request.number > 1:
+            if peer.number % 2 or is_later:
                 return
         world.send([peer], message)
 
@@ -164,7 +122,6 @@ def test_a_thin_total_is_opened_if_the_pass_that_was_to_better_it_comes_to_nothi
         wrap=sending_through(LEADER, send),
     )
     cluster.network.run_until(lambda: cluster.interval > 0, 100)
-    assert passes == {1, 2}
     assert outcomes(cluster) == [("fresh", set(range(1, 21, 2)))]
 
 
@@ -191,7 +148,7 @@ def test_the_last_home_of_a_cell_does_not_hold_up_the_fleet_if_it_has_just_resta
     assert (outcomes(cluster), audit(cluster)) == ([("fresh", {1, 2, 3, 4, 5})], [])
 
 
-def test_the_last_two_homes_of_a_cell_get_backup_neighbours_in_the_third_pass():
+def test_the_last_two_homes_of_a_cell_get_backup_neighbours():
     """They are not each other's neighbours. The other three have crashed on hosts that stay up."""
     host = np.array([15, 16, 17, 0, 4, 7, 11, 9, 8, 1, 12, 13, 2, 6, 10, 14, 5, 3])
     fleet = {
@@ -206,7 +163,7 @@ def test_the_last_two_homes_of_a_cell_get_backup_neighbours_in_the_third_pass():
     for crashed in 1, 10, 13:
         cluster.network.processes[Peer("host", crashed)].node.device.lose(np.flatnonzero(host == crashed))
     cluster.network.run_until(lambda: cluster.interval > 0, 60)
-    assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 10, 13})], 3)
+    assert (outcomes(cluster), cluster.ledger.records[0].passes) == ([("fresh", {1, 10, 13})], 1)
 
 
 def tiny_cells_under_heavy_faults(timing):

@@ -14,7 +14,7 @@ LIAR = 4
 
 @pytest.mark.parametrize("misdeed", MISDEEDS)
 @pytest.mark.parametrize(
-    ("homes", "hosts", "consensus"), [(20, 21, "tree"), *((100, 5, name) for name in TUNINGS)]
+    ("homes", "hosts", "consensus"), [(20, 21, "tree"), (100, 5, "tree"), (100, 5, "gossip")]
 )
 def test_the_interval_is_fresh_and_a_liar_that_is_left_out_is_named(misdeed, homes, hosts, consensus):
     wrap = misbehaving(Peer("host", LIAR), misdeed)
@@ -44,5 +44,5 @@ def test_a_fraction_of_the_fleet_gets_no_fresh_record():
         return outcomes(cluster)[0]
 
     assert outcome(0.7, 2000)[0] == outcome(0.7, 8000)[0] == "fresh"
-    assert outcome(0.8, 8000)[0] == "too_few_homes"
-    assert outcome(0.8, 2000) == ("fresh", set())  # a later try has patience enough for the slow host
+    assert outcome(0.8, 30_000)[0] == "too_few_homes"
+    assert outcome(0.8, 2000) == ("fresh", set())  # a host that is needed is waited for

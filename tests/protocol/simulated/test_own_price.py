@@ -4,17 +4,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import Totals
-from hushgrid.consensus.checksum import checksums
+from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import UNITS_PER_KW, price_tolerance
+from hushgrid.market.units import price_tolerance
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import opened
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
-from hushgrid.protocol.cell.cell_pass import CellPass
-from hushgrid.protocol.coordinator import clearing, leader
+from hushgrid.protocol.coordinator import clearing, leader, unsealing
 from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.opened import to_kw
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
@@ -32,9 +32,9 @@ in_both_modes = pytest.mark.parametrize("consensus", ["tree", "gossip"])
 
 @pytest.fixture
 def any_totals(monkeypatch):
-    """The auditor passes them, as it would for an operator that had a member's key for receipts."""
-    monkeypatch.setattr(AuditorMachine, "_check_folds", lambda *_: True)
-    monkeypatch.setattr(AuditorMachine, "_true_terms", lambda _, record, __: record.ratio_terms)
+    """The auditor signs whatever it is asked to."""
+    true_terms = AuditorMachine._true_terms
+    monkeypatch.setattr(AuditorMachine, "_true_terms", lambda *arguments: true_terms(*arguments) or [])
 
 
 def cluster_of(consensus: str, intervals: int = 1, hosts: int = 4, **setup) -> Cluster:
@@ -48,7 +48,7 @@ def play(cluster: Cluster, intervals: int = 1) -> None:
 
 
 def checks_of_the_first_interval(cluster: Cluster):
-    """Unless they raise an alarm, hosts tell of them with the next record."""
+    """Hosts tell of them with the next record."""
     play(cluster, 2)
     checks = health(cluster).price_checks
     assert checks.interval == 0
@@ -80,10 +80,7 @@ def test_in_a_hard_market_every_participant_reaches_the_price(name, consensus):
         known = prices[~np.isnan(prices)]
         assert len(prices) == record.homes + len(record.generators)
         assert known == pytest.approx(record.price, abs=price_tolerance(record.price))
-        if record.consensus == "tree":
-            assert len(known) == len(prices)
-        else:  # where the total hardly moves with the price, a device's error bound may be too wide to tell
-            assert len(known) > len(prices) / 2
+        assert len(known) == len(prices)
 
 
 @in_both_modes
@@ -91,20 +88,23 @@ def test_the_record_names_the_weighting_and_the_leader_hears_that_all_agree(cons
     play(cluster := cluster_of(consensus))
     checks = checks_of_the_first_interval(cluster)
     assert cluster.ledger.records[0].consensus == consensus
-    assert (checks.agreeing, checks.differing, checks.unknown) == (cluster.setup.fleet.agents, 0, 0)
+    assert (checks.agreeing, checks.unknown) == (cluster.setup.fleet.agents, 0)
 
 
-def test_a_device_from_which_the_ratio_is_withheld_acts_and_says_that_it_has_no_price():
+@pytest.mark.parametrize(("withheld", "unknown"), [(m.Ratio, 0), (m.Ratio | m.Masses, 1)])
+def test_a_device_that_is_given_no_ratio_asks_its_cell_or_else_says_that_it_cannot_tell(withheld, unknown):
     class Withholding(Relay):
         def send(self, peers, message):
-            self.world.send([p for p in peers if p != OUTSIDER or not isinstance(message, m.Ratio)], message)
+            self.world.send([p for p in peers if p != OUTSIDER or not isinstance(message, withheld)], message)
 
     agents = len(steady(HOMES, 1).roles)
     play(cluster := cluster_of("tree", hosts=agents, wrap=lambda _, world, build: build(Withholding(world))))
-    assert [agent for agent, price in own_prices(cluster).items() if np.isnan(price)] == [OUTSIDER.number]
+    assert [agent for agent, price in own_prices(cluster).items() if np.isnan(price)] == [
+        OUTSIDER.number
+    ] * unknown
     assert stale(cluster, 0) == {False}
     checks = checks_of_the_first_interval(cluster)
-    assert (checks.agreeing, checks.differing, checks.unknown) == (agents - 1, 0, 1)
+    assert (checks.agreeing, checks.unknown) == (agents - unknown, unknown)
 
 
 def test_a_home_that_alters_the_ratio_on_its_way_fools_nobody():
@@ -112,8 +112,7 @@ def test_a_home_that_alters_the_ratio_on_its_way_fools_nobody():
 
     def send(world, peer, message):
         if isinstance(message, m.Ratio):
-            columns = [message.ratio.columns[0] + 2**40, *message.ratio.columns[1:]]
-            message = replace(message, ratio=replace(message.ratio, columns=columns))
+            message = replace(message, mass=Mass.sum([Mass.read(message.mass), Mass(2**60, 0, 0)]).to_bytes())
             altered.append(peer)
         world.send([peer], message)
 
@@ -167,6 +166,7 @@ def test_devices_hold_on_a_record_that_contradicts_itself_and_follow_the_next(
     assert (stale(cluster, 2), health(cluster).price_checks.holding) == ({False}, {})
 
 
+@pytest.mark.usefixtures("any_totals")
 def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypatch):
     honest = leader.record_of
     monkeypatch.setattr(leader, "record_of", lambda *a, **named: replace(honest(*a, **named), fill=2.0))
@@ -180,23 +180,15 @@ def test_a_host_that_restarts_does_not_take_up_a_record_that_it_refused(monkeypa
 
 
 @in_both_modes
-@pytest.mark.usefixtures("any_totals")
-def test_devices_act_on_forged_totals_and_all_raise_the_alarm(monkeypatch, consensus):
-    honest = CellPass.certify
-
-    def certify(*arguments):
-        totals = honest(*arguments)
-        forged, probes = np.frombuffer(totals.total, np.int64).copy(), len(arguments[0].announce.probes)
-        forged[:probes] += 5 * UNITS_PER_KW
-        forged[-2] = checksums(forged[:-2])
-        gossiped = totals.gossiped and Totals(forged[:probes].tolist(), 0.0)
-        return replace(totals, total=forged.tobytes(), gossiped=gossiped)
-
-    monkeypatch.setattr(CellPass, "certify", certify)
+def test_devices_cannot_tell_the_price_of_totals_that_leader_and_auditor_forge_together(
+    monkeypatch, consensus
+):
+    for module in (opened, unsealing):
+        monkeypatch.setattr(module, "to_kw", lambda units, true_kw=to_kw: true_kw(units) + 5e-4)
     play(cluster := cluster_of(consensus))
-    checks = health(cluster).price_checks
+    checks = checks_of_the_first_interval(cluster)
     assert stale(cluster, 0) == {False}
-    assert (checks.agreeing, checks.differing, checks.holding) == (0, cluster.setup.fleet.agents, {})
+    assert (checks.agreeing, checks.unknown, checks.holding) == (0, cluster.setup.fleet.agents, {})
 
 
 def test_a_stale_record_is_not_followed_even_if_it_shows_prices(monkeypatch):
@@ -210,7 +202,7 @@ def test_a_stale_record_is_not_followed_even_if_it_shows_prices(monkeypatch):
     "lie",
     [
         {"next_interval": 10**6, "contradiction": "wrong_fill"},
-        {"price_check": m.PriceCheck(0, agreeing=0, differing=10**6, unknown=0)},
+        {"price_check": m.PriceCheck(0, agreeing=0, unknown=10**6)},
     ],
 )
 def test_a_host_is_not_believed_about_the_future_or_about_more_agents_than_it_has(lie):
@@ -219,4 +211,4 @@ def test_a_host_is_not_believed_about_the_future_or_about_more_agents_than_it_ha
 
     play(cluster := cluster_of("tree", wrap=sending_through(Peer("host", 3), send)))
     checks = checks_of_the_first_interval(cluster)
-    assert checks.agreeing and (checks.differing, checks.holding) == (0, {})
+    assert checks.agreeing and (checks.unknown, checks.holding) == (0, {})

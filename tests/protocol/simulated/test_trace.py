@@ -7,7 +7,6 @@ from pathlib import Path
 
 import numpy as np
 
-from hushgrid.consensus.recovery import Fact
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
@@ -25,7 +24,7 @@ PERIOD_S = 300.0
 
 
 def second_interval(homes):
-    """All that is sent from its gate to the next. The first would also show the hosts being summoned."""
+    """All that is sent from its preparation to the next. The first would also show the hosts being summoned."""
     agents, entries = np.arange(homes + 1), []
     fleet = make_fleet(agents == homes, agents, PRICE_FLOOR, PRICE_CAP)
     bids = list(sample_bids(Recipe(homes, 1, intervals=2)))
@@ -34,9 +33,9 @@ def second_interval(homes):
         return Recorder(peer, entries.append, world, build)
 
     cluster = Cluster(Setup(fleet, bids.__getitem__, Timetable(PERIOD_S, EPOCH + 20, 60.0, 2), wrap=wrap), 0)
-    cluster.network.run_until(lambda: False, 19 + PERIOD_S)
+    cluster.network.run_until(lambda: False, 4 + PERIOD_S)
     entries.clear()
-    cluster.network.run_until(lambda: False, 19 + 2 * PERIOD_S)
+    cluster.network.run_until(lambda: False, 4 + 2 * PERIOD_S)
     assert audit(cluster) == []
     record = cluster.ledger.records[1]
     assert (record.status, record.passes, record.homes) == ("fresh", 1, homes)
@@ -54,17 +53,9 @@ def name_of(peer):
 
 
 def title_of(message):
-    title = type(message).__name__
-    match message:
-        case m.Shares(round=number) if message.phase == "open":
-            return f"{title}: open round {number - m.FIRST_OPEN_ROUND}"
-        case m.Shares(round=number):
-            return (
-                f"{title}: secret round {number}" if message.phase == "secret" else f"{title}: masked input"
-            )
-        case m.RecoveryRequest():
-            return f"{title}: " + ", ".join(fact.name for fact in Fact if message.wanted[fact])
-    return title
+    if isinstance(message, m.HandIn):
+        return "HandIn: " + ", ".join(part for part in ("bid", "row", "branches") if getattr(message, part))
+    return type(message).__name__
 
 
 def lines_of(entries):

@@ -16,6 +16,7 @@ from hushgrid.consensus.masks import ends_of
 from hushgrid.consensus.plan import Plan
 from hushgrid.consensus.tally import Tally
 from hushgrid.fleet.wiring import peers
+from hushgrid.market.units import Ints
 from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -52,6 +53,9 @@ class Setting:
     seed_hashes: dict[int, bytes]
     extra_trips_s: dict[int, float]
     pace: Pace
+    homes: Ints
+    """By host: those that may take part."""
+    homes_needed: int
 
 
 class CellPass:
@@ -68,6 +72,7 @@ class CellPass:
         self._membership = membership
         self._roster = roster
         self._fleet = roster.fleet
+        self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
         self._debtors = Debtors(context, self._fleet, setting.pace, self.patience)
         self._examination: Examination | None = None
@@ -79,14 +84,15 @@ class CellPass:
         self._gone: dict[int, m.Complaint] = {}
         """Those that will pay no more. Each is left out as soon as it owes anything."""
 
-    def run(self, is_hopeless: Callable[[], bool]) -> Work[m.CellTotal | NoTotal]:
+    def run(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
+        """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
         self._debtors.have_been_asked(self.present)
         self._begin(sorted(self.present))
         return (yield from self.add_up(is_hopeless))
 
-    def add_up(self, is_hopeless: Callable[[], bool]) -> Work[m.CellTotal | NoTotal]:
+    def add_up(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
         """Doing it again mends a total that has been damaged since, and a replica that lacks the proofs."""
-        while (yield from self._collect(is_hopeless)):
+        while (yield from self._collect(hurry_at)):
             total = self._total()
             seals = yield from self.book.seals(total.participants, one_by_one=self._examination is not None)
             false = self._false_rows(total, seals)
@@ -103,7 +109,7 @@ class CellPass:
     def _collect(self, is_hopeless: Callable[[], bool]) -> Work[bool]:
         """Returns True once nothing is owed, or False once the pass is not worth finishing."""
         checked_at = self._context.now()
-        while not is_hopeless():
+        while not self._are_too_many(self.lost, hurry_at):
             has_all_bids = self.present <= self.book.members.keys()
             if has_all_bids or self._context.now() >= checked_at + timeouts.CHECK_PROOFS_EVERY_S:
                 checked_at = self._context.now()
@@ -111,6 +117,12 @@ class CellPass:
             if not (owing := self._owing()):
                 return True
             to_ask, silent = self._debtors.review(owing, self.present)
+            if (
+                silent
+                and self._context.now() < hurry_at
+                and self._are_too_many(self.lost | {*silent}, hurry_at)
+            ):
+                silent = []
             self._ask(to_ask)
             lost = sorted({*silent} | (owing & self._gone.keys()))
             for host in lost:
@@ -121,6 +133,12 @@ class CellPass:
                 if self.book.has_a_batch:
                     self._check_proofs()
         return False
+
+    def _are_too_many(self, lost: set[int], hurry_at: float) -> bool:
+        """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
+        setting = self.setting
+        may_come_back = is_a_crowd(len(lost), len(setting.hosts)) and self._context.now() < hurry_at
+        return may_come_back or int(setting.homes[[*(lost | self.bare)]].sum()) > self._spare_homes
 
     def _name_the_liars(self, false: list[int], seals: SealsOfASet) -> bool:
         """Leaves out the generators whose rows are false, and whoever an examination has caught."""

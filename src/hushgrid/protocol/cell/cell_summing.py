@@ -58,6 +58,8 @@ class CellSumming:
         self._gossip: CellGossip | None = None
         self._expected: set[int] = set()
         """The hosts that have been invited, and have not been waited for in vain since."""
+        self._faltered: set[int] = set()
+        """Those that have been lost since the gate. The fleet does not wait for them to have cover."""
         self._announce: m.Announce | None = None
         self._result: m.CellTotal | NoTotal | None = None
         self._again = Resend()
@@ -86,6 +88,8 @@ class CellSumming:
     def forget(self, host: int) -> None:
         """It has gone, or restarted. A pass goes on asking it, since only its link may have been reset."""
         self._preparation.forget(host)
+        if self._announce:
+            self._faltered.add(host)
 
     def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
         """Returns once each of these hosts that is here now is ready or absent. By default that is all."""
@@ -133,30 +137,17 @@ class CellSumming:
     def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
-            setting = yield from self._plan(request.announce)
+            setting = yield from self._plan(request)
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(self._context, self._membership, self.roster, setting)
-            self._result = yield from played.run(
-                self._hopeless(played, request, hurry_at if runs_left else -math.inf)
-            )
+            self._result = yield from played.run(hurry_at if runs_left else -math.inf)
+            self._faltered |= played.lost
             for host in played.lost:
                 is_silent = self.roster.complaints[host] == "silent"
                 (self._preparation.doubt if is_silent else self._preparation.forget)(host)
             yield from self.prepare(self._with_generators())
             if self._context.now() >= hurry_at or not self._could_be_better(played, request):
                 return
-
-    def _hopeless(self, played: CellPass, request: m.Sum, last_chance_at: float) -> Callable[[], bool]:
-        """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
-        homes = self._homes()
-        spare = int(homes[[*played.tally.inside]].sum()) - request.homes_needed
-
-        def is_hopeless() -> bool:
-            may_come_back = is_a_crowd(len(played.lost), len(played.setting.hosts))
-            has_too_few = int(homes[[*(played.lost | played.bare)]].sum()) > spare
-            return has_too_few or (may_come_back and self._context.now() < last_chance_at)
-
-        return is_hopeless
 
     def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
         generator_is_back = bool(self._with_generators() & self._ready() - played.present)
@@ -185,7 +176,7 @@ class CellSumming:
 
     # Planning it.
 
-    def _plan(self, announce: m.Announce) -> Work[Setting]:
+    def _plan(self, request: m.Sum) -> Work[Setting]:
         """If the absent leave a home without cover, all prepare again, with backup neighbours for them."""
         absent = sorted(self.fleet.carrying - (self._ready() - self.roster.barred))
         if absent != self._preparation.stepped_over and self._bare(self._preparation.edges).any():
@@ -201,13 +192,23 @@ class CellSumming:
         ).any() and self._context.now() < seeds_due_at:
             yield from sleep(self._context, timeouts.ASK_EVERY_S)
         extra_trips_s, is_prompt = preparation.extra_trips_s(), np.zeros(self.fleet.hosts, np.bool_)
-        for host, ready in preparation.ready.items() if announce.consensus == "tree" else ():
+        for host, ready in preparation.ready.items() if request.announce.consensus == "tree" else ():
             is_prompt[host] = extra_trips_s[host] < timeouts.PROMPT_S and not ready.has_a_slow_disk
         plan = make_plan(agreed[0], self._with_rows(), self._homes(), is_prompt, cover_in(self.fleet))
         for host in np.flatnonzero(bare).tolist():
             self.roster.note(host, "isolated")
         hosts = self._ready() & self._with_generators() | plan.roles.keys()
-        return Setting(announce, dict(preparation.ready), hosts, plan, agreed[1], extra_trips_s, self._pace)
+        return Setting(
+            request.announce,
+            dict(preparation.ready),
+            hosts,
+            plan,
+            agreed[1],
+            extra_trips_s,
+            self._pace,
+            self._homes(),
+            request.homes_needed,
+        )
 
     def _ready(self) -> set[int]:
         return {*filter(self._is_up_to_date, self._preparation.ready.keys() & self.roster.hosts())}
@@ -246,7 +247,7 @@ class CellSumming:
             total=self._result if isinstance(self._result, m.CellTotal) else None,
             homes_at_most=int(self._homes().sum()) if self._missing() else None,
             has_failed=self._result is NoTotal.FAILED,
-            without_cover=int(self._bare(self._preparation.edges).sum()),
+            without_cover=len({*np.flatnonzero(self._bare(self._preparation.edges))} - self._faltered),
             with_another_token=int(
                 sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
             ),

@@ -101,7 +101,7 @@ class Debtors:
         for host, debt in self._debts.items():
             if shows > debt.since and is_absent(debt, self._patience(host), shows, self._queue_ends_at):
                 absent.append(host)
-            elif now >= debt.asked_at + self._pause_s(debt):
+            if now >= debt.asked_at + self._pause_s(debt):
                 debt.asked_at, debt.asks = now, debt.asks + 1
                 to_ask.append(host)
         return to_ask, absent

@@ -83,7 +83,7 @@ class Summing:
                 if is_good and not (yield from self._hold_if_thin()):
                     self.reason = "deadline"
                     return SealedTotals.of(self._fleet, announce, self._search.window, proved)
-            self._note(self._shortfall() or "deadline")
+            self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             self._ask(announce)
             yield from self._await_cells(began_at, late_at)
@@ -260,11 +260,12 @@ class Summing:
             return True
         return False
 
-    def _note(self, reason: str) -> None:
+    def _note(self, reason: str | None) -> None:
         """The leader's links may be up and yet lead nowhere."""
         if reason == "too_few_homes" != self.reason:
             self._resources.election.ping("host", "concentrator")
-        self.reason = reason
+        if reason != "deadline":
+            self.reason = reason or "deadline"
 
     def _hold_if_thin(self) -> Work[bool]:
         """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.
