@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import Wiring
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults, Relay

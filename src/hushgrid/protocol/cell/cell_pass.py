@@ -5,7 +5,7 @@ one equation checks the total. It sees masked rows, proofs, and the keys of edge
 """
 
 import logging
-from collections.abc import Callable, Container
+from collections.abc import Container
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import cache
@@ -20,7 +20,7 @@ from hushgrid.market.units import Ints
 from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience
+from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.signing import is_signed_branch
@@ -88,7 +88,7 @@ class CellPass:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
         self._debtors.have_been_asked(self.present)
         self._begin(sorted(self.present))
-        return (yield from self.add_up(is_hopeless))
+        return (yield from self.add_up(hurry_at))
 
     def add_up(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
         """Doing it again mends a total that has been damaged since, and a replica that lacks the proofs."""
@@ -106,7 +106,7 @@ class CellPass:
             self._examination = Examination(self.tally, self.book.context, self.setting.seed_hashes)
         return NoTotal.BROKEN_OFF
 
-    def _collect(self, is_hopeless: Callable[[], bool]) -> Work[bool]:
+    def _collect(self, hurry_at: float) -> Work[bool]:
         """Returns True once nothing is owed, or False once the pass is not worth finishing."""
         checked_at = self._context.now()
         while not self._are_too_many(self.lost, hurry_at):

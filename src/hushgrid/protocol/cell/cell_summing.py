@@ -111,7 +111,7 @@ class CellSumming:
             yield from self._run_until_good(request, hurry_at)
             self._again.sent(self._context.now())
         elif self.current and isinstance(self._result, m.CellTotal):
-            self._result = yield from self.current.add_up(lambda: False)
+            self._result = yield from self.current.add_up(-math.inf)
         return self._summed(self._context.now() - began_at)
 
     def gossip(self, request: m.RunGossip, give_up_at: float) -> Work[m.Gossiped]:
