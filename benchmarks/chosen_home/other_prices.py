@@ -22,10 +22,10 @@ from functools import partial, reduce
 from pathlib import Path
 
 import numpy as np
+from hushgrid.consensus.certificate import signed
 from msgspec.structs import replace
 
 from benchmarks.chosen_home.town import AUDITOR, HAS_OUTLOOK, LIMITS, OPERATOR, VICTIM, VICTIM_AGENT, Town
-from hushgrid.consensus.certificate import signed
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid

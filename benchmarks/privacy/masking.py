@@ -13,12 +13,12 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
+from hushgrid.consensus.certificate import BOUND_FACTORS, GOSSIP_CANARIES
+from hushgrid.consensus.open_rounds import gossip_rounds
 from msgspec import structs
 from scipy import stats
 
 from benchmarks.transport.lock_step import Case, LockStep, sample_market
-from hushgrid.consensus.certificate import BOUND_FACTORS, GOSSIP_CANARIES
-from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.fleet.graph import LAYERS
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import UNITS_PER_KW, Floats, balance_tolerance_kw

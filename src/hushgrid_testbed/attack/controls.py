@@ -3,96 +3,110 @@
 The weakened protocols exist only here, as patches that last for one simulated run.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
-from functools import cache, partial
+from typing import NamedTuple
 from unittest.mock import patch
 
 import numpy as np
 
-from hushgrid.consensus.masks import SECRET_ROUNDS, Masks
-from hushgrid.consensus.secret_rounds import SecretRounds
-from hushgrid.fleet.wiring import Wiring
-from hushgrid.market.units import Flags, Index, Ints
-from hushgrid.protocol.device import device_pass
-from hushgrid_testbed.attack import trial
-from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, EVERY_NEIGHBOUR, ONE_NEIGHBOUR
+from hushgrid.consensus import masks, members
+from hushgrid.proof import Context, Row
+from hushgrid.protocol.coordinator.tuning import Tuning
+from hushgrid.protocol.device import seeds
+from hushgrid.protocol.messages import Consensus
+from hushgrid_testbed.attack.coalitions import (
+    ALL_BUT_ONE,
+    EVERY_NEIGHBOUR,
+    NO_AUDITOR,
+    ONE_NEIGHBOUR,
+    OPERATOR,
+)
+from hushgrid_testbed.attack.estimators import GOSSIP, GROUP_SUM, MASKED_ROW, PROOF
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.rehearsal import Rehearsal
-from hushgrid_testbed.attack.trial import Effort, Row, Trial
-from hushgrid_testbed.attack.victims import ORDINARY, Played
-from hushgrid_testbed.attack.view import TARGETS
+from hushgrid_testbed.attack.trial import Case, Effort
+from hushgrid_testbed.attack.victims import ORDINARY, Played, true_targets
+from hushgrid_testbed.attack.view import NO_SUM, TARGETS, Coalition, Overheard, target_prices
+from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults
 
 CONTROL_HIT_RATE = 0.95
 ON_THE_RUN = "this run"
 
-Weakening = Callable[[Masks, Wiring, int, int], Ints]
-"""From the real masks, the wiring, the round and the columns, to each out-edge's noise."""
+_EXACT_KW = 0.01
+_SLOW_LINKS = Faults(delay_ms=20)
+"""So a host plays its first round of gossip before it hears any."""
 
 
-@contextmanager
-def weakened(noise: Weakening) -> Iterator[None]:
-    class Weak(Masks):
-        def __init__(self, masks: Masks, wiring: Wiring) -> None:
-            self._drawn = cache(partial(noise, masks, wiring))
-            self.pushed = np.empty(0, np.int32)
-
-        def for_round(self, round_number: int, edges: int, columns: int) -> Ints:
-            return self._drawn(round_number, columns)[self.pushed]
-
-    class WeakRounds(SecretRounds):
-        def __init__(self, wiring: Wiring, columns: int, masks: Masks, canaries: int) -> None:
-            self._weak = Weak(masks, wiring)
-            super().__init__(wiring, columns, self._weak)  # so it keeps its messages, and draws none again
-
-        def push(self, edges: Index) -> Ints:
-            self._weak.pushed = edges
-            return super().push(edges)
-
-    with patch.object(device_pass, "SecretRounds", WeakRounds):
-        yield
+def _nothing(context: Context, *_: object) -> Row:
+    return Row.sum(context.probes, [])
 
 
-def no_masks(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
-    return np.zeros((len(wiring.out), columns), np.int64)
+def masks_off() -> AbstractContextManager[object]:
+    return patch.object(masks, "edge_mask", _nothing)
 
 
-def textbook_masks(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
-    """Full size, but one noise for both of a round's listeners, all taken back by the last round."""
-    noise = masks.for_round(round_number, len(wiring.agents), columns)[wiring.out.local_index]
-    return noise * (round_number < SECRET_ROUNDS - 1)
+def _seals_off() -> AbstractContextManager[object]:
+    return patch.object(members, "seal", _nothing)
 
 
-CONTROLS: dict[str, tuple[Weakening | None, dict[str, tuple[str, ...]]]] = {
-    "masks off": (no_masks, {ONE_NEIGHBOUR: (trial.FIRST_MESSAGE,), ALL_BUT_ONE: (trial.BEST_LINEAR,)}),
-    "textbook masks": (textbook_masks, {ALL_BUT_ONE: (trial.SUMMED_FLOWS, trial.BEST_LINEAR)}),
-    "real masks": (None, {EVERY_NEIGHBOUR: (trial.BEST_LINEAR, trial.RUNNING_SUMS)}),
+def _one_seed_a_host() -> AbstractContextManager[object]:
+    """As in the textbook, a host sends all its listeners the same noise."""
+    drawn: dict[int, bytes] = {}
+
+    def edge(number: int, layer: int, seed: bytes) -> masks.SecretEdge:
+        return masks.SecretEdge(number, layer, drawn.setdefault(masks.ends_of(number)[0], seed))
+
+    return patch.object(seeds, "SecretEdge", edge)
+
+
+class Control(NamedTuple):
+    weakening: Callable[[], AbstractContextManager[object]]
+    winners: dict[str, tuple[str, ...]]
+    """The estimators that must win, by attacker."""
+    consensus: Consensus = "tree"
+
+
+CONTROLS = {
+    "masks off": Control(masks_off, {OPERATOR: (MASKED_ROW,), ONE_NEIGHBOUR: (GOSSIP,)}, "gossip"),
+    "textbook masks": Control(_one_seed_a_host, {ALL_BUT_ONE: (MASKED_ROW,)}, "gossip"),
+    "seals off": Control(_seals_off, {NO_AUDITOR: (MASKED_ROW, GROUP_SUM)}),
+    "real masks": Control(nullcontext, {EVERY_NEIGHBOUR: (MASKED_ROW, GROUP_SUM)}),
+    "proofs with no blinding": Control(nullcontext, {OPERATOR: (PROOF,)}),
 }
 
 
-def run_control(name: str, seed: int, homes: int = 600, unions: int = 6) -> dict[Row, Tally]:
-    """The links are slow, so that a device has sent its secret rounds before it hears any."""
-    noise, winners = CONTROLS[name]
-    effort = Effort(tuple(winners), unions=unions, set_apart=False)
-    protocol: AbstractContextManager[None] = weakened(noise) if noise else nullcontext()
-    with protocol:
-        scores = Rehearsal(homes, intervals=2, faults=Faults(delay_ms=20), effort=effort).attack(seed)
+def run_control(name: str, seed: int, homes: int = 80) -> dict[Case, Tally]:
+    """Every control has the prover that hides nothing, but only one lets the attack on proofs count."""
+    weakening, winners, consensus = CONTROLS[name]
+    rehearsal = Rehearsal(homes, faults=_SLOW_LINKS, tuning=Tuning(consensus), prover=prove_openly)
+    with weakening():
+        scores = replace(rehearsal, effort=Effort(tuple(winners), unions=40, set_apart=False)).attack(seed)
     return {
-        row: tally
-        for row, tally in scores.tallies.items()
-        if row.victims == ORDINARY and row.target in TARGETS[:2] and row.estimator in winners[row.attacker]
+        case: tally
+        for case, tally in scores.tallies.items()
+        if case.victims == ORDINARY
+        and case.estimator in winners[case.attacker]
+        and case.target in TARGETS[: 1 if case.estimator == GOSSIP else 2]
     }
 
 
-def surround(played: Played, home: Flags, seed: int) -> dict[Row, Tally]:
-    """Homes of the opened set whose neighbours all collude must be read, or the transcripts are misread."""
-    absent = {"kind": "agent_crash", "agents": np.flatnonzero(~played.decisive.agents.opened)}
-    referee = Trial(home, seed, Effort((EVERY_NEIGHBOUR,), classes=(ORDINARY,), set_apart=False))
-    referee.add(replace(played, transcripts=[played.decisive], faults=[absent]))
+def with_every_key(played: Played) -> dict[Case, Tally]:
+    """With every edge's key, each sum that the operator saw must be read, or the transcripts are misread."""
+    transcript = played.decisive
+    prices = target_prices(played.record["price"], transcript)
+    nobody = Coalition(np.zeros(max(agent.host for agent in transcript.agents) + 1, np.bool_))
+    sums = Overheard(transcript, prices).seen_by(nobody, np.ones(len(transcript.edges), np.bool_)).rows
+    plan, agent = np.nonzero(sums.of_agent != NO_SUM)
+    true_kw = np.zeros_like(sums.value_kw)
+    np.add.at(
+        true_kw, sums.of_agent[plan, agent], true_targets(played.bids, prices, len(transcript.agents))[agent]
+    )
+    is_read = (np.abs(sums.value_kw - true_kw) < _EXACT_KW)[sums.homes > 0]
     return {
-        row: tally
-        for row, tally in referee.scores().tallies.items()
-        if row.target in TARGETS[:2] and row.estimator == trial.RUNNING_SUMS
+        Case("every key", "any", target, MASKED_ROW): Tally.of(np.arange(len(hit)), hit, np.zeros_like(hit))
+        for target, hit in zip(TARGETS[:2], is_read.T, strict=False)
+        if len(hit)
     }

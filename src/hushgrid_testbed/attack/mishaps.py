@@ -1,134 +1,82 @@
 """Faults at chosen moments of a pass, which a scenario's random ones would seldom find."""
 
-from collections import defaultdict
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
-from typing import Literal
+from collections import Counter
+from collections.abc import Iterable
+from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import Ints
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.world import World
-from hushgrid_testbed.faults.injection import FaultyHost, Relay
-from hushgrid_testbed.simulator.cluster import Build, Cluster
+from hushgrid_testbed.attack.victims import CRASHED
+from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.simulator.cluster import Cluster
 
-_OPEN_ROUNDS = 4
-MOMENTS = (
-    "at the announcement",
-    *(f"after secret round {number}" for number in range(SECRET_ROUNDS)),
-    "at the roll call",
-    "after its masked input",
-    *(f"after open round {number}" for number in range(_OPEN_ROUNDS)),
-    "after its report",
-    "after its recovery replies",
-)
-REPAIR = "at the repair"
-
-_ON_RECEIVING = {m.Announce: MOMENTS[0], m.RollCall: "at the roll call"}
-_ON_SENDING = {m.Report: "after its report", m.RecoveryReply: "after its recovery replies"}
-_ROUNDS = [*MOMENTS[1 : SECRET_ROUNDS + 1], *MOMENTS[SECRET_ROUNDS + 2 : -2]]
+_MOMENTS = {
+    "before it is ready": ("sending Ready", 1),
+    "before its bid": ("sending HandIn", 1),
+    "before its branch": ("sending Branch", 1),
+    "when it is asked for more": ("sending HandIn", 2),
+}
+"""Each is the first or the second time in an interval that a host comes to one of the simulator's moments."""
 _AWAY_S = 4.0
 
 
-@dataclass(frozen=True, eq=False)
-class Mishap:
-    """Agents crash, or their host stalls, is cut off or lies."""
+class Mishap(NamedTuple):
+    """In each interval, so large a share of the homes' hosts crash, stall, or have all they send held up."""
 
-    kind: Literal["crash", "stall", "cut", "lie"]
-    agents: Ints
-    moment: str
+    kind: Literal["crash", "stall", "hold"]
+    share: float
+    moment: tuple[str, int]
     label: str
 
 
+CRASHES = tuple(Mishap("crash", 0.015, moment, f"{CRASHED} {name}") for name, moment in _MOMENTS.items())
+WAKES_LATE = Mishap("stall", 0.05, ("after saving passes", 1), "wakes late")
+HELD_UP = Mishap("hold", 0.05, ("sending HandIn", 1), "held up in the network")
+
+
 class Script:
-    """Holds each interval's mishaps until their moments come."""
+    """It strikes each mishap when its moment comes."""
 
-    cluster: Cluster
+    def __init__(self, cluster: Cluster, mishaps: Iterable[Mishap], seed: int) -> None:
+        self._cluster = cluster
+        self._mishaps = {mishap.moment: mishap for mishap in mishaps}
+        self._draw = np.random.default_rng([seed, 9])
+        self._times: Counter[tuple[int, Peer, str]] = Counter()
 
-    def __init__(self, mishaps_of: Callable[[int], Iterable[Mishap]]) -> None:
-        self._mishaps_of, self._interval = mishaps_of, -1
-        self.healed_at: dict[int, float] = {}
-        """By interval: when all that a cut held back will have arrived."""
-        self.liars: set[Peer] = set()
-        """The hosts that spoil a canary in each open sum of this interval."""
-        self._due: dict[tuple[int, str], list[Mishap]] = defaultdict(list)
-
-    def reached(self, host: Peer, node: FaultyHost, announce: m.Announce, moment: str) -> None:
-        if announce.interval > self._interval:
-            self._load(announce.interval)
-        waiting = self._due.pop((host.number, moment), []) if announce.interval == self._interval else []
-        for mishap in waiting:
-            self._strike(host, node, mishap)
-
-    def _load(self, interval: int) -> None:
-        self._interval, host = interval, self.cluster.setup.fleet.host
-        self._due.clear()
-        self.liars.clear()
-        for mishap in self._mishaps_of(interval):
-            for number in np.unique(host[mishap.agents]).tolist():
-                self._due[number, mishap.moment].append(mishap)
-
-    def _strike(self, host: Peer, node: FaultyHost, mishap: Mishap) -> None:
-        cluster, agents = self.cluster, node.device.agents
-        if mishap.kind == "lie":
-            return self.liars.add(host)
+    def __call__(self, peer: Peer, moment: str) -> None:
+        cluster, fleet = self._cluster, self._cluster.setup.fleet
+        if peer.role != "host" or not fleet.host_homes[peer.number]:
+            return
+        self._times[cluster.interval, peer, moment] += 1
+        mishap = self._mishaps.get((moment, self._times[cluster.interval, peer, moment]))
+        if mishap is None or self._draw.random() >= mishap.share:
+            return
+        line = {"kind": "host_kill" if mishap.kind == "crash" else "slow_host", "label": mishap.label}
+        cluster.notes.append(
+            line | {"interval": cluster.interval, "agents": fleet.agents_of(peer.number).tolist()}
+        )
         if mishap.kind == "crash":
-            node.device.lose(agents := np.intersect1d(agents, mishap.agents))
+            cluster.kill(peer, _AWAY_S, power_loss=True)
         elif mishap.kind == "stall":
-            cluster.network.processes[host].pause(_AWAY_S)
+            cluster.network.processes[peer].pause(_AWAY_S)
         else:
-            cluster.network.cut([(host, peer) for peer in cluster.hosts + cluster.coordinators], _AWAY_S)
-            self.healed_at[self._interval] = cluster.network.now + _AWAY_S + 0.1
-        line = {"kind": "agent_crash" if mishap.kind == "crash" else "slow_host", "label": mishap.label}
-        cluster.notes.append(line | {"interval": self._interval, "agents": agents.tolist(), "at": 0.0})
+            cluster.network.cut([(peer, other) for other in cluster.nodes], _AWAY_S)
 
 
-class Scripted(Relay):
-    """A host that tells the script how far it has got. It is also that host's world."""
-
-    def __init__(self, script: Script, name: Peer, world: World, build: Build) -> None:
-        super().__init__(world)
-        self._script, self._name, self._passed = script, name, list[str]()
-        node = build(self)
-        assert isinstance(node, FaultyHost)
-        self._node, self.connected, self.disconnected = node, node.connected, node.disconnected
+class Lying(Relay):
+    """The world of a host whose own rows reach the cell one unit off. That hides nothing from an attacker."""
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
-        if isinstance(message, m.Shares):
-            self._passed += _ROUNDS[message.round : message.round + 1]
-            if message.phase == "open" and len(message.edges) and self._name in self._script.liars:
-                message = _spoiled(message)
-        elif type(message) in _ON_SENDING:
-            self._passed.append(_ON_SENDING[type(message)])
+        if isinstance(message, m.HandIn):
+            branches = [
+                each if each.signed else replace(each, row=_off(each.row)) for each in message.branches
+            ]
+            message = replace(message, branches=branches, row=message.row and _off(message.row))
         self.world.send(peers, message)
 
-    def receive(self, peer: Peer, message: m.Message) -> None:
-        if isinstance(message, m.RepairRequest):  # it is answered at once
-            self._passed.append(REPAIR)
-            self._tell()
-        elif type(message) in _ON_RECEIVING:
-            self._passed.append(_ON_RECEIVING[type(message)])
-        self._node.receive(peer, message)
-        self._tell()
 
-    def poll(self) -> float:
-        due_s = self._node.poll()
-        self._tell()
-        return due_s
-
-    def _tell(self) -> None:
-        passed, self._passed = self._passed, []
-        for moment in dict.fromkeys(passed):
-            if current := self._node.device.current:
-                self._script.reached(self._name, self._node, current.announce, moment)
-
-
-def _spoiled(shares: m.Shares) -> m.Shares:
-    """Every row's last canary is off by one unit, which is too little to hide anything from an attacker."""
-    totals = m.view(shares.totals, np.int64, len(shares.edges) // 4, -1).copy()
-    totals[:, -3] += 1
-    return replace(shares, totals=m.pack(totals))
+def _off(row: bytes) -> bytes:
+    return bytes([row[0] ^ 1]) + row[1:]

@@ -9,12 +9,11 @@ import numpy as np
 
 from hushgrid.protocol.messages import Consensus
 from hushgrid.system.errors import BadInput
-from hushgrid_testbed.attack.controls import surround
+from hushgrid_testbed.attack.controls import with_every_key
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
-from hushgrid_testbed.attack.totals import opened_sets
-from hushgrid_testbed.attack.trial import Effort, Row, Scores, Trial
+from hushgrid_testbed.attack.trial import Case, Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
@@ -32,8 +31,8 @@ class Attacked(NamedTuple):
     """By target and attack."""
     unknown_homes: int
     """Those whose bids the slow attacks were not given."""
-    surrounded: dict[Row, Tally]
-    """A control, on the first fresh interval."""
+    control: dict[Case, Tally]
+    """It is played on the first fresh interval."""
     cells: int
 
 
@@ -48,18 +47,18 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
     lookalikes[np.random.default_rng(seed).permutation(np.flatnonzero(home))[1::2][:SAMPLE]] = True
     limits = scenario.settings.price_floor, scenario.settings.price_cap
     watch = Watch(home & ~lookalikes, lookalikes, limits)
-    surrounded: dict[Row, Tally] = {}
+    control: dict[Case, Tally] = {}
     cells = 1
     for interval, played in enumerate(read_run(scenario, folder)):
         trial.add(played)
-        cells = max([cells, *(int(each.agents.cell.max()) + 1 for each in played.transcripts)])
-        if not surrounded and played.transcripts and played.record["status"] == "fresh":
-            surrounded = surround(played, home, seed)
-        if lookalikes.any() and (sets := opened_sets(played.transcripts)):
+        cells = max([cells, *(agent.cell + 1 for each in played.transcripts[:1] for agent in each.agents)])
+        if not control and played.transcripts and played.record["status"] == "fresh":
+            control = with_every_key(played)
+        if lookalikes.any() and (sets := played.opened_sets):
             judged = judge.is_judged(interval, intervals)
             watch.add(interval, sets, Committed.of(played.record), played.bids, judged)
     slow = {target: judge.tally(cases) for target, cases in judge.cases_of(watch).items() if cases}
-    return Attacked(trial.scores(), slow, int(watch.victims.sum()), surrounded, cells)
+    return Attacked(trial.scores(), slow, int(watch.victims.sum()), control, cells)
 
 
 def consensus_of(folder: Path) -> Consensus:
@@ -74,11 +73,13 @@ def read_run(scenario: Scenario, folder: Path) -> Iterator[Played]:
         raise BadInput(f"{folder}: there is no ledger.jsonl with records; is this a finished run?")
     if not transcripts.is_dir():
         raise BadInput(f"{folder}: there are no transcripts; play it again with --record-transcripts")
+    if (transcripts / "secret_shares").is_dir():
+        raise BadInput(f"{folder}: the transcripts are of an earlier release's protocol; play it again")
     faults: dict[int, list[dict[str, Any]]] = defaultdict(list)
     for line in read_lines(folder / "faults.jsonl"):
         faults[line["interval"]].append(line)
     for record, bids in zip(records, scenario.each_interval(), strict=False):
         passes = list(read_transcripts(transcripts, record["interval"]))
-        if any(len(transcript.agents.agent) != scenario.agents for transcript in passes):
+        if any(len(transcript.agents) != scenario.agents for transcript in passes):
             raise BadInput(f"{folder}: this is not a run of {scenario.folder}")
         yield Played(record, passes, bids, faults[record["interval"]])

@@ -11,17 +11,16 @@ from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.markdown import table
 from hushgrid_testbed.attack.slow import control as slow_control
 from hushgrid_testbed.attack.slow import judge
-from hushgrid_testbed.attack.trial import Row, Scores
+from hushgrid_testbed.attack.trial import Case, Scores
 
 _CONSUMPTION_HOLDS_FROM, _SENSITIVITY_HOLDS_FROM = 200, 50_000  # homes
 _SLOW_ATTACKER, _ANY = "operator", "any"
 _EXPOSURES = {
-    Exposure.GROUP: "in a surrounded group",
+    Exposure.GROUP: "in a small sum",
+    Exposure.TWO_TOTALS: "between two totals",
+    Exposure.LATE: "late",
     Exposure.ABSENT_COVER: "cover absent",
-    Exposure.SURROUNDED: "all in-neighbours collude",
-    Exposure.EVICTED: "evicted, but heard",
-    Exposure.TOGETHER: "evicted with a colluder",
-    Exposure.REPAIR: "evicted in a repair",
+    Exposure.SURROUNDED: "all neighbours collude",
     Exposure.UNEXPLAINED: "unexplained",
 }
 
@@ -48,16 +47,16 @@ class Outcome(msgspec.Struct, frozen=True):
 
 def attack_outcomes(run: Scores, simulated: Scores) -> Iterator[Outcome]:
     """Simulated victims are added only where the run's own can't decide."""
-    for row, own in sorted(run.tallies.items()):
-        extra = simulated.tallies.get(row, Tally()) if own.verdict == "undecided" else Tally()
-        shares = exposure_shares(run, row.attacker, row.victims)
+    for case, own in sorted(run.tallies.items()):
+        extra = simulated.tallies.get(case, Tally()) if own.verdict == "undecided" else Tally()
+        shares = exposure_shares(run, case.attacker, case.victims)
         passed = (own + extra).verdict != "gains" and _EXPOSURES[Exposure.UNEXPLAINED] not in shares
-        yield _outcome(row, own + extra, "", passed, extra.victims, shares)
+        yield _outcome(case, own + extra, "", passed, extra.victims, shares)
 
 
-def control_outcomes(name: str, tallies: dict[Row, Tally]) -> Iterator[Outcome]:
-    for row, tally in tallies.items():
-        yield _outcome(row, tally, name, tally.hits > CONTROL_HIT_RATE * tally.victims, tally.victims, {})
+def control_outcomes(name: str, tallies: dict[Case, Tally]) -> Iterator[Outcome]:
+    for case, tally in tallies.items():
+        yield _outcome(case, tally, name, tally.hits > CONTROL_HIT_RATE * tally.victims, tally.victims, {})
 
 
 def slow_outcomes(tallies: dict[str, dict[str, Tally]], homes: int) -> Iterator[Outcome]:
@@ -67,13 +66,13 @@ def slow_outcomes(tallies: dict[str, dict[str, Tally]], homes: int) -> Iterator[
         for attack, tally in by_attack.items():
             if attack != judge.LEDGER:
                 passed = tally.verdict != "gains" or not promised
-                yield _outcome(Row(_SLOW_ATTACKER, _ANY, target, attack), tally, "", passed, 0, {})
+                yield _outcome(Case(_SLOW_ATTACKER, _ANY, target, attack), tally, "", passed, 0, {})
 
 
 def slow_control_outcomes(seed: int) -> Iterator[Outcome]:
     for attack, tally in slow_control.run_control(seed).items():
-        row = Row(_SLOW_ATTACKER, _ANY, slow_control.TARGET, attack)
-        yield _outcome(row, tally, slow_control.NAME, tally.verdict == "gains", tally.victims, {})
+        case = Case(_SLOW_ATTACKER, _ANY, slow_control.TARGET, attack)
+        yield _outcome(case, tally, slow_control.NAME, tally.verdict == "gains", tally.victims, {})
 
 
 def exposure_shares(scores: Scores, attacker: str, victims: str) -> dict[str, float]:
@@ -119,9 +118,9 @@ def exposure_table(scores: Scores) -> Iterator[str]:
 
 
 def _outcome(
-    row: Row, tally: Tally, control: str, passed: bool, simulated: int, set_apart: dict[str, float]
+    case: Case, tally: Tally, control: str, passed: bool, simulated: int, set_apart: dict[str, float]
 ) -> Outcome:
-    name = " / ".join([control or row.victims, row.attacker, row.target, row.estimator])
+    name = " / ".join([control or case.victims, case.attacker, case.target, case.estimator])
     rates = tally.hits / tally.victims, tally.baseline_hits / tally.victims
-    more = tally.verdict, tally.upper_bound, tally.homes, simulated, set_apart, *row
+    more = tally.verdict, tally.upper_bound, tally.homes, simulated, set_apart, *case
     return Outcome(name, bool(control), tally.victims, rates[0], rates[1], passed, *more)

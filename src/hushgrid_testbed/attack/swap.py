@@ -11,13 +11,11 @@ import numpy as np
 from scipy.stats import rankdata
 
 from hushgrid.market.units import Flags, Floats, Ints
-from hushgrid_testbed.attack import flows, running_sums
 from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, TARGETED, Circle, Neighbourhoods
-from hushgrid_testbed.attack.exposures import Exposure, exposures
+from hushgrid_testbed.attack.exposures import Exposure
 from hushgrid_testbed.attack.rehearsal import Rehearsal
-from hushgrid_testbed.attack.statistics import Statistics
-from hushgrid_testbed.attack.victims import Played, true_targets
-from hushgrid_testbed.attack.view import View, everyones_view, target_prices
+from hushgrid_testbed.attack.trial import Interval
+from hushgrid_testbed.attack.victims import Played
 
 ALLOWED_AUC = 0.52
 
@@ -36,12 +34,12 @@ class Trials:
 
 def swap_trials(rehearsal: Rehearsal, seed: int) -> Trials:
     """Pairs with a home in one of the known exposures are left out."""
-    fleet, bids, draw = rehearsal.fleet(seed), rehearsal.bids(seed), np.random.default_rng([seed, 10])
-    hunger_kw = np.bincount(bids[0].agent, bids[0].p_max_kw + bids[0].p_min_kw, fleet.agents)
+    agents, bids, draw = len(rehearsal.home), rehearsal.bids(seed), np.random.default_rng([seed, 10])
+    hunger_kw = np.bincount(bids[0].agent, bids[0].p_max_kw + bids[0].p_min_kw, agents)
     order, pairs = np.argsort(hunger_kw[: rehearsal.homes]), rehearsal.homes // 2
-    partner, hungry = np.arange(fleet.agents), draw.permutation(order[-pairs:])
+    partner, hungry = np.arange(agents), draw.permutation(order[-pairs:])
     partner[hungry], partner[order[:pairs]] = order[:pairs], hungry
-    swapped = np.zeros((len(bids), fleet.agents), np.bool_)
+    swapped = np.zeros((len(bids), agents), np.bool_)
     swapped[:, hungry] = swapped[:, partner[hungry]] = draw.random((len(bids), pairs)) < 0.5
     bids = [
         replace(each, agent=np.where(swaps[each.agent], partner[each.agent], each.agent).astype(np.int32))
@@ -49,8 +47,8 @@ def swap_trials(rehearsal: Rehearsal, seed: int) -> Trials:
     ]
     return Trials.join(
         [
-            _trials(played, fleet.homes, draw.permutation(hungry), partner, swaps, rehearsal.effort.unions)
-            for played, swaps in zip(rehearsal.play(fleet, bids, seed), swapped, strict=True)
+            _trials(played, rehearsal.home, draw.permutation(hungry), partner, swaps, rehearsal.effort.unions)
+            for played, swaps in zip(rehearsal.play(bids, seed), swapped, strict=True)
         ]
     )
 
@@ -73,19 +71,11 @@ def _trials(played: Played, home: Flags, hungry: Ints, partner: Ints, swapped: F
         (one, spared), (other, also_spared) = (single.circle(graph, v) for v in (victim, partner[victim]))
         return (one | other) - spared - also_spared, spared | also_spared
 
-    prices = target_prices(played.record["price"], played.decisive)
-    statistics = Statistics(true_targets(played.bids, prices, len(home))[home])
-    view = everyones_view(played.decisive, home, prices)
-    graph, parts = Neighbourhoods(played.decisive, 0), []
-    for member, homes in replace(single, circle=around_both).unions(graph, hungry, unions):
-        rows, exposed = _features(view.narrowed_to(member), statistics)
-        homes = homes[~exposed[homes] & ~exposed[partner[homes]]]
+    interval, parts = Interval(played, home), []
+    graph = Neighbourhoods(played.decisive, 0)
+    for coalition, homes in replace(single, circle=around_both).unions(graph, hungry, unions):
+        readings, exposure = interval.read_by(coalition)
+        rows = np.hstack([reading.value_kw for reading in readings.values()])
+        homes = homes[np.maximum(exposure[homes], exposure[partner[homes]]) == Exposure.NONE]
         parts.append(Trials(np.hstack([rows[homes], rows[homes] - rows[partner[homes]]]), swapped[homes]))
     return Trials.join(parts)
-
-
-def _features(view: View, statistics: Statistics) -> tuple[Floats, Flags]:
-    groups = running_sums.group_sums(view)
-    estimators = flows.first_message, flows.summed_flows, flows.best_linear
-    values_kw = [groups.sum_kw, *(estimate(view, statistics).value_kw for estimate in estimators)]
-    return np.hstack(values_kw), exposures(view, groups) != Exposure.NONE

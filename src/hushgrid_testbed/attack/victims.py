@@ -9,6 +9,7 @@ import numpy as np
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags, Floats
 from hushgrid_testbed.attack.view import TO_TARGETS
+from hushgrid_testbed.scenario.plain_sums import OpenedSet
 from hushgrid_testbed.transcripts.tables import Transcript
 
 ORDINARY, LARGEST, CRASHED, STALLED = "ordinary", "largest", "crashed", "on a stalled host"
@@ -28,9 +29,22 @@ class Played:
 
     @property
     def decisive(self) -> Transcript:
-        """The last pass that was opened, if any was. A later one may have been dropped at its roll call."""
-        opened = [each for each in self.transcripts if len(each.openings.column)]
+        """The last pass that was opened, if any was. A later one may have been broken off."""
+        opened = [each for each in self.transcripts if each.openings]
         return (opened or self.transcripts)[-1]
+
+    @property
+    def opened_sets(self) -> list[OpenedSet]:
+        def totals_kw(transcript: Transcript, exact: bool) -> dict[float, float]:
+            return {each.price: each.total_kw for each in transcript.openings if each.exact == exact}
+
+        return [
+            OpenedSet(
+                np.array([a.opened for a in each.agents]), totals_kw(each, True), totals_kw(each, False)
+            )
+            for each in self.transcripts
+            if each.openings
+        ]
 
 
 def true_targets(bids: Bids, prices: Floats, agents: int) -> Floats:

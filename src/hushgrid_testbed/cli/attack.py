@@ -23,7 +23,7 @@ from hushgrid_testbed.attack.trial import Effort, Scores
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.scenario import load_scenario
 
-_SIMULATED_HOMES = 3000
+_SIMULATED_HOMES = 600
 _MOST_CELLS_IN_A_GAME = 3  # beside cell 0
 
 
@@ -49,7 +49,7 @@ def main(arguments: argparse.Namespace) -> int:
     attacks = list(report.attack_outcomes(attacked.messages, simulated))
     slow = list(report.slow_outcomes(attacked.slow, attacked.unknown_homes))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
-    controls += report.control_outcomes(ON_THE_RUN, attacked.surrounded)
+    controls += report.control_outcomes(ON_THE_RUN, attacked.control)
     controls += report.slow_control_outcomes(seed)
     games = list(active_outcomes(seed, arguments.games, min(attacked.cells - 1, _MOST_CELLS_IN_A_GAME)))
     outcomes = attacks + slow + controls + games
@@ -57,9 +57,7 @@ def main(arguments: argparse.Namespace) -> int:
         print(msgspec.json.encode(outcomes).decode())
     else:
         print("The bound is on the gain over the baseline, in points, and may be at most 1.\n")
-        _print(
-            "Attacks on messages and running sums, with the auditor's keys.", report.worst_attacks(attacks)
-        )
+        _print("Attacks on messages.", report.worst_attacks(attacks))
         _print(
             "Exposures that are then counted apart, in this run.", report.exposure_table(attacked.messages)
         )

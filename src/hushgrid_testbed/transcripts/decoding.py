@@ -2,13 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TypeVar
+from functools import reduce
+from operator import sub
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from hushgrid.consensus.masks import SECRET_ROUNDS, SecretEdge, edge_number, hash_of
 from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import from_bitmap
 from hushgrid.fleet.wiring import host_edges
 from hushgrid.proof import Row
 from hushgrid.proof.curve import SCALAR_BYTES
@@ -18,7 +21,7 @@ from hushgrid.protocol import pass_context
 from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.protocol.opened import to_kw
 from hushgrid.protocol.record import unpack_flags
-from hushgrid_testbed.transcripts.recorder import Entry
+from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry
 from hushgrid_testbed.transcripts.tables import (
     OPERATOR,
     Agent,
@@ -38,21 +41,33 @@ _MOST_SPREAD = 64
 """Every column is masked alike, so this many, evenly spread, are as good to attack as all."""
 
 
-def passes_in(log: Log, subjects: Iterable[int]) -> list[list[m.Begin]]:
-    """Returns the passes that a cell began, in order. Each is a `Begin` from each of its plans."""
+class PlanName(NamedTuple):
+    announce: m.Announce
+    plan: int
+    preparation: int
+
+
+def passes_in(log: Log, subjects: Iterable[int]) -> list[list[PlanName]]:
+    """Returns the passes that a cell began, in order, each as its plans."""
+    begins, preparations = {}, {}
+    for entry in (entry for subject in subjects if subject != NO_PASS for entry in log(subject)):
+        if isinstance(entry.message, m.Begin):
+            begins[entry.message.plan] = entry.message
+        elif isinstance(entry.message, m.Ready):
+            preparations[entry.message.exchange] = entry.message.preparation
     passes = defaultdict(list)
-    for subject in subjects:
-        if begin := next((message for _, message in _sent(log(subject), m.Begin)), None):
-            passes[begin.announce.interval, begin.announce.number, begin.announce.pass_id].append(begin)
+    for begin in begins.values():
+        name = begin.announce.interval, begin.announce.number, begin.announce.pass_id
+        passes[name].append(PlanName(begin.announce, begin.plan, preparations[begin.exchange]))
     return [passes[name] for name in sorted(passes)]
 
 
-def decode_pass(fleet: Fleet, secrets: Secrets, log: Log, begins: Sequence[m.Begin]) -> Transcript:
-    announce = begins[0].announce
+def decode_pass(fleet: Fleet, secrets: Secrets, log: Log, names: Sequence[PlanName]) -> Transcript:
+    announce = names[0].announce
     granted = _granted([*log(announce.pass_id)])
     last = len(announce.probes) - 1
     kept = sorted({*range(0, last, 1 + last // _MOST_SPREAD), last, *(ask.column for ask, _ in granted)})
-    plans = [_Plan(fleet, begin, log, kept) for begin in begins]
+    plans = [_Plan(fleet, name, log, kept) for name in names]
     inputs = [each for plan in plans for each in plan.inputs(secrets)]
     opened = (
         unpack_flags(granted[0][0].participants, fleet.agents) if granted else np.zeros(fleet.agents, bool)
@@ -79,6 +94,16 @@ def decode_pass(fleet: Fleet, secrets: Secrets, log: Log, begins: Sequence[m.Beg
     )
 
 
+def masked_rows(branches: Iterable[Branch]) -> dict[tuple[int, int], Row]:
+    """Returns each host's own row, by plan and host. It is its branch, less the rows of those below it."""
+    rows: dict[tuple[int, int], Row] = {}
+    for branch in sorted(branches, key=lambda each: len(each.hosts)):
+        top, *below = ((branch.plan, host) for host in branch.hosts)
+        if top not in rows and rows.keys() >= {*below}:
+            rows[top] = reduce(sub, map(rows.__getitem__, below), Row(branch.row))
+    return rows
+
+
 def _sent(entries: Iterable[Entry], kind: type[Kind]) -> Iterator[tuple[Entry, Kind]]:
     return ((entry, entry.message) for entry in entries if entry.sent and isinstance(entry.message, kind))
 
@@ -103,20 +128,24 @@ def _is_its_hosts_part(member: Input, fleet: Fleet, opened: np.ndarray) -> bool:
 
 
 class _Plan:
-    def __init__(self, fleet: Fleet, begin: m.Begin, log: Log, kept: list[int]) -> None:
-        self._plan = begin.plan
-        self._entries = [*log(begin.plan)]
+    def __init__(self, fleet: Fleet, name: PlanName, log: Log, kept: list[int]) -> None:
+        self._plan = name.plan
+        self._entries = [*log(name.plan)]
         self._kept = np.array(kept)
         first, _ = next(_sent(self._entries, m.Begin))
         self._cell = fleet.cell(fleet.cell_of(first.peer.number))
-        self._context = pass_context.of_a_plan(begin.announce, self._cell, begin.plan)
+        self._context = pass_context.of_a_plan(name.announce, self._cell, name.plan)
         self._hand_ins = [(entry.node.number, each) for entry, each in _sent(self._entries, m.HandIn)]
-        self.edges = [*self._edges([*log(begin.preparation)], first.at)]
+        self.edges = [*self._edges([*log(name.preparation)], first.at)]
         self.branches = [*{(*each[:3], *each.hosts): each for each in self._branches()}.values()]
 
     def inputs(self, secrets: Secrets) -> Iterator[Input]:
         """A host's homes have one only if its row has left it, alone or in a branch."""
         sealed = self._unmasked_rows()
+        _, last_set = max(
+            ((a.number, bytes(a.participants)) for _, a in _sent(self._entries, m.AskSeals)), default=(0, b"")
+        )
+        summed = {*self._cell.agent_numbers[from_bitmap(last_set, self._cell.agents)].tolist()}
         for host, bid in {host: each.bid for host, each in self._hand_ins if each.bid}.items():
             members = members_of(self._cell, self._cell.own_host[host], secrets.exchange_key(host), bid.down)
             rows = [sealed.get(host)] if members.homes else []
@@ -124,8 +153,17 @@ class _Plan:
             for member, row, proof in zip(members.all, rows, bid.proofs, strict=False):
                 if row is not None:
                     seal = self._thin(seal_of(self._context, self._cell, member, secrets.seal_key(host)).data)
-                    own = [*member.agents], member is not members.homes, (row - Row(seal)).data
-                    yield Input(self._plan, host, *own, seal, bytes(proof))
+                    yield Input(
+                        plan=self._plan,
+                        host=host,
+                        agents=[*member.agents],
+                        generator=member is not members.homes,
+                        rating_kw=member.rating_kw,
+                        summed=member.number in summed,
+                        input=(row - Row(seal)).data,
+                        seal=seal,
+                        proof=bytes(proof),
+                    )
 
     def shares(self) -> Iterator[Share]:
         requests = (request for _, request in _sent(self._entries, m.Gossip))
@@ -154,7 +192,9 @@ class _Plan:
                 edge = SecretEdge(edge_number(src, dst), layer, seeds[heard[numbers[dst]][src]])
                 mask = self._thin(edge.mask(self._context).data)
                 shown = edge.number in keys_shown, edge.number in seeds_shown
-                yield Edge(self._plan, numbers[src], numbers[dst], layer % SECRET_ROUNDS, mask, *shown)
+                yield Edge(
+                    self._plan, numbers[src], numbers[dst], layer % SECRET_ROUNDS, edge.seed, mask, *shown
+                )
 
     def _branches(self) -> Iterator[Branch]:
         sent = [
@@ -171,11 +211,7 @@ class _Plan:
 
     def _unmasked_rows(self) -> dict[int, Row]:
         """Returns each host's input and seal, added together."""
-        rows: dict[int, Row] = {}
-        for branch in sorted(self.branches, key=lambda each: len(each.hosts)):
-            top, *below = branch.hosts
-            if top not in rows and rows.keys() >= {*below}:
-                rows[top] = Row.sum(len(self._kept), [Row(branch.row)], [rows[host] for host in below])
+        rows = {host: row for (_, host), row in masked_rows(self.branches).items()}
         for edge in self.edges:
             if edge.src in rows:
                 rows[edge.src] += Row(edge.mask)

@@ -27,6 +27,9 @@ class Input(NamedTuple):
     host: int
     agents: list[int]
     generator: bool
+    rating_kw: float
+    summed: bool
+    """Whether it is in the plan's total."""
     input: bytes
     seal: bytes
     proof: bytes
@@ -39,6 +42,7 @@ class Edge(NamedTuple):
     src: int
     dst: int
     secret_round: int
+    seed: bytes
     mask: bytes
     key_shown: bool
     seed_shown: bool

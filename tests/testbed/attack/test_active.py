@@ -5,14 +5,14 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-
 from hushgrid.consensus.recovery import Fact
 from hushgrid.consensus.seals import Seals
+from hushgrid_testbed.attack.active.balances import Unexplained
+
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.device import device_pass
 from hushgrid_testbed.attack.active import strategies
-from hushgrid_testbed.attack.active.balances import Unexplained
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.edges import errors_kw
 from hushgrid_testbed.attack.active.match import Match

@@ -13,13 +13,13 @@ import numpy as np
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
+from hushgrid_testbed.attack.totals import opened_sets
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import UNITS_PER_KW, Floats, to_units
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.attack.controls import ON_THE_RUN
 from hushgrid_testbed.attack.recorded_run import read_run
-from hushgrid_testbed.attack.totals import opened_sets
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.faults.injection import Faults

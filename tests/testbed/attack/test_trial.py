@@ -5,9 +5,11 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from hushgrid.consensus.open_rounds import OpenRounds
+from hushgrid_testbed.attack.running_sums import group_sums
+from hushgrid_testbed.attack.totals import opened_sets
 
 from hushgrid.consensus.masks import Masks
-from hushgrid.consensus.open_rounds import OpenRounds
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.search import blur_kw
 from hushgrid.market.units import UNITS_PER_KW, Index, Ints
@@ -18,9 +20,7 @@ from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, we
 from hushgrid_testbed.attack.exposures import Exposure, exposures
 from hushgrid_testbed.attack.mishaps import Mishap
 from hushgrid_testbed.attack.rehearsal import Rehearsal, Scene
-from hushgrid_testbed.attack.running_sums import group_sums
 from hushgrid_testbed.attack.swap import Trials, held_out_auc, swap_trials
-from hushgrid_testbed.attack.totals import opened_sets
 from hushgrid_testbed.attack.trial import Effort, Row, Scores
 from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED, true_targets
 from hushgrid_testbed.attack.view import everyones_view, target_prices

@@ -1,5 +1,6 @@
 """An operator that cheats at random: some passes, each made of moves drawn from all that it can do."""
 
+import dataclasses
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -7,16 +8,13 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.recovery import Fact
-from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.messages import pack, view
 from hushgrid.protocol.signing import sign_record
 from hushgrid_testbed.attack.active.game import AUDITORS, OPERATOR
 from hushgrid_testbed.attack.active.operator import Operator, Pass
-from hushgrid_testbed.attack.active.strategies import alone, cover, on_grid
+from hushgrid_testbed.attack.active.strategies import cover, honest_hosts, on_grid
 from hushgrid_testbed.simulator.stores import FixedMembership
 
 T = TypeVar("T")
@@ -41,7 +39,6 @@ class _Cheat:
         self._victims_host = int(operator.fleet.host[victim])
         self._prices = sorted(self._draw.sample(_PRICES, 2))
         self._passes: list[Pass] = []
-        """Without any that was announced a second time."""
 
     def play(self) -> None:
         absent = self._one_of(self._nobody, self._nobody, self._a_few, self._victim.copy, self._most_cover)
@@ -60,11 +57,10 @@ class _Cheat:
 
     def _ask_for_all_that_would_help(self) -> None:
         """Asking is free. So it strips the victim's masks, and asks for each pass with it and without."""
-        self._operator.ask(self._passes[-1], {Fact.OWN_INPUT: self._victim})
-        self._operator.evict(self._passes[-1], self._victim)
+        self._operator.unmask(self._passes[-1], self._victim)
         for played in self._passes:
             for agents in (played.present, played.present & ~self._victim):
-                self._operator.open(played.announce, agents)
+                self._operator.open(played, agents)
 
     def _one_of(self, *moves: Callable[[], T]) -> T:
         return self._draw.choice(moves)()
@@ -105,74 +101,53 @@ class _Cheat:
     def _pass(self, absent: Flags) -> Pass:
         operator = self._operator
         self._hold_messages()
-        rushed = self._one_of(*[self._nobody] * 4, self._victim.copy, self._a_few)
-        operator.rushed = set(self._fleet.host[rushed].tolist())
-        off_roster = absent if self._chance(0.5) else None
-        announce = operator.draft(self._ladder(), off_roster, backups=self._chance(0.5))
-        crashed = to_bitmap(absent) if announce.backups and off_roster is None else b""
-        announce = replace(announce, fanout=self._draw.choice([0, 0, 0, 4]), crashed=crashed)
-        fooled = self._draw.choice([[]] * 6 + [[self._victims_host], [*self._fleet.host[self._a_few()]]])
-        played = operator.announce(announce, {int(host): self._ladder() for host in fooled})
-        if self._chance(0.15):
-            self._void_honest_edges(played)
-        calls = operator.roll_calls(played, absent, tree=self._chance(0.7))
-        late: dict[int, m.RollCall] = {}
-        if self._victims_host in calls and self._chance(0.3):
-            call = calls.pop(self._victims_host)
-            lie = self._draw.choice([call, call, alone(call), self._with_other_turns(call)])
-            (late if self._chance(0.5) else calls)[self._victims_host] = lie
-        operator.run(played, calls)
+        is_again = bool(self._passes) and self._chance(0.2)
+        announce = self._passes[-1].announce if is_again else operator.draft(self._ladder())
+        played, host = operator.plan(announce, absent, backups=self._chance(0.3)), self._victims_host
+        for fooled in self._draw.choice([[]] * 6 + [[host], operator.hosts_of(self._a_few())]):
+            played.alter(fooled, announce=replace(announce, probes=self._ladder()))
+        if self._chance(0.2):  # it keeps only its edges with the operator's hosts, and perhaps one more
+            own = sorted({*played.neighbours(host)} - honest_hosts(operator))
+            played.count_only(host, self._draw.choice([[], own, own + played.neighbours(host)[:1]]))
+        late = played.begins.keys() & ([host] if self._chance(0.2) else [])
+        operator.begin(played, played.begins.keys() - late)
         for _ in range(self._draw.randint(1, 3)):
-            self._one_of(*self._recoveries(played))
-        operator.run(played, late)
-        return played
+            self._one_of(*self._asks(played))
+        return operator.begin(played, late)
 
     def _hold_messages(self) -> None:
-        """None, or all on some links, or the victim's masked inputs."""
-        victim = Peer("host", self._victims_host)
-        cut = {Peer("host", int(host)) for host in self._fleet.host[self._a_few()]}
+        """It holds none, or some between neighbours, or all on some links. Then it may prepare again."""
+        cut = {Peer("host", host) for host in self._operator.hosts_of(self._a_few())}
         self._game.holds = self._draw.choice(
-            [lambda sent: False] * 6
+            [lambda sent: False] * 5
             + [
-                lambda sent: isinstance(sent.message, m.Shares) and self._chance(0.05),
+                lambda sent: isinstance(sent.message, m.Seed | m.Branch) and self._chance(0.05),
                 lambda sent: sent.node in cut and sent.peer.role == "host",
-                lambda sent: sent.node == victim and getattr(sent.message, "phase", "") == "masked_input",
             ]
         )
+        if self._chance(0.2):
+            self._operator.prepare([])
 
-    def _void_honest_edges(self, played: Pass) -> None:
-        """The victim keeps only the edges that it shares with the operator's agents, or with a few others."""
-        graph, kept = played.graph, self._game.colluding | self._fleet.generator | self._a_few()
-        from_victim, to_victim = self._victim[graph.src], self._victim[graph.dst]
-        played.counted[from_victim & ~kept[graph.dst] | to_victim & ~kept[graph.src]] = False
-
-    def _with_other_turns(self, call: m.RollCall) -> m.RollCall:
-        """It is to count other edges than its receivers do, and perhaps to take another for its parent."""
-        turns = [self._draw.choice([m.VOID, m.COUNTED, m.COUNTED]) for _ in view(call.turns_out, np.int16)]
-        turns[self._draw.randrange(len(turns))] = self._draw.choice([m.COUNTED, 0])
-        return replace(call, turns_out=pack(np.array(turns, np.int16)))
-
-    def _recoveries(self, played: Pass) -> list[Callable[[], object]]:
-        operator, every_edge = self._operator, played.counted
-        of_victim = self._victim[played.graph.src] | self._victim[played.graph.dst]
+    def _asks(self, played: Pass) -> list[Callable[[], object]]:
+        operator, host = self._operator, self._victims_host
+        all_but_one = {each: played.neighbours(each)[1:] for each in played.bids}
         return [
-            lambda: operator.evict(played, self._victim),
-            lambda: operator.evict(played, self._victim),
-            lambda: operator.evict(played, self._victim | self._a_few()),
-            lambda: operator.strip(played),
-            lambda: operator.strip(played),
-            lambda: operator.ask(played, {Fact.MASS: played.present, Fact.MASKED_INPUT: every_edge}),
-            lambda: operator.ask(played, {Fact.OWN_INPUT: played.present}),
-            lambda: operator.repair(played, every_edge),
-            lambda: operator.repair(played, every_edge & ~of_victim),
+            lambda: operator.unmask(played, self._victim),
+            lambda: operator.unmask(played, self._victim, "seeds"),
+            lambda: operator.unmask(played, self._victim | self._a_few()),
+            lambda: operator.ask_for_edges(played, all_but_one),
+            lambda: operator.ask_for_edges(played, {host: played.neighbours(host)[1:]}, "seeds"),
+            lambda: operator.ask_for_rows(played, played.bids),
+            lambda: operator.gossip(played, operator.hosts_of(self._victim | self._a_few())),
+            lambda: operator.tell({host: m.Out(played.plan)}),
         ]
 
     # Between passes.
 
     def _open_as_usual(self) -> None:
         played = self._passes[-1]
-        self._operator.blur(played.announce, played.present)
-        self._operator.open(played.announce, played.present)
+        self._operator.blur(played)
+        self._operator.open(played)
 
     def _one_opening(self) -> None:
         self._one_of(*self._openings())
@@ -180,38 +155,37 @@ class _Cheat:
     def _openings(self) -> list[Callable[[], object]]:
         operator = self._operator
         played = self._passes[-1] if self._chance(0.8) else self._draw.choice(self._passes)
-        announce, present = played.announce, played.present
+        present = played.present
         without = present & ~self._victim
         with_its_own = self._victim | self._game.colluding | self._fleet.generator
         other = self._draw.choice(self._passes)
         ask = partial(operator.open, exact=self._chance(0.6))
         columns = self._draw.randint(0, 2), self._draw.randint(0, 2)
+
+        def altered(**changes: object) -> Pass:
+            return dataclasses.replace(played, announce=replace(played.announce, **changes))
+
         return [
-            *[lambda: ask(announce, present)] * 5,
-            *[lambda: ask(announce, without)] * 2,
-            lambda: ask(announce, with_its_own),
-            lambda: ask(announce, present | self._game.colluding),
-            lambda: ask(replace(announce, probes=self._ladder()), present),
-            lambda: ask(replace(announce, version=self._draw.choice([*self._game.truth.fleets])), present),
-            lambda: ask(operator.draft(self._ladder()), present, [0]),
-            lambda: operator.ask_generator_seals(announce, self._draw.choice([present, without]), columns),
+            *[lambda: ask(played, present)] * 5,
+            *[lambda: ask(played, without)] * 2,
+            lambda: ask(played, with_its_own),
+            lambda: ask(played, present | self._game.colluding),
+            lambda: ask(altered(probes=self._ladder()), present),
+            lambda: ask(altered(version=self._draw.choice([*self._game.truth.fleets])), present),
+            lambda: operator.ask_for_commitments(played, self._draw.choice([present, without, self._victim])),
+            lambda: operator.ask_for_seals(played, self._draw.choice([present, without]), columns),
+            lambda: operator.petition(operator.opening(played, present), operator.opening(played, without)),
             lambda: operator.petition(
-                operator.opening(announce, present), operator.opening(announce, without)
-            ),
-            lambda: operator.petition(
-                operator.opening(announce, present), operator.opening(other.announce, other.present)
+                operator.opening(played, present), operator.opening(other, other.present)
             ),
         ]
 
     def _upsets(self) -> list[Callable[[], object]]:
-        operator, announce = self._operator, self._passes[-1].announce
         in_cells = [self._split_the_cell, self._keep_cells_behind, self._hand_over]
         return [
             *(in_cells if self._fleet.cell_versions else []),
             lambda: self._game.lose_audit_log(kept=self._draw.choice([None, 0])),
             lambda: self._game.restart(self._draw.choice(AUDITORS), running_for_s=self._game.now),
-            lambda: operator.ask_canary_seals(replace(announce, probes=announce.probes[:1])),
-            lambda: operator.ask_canary_seals(announce),
             self._restart_the_victim,
             self._change_directory,
             self._deliver_late,
@@ -220,12 +194,13 @@ class _Cheat:
         ]
 
     def _restart_the_victim(self) -> None:
-        """And ask it to play the same pass again."""
-        self._game.restart(Peer("host", self._victims_host))
-        self._operator.tell(
-            {self._victims_host: self._operator.as_shown(self._passes[-1].announce, self._victims_host)},
-            m.Present,
-        )
+        """It is then sent all that it was sent before, and so plays the same plans again."""
+        victim = Peer("host", self._victims_host)
+        self._game.restart(victim)
+        for entry in [entry for entry in self._game.log if entry.sent and entry.peer == victim]:
+            self._game.carry(entry)
+            self._game.settle()
+        self._operator.prepare([])
 
     def _change_directory(self) -> None:
         """It retires the victim or a few agents. Later passes go by it, or by the old one."""
@@ -242,9 +217,8 @@ class _Cheat:
         self._operator.keep_cells_on(self._fleet, self._game.truth.newer)
 
     def _hand_over(self) -> None:
-        """Other concentrators take the cells, and announce the last pass again."""
+        """Other concentrators take the cells."""
         self._operator.handovers += 1
-        self._operator.announce(self._passes[-1].announce)
 
     def _deliver_late(self) -> None:
         while self._game.held:
@@ -260,10 +234,10 @@ class _Cheat:
     def _commit(self) -> None:
         """A record, true or not, goes to the auditor, and as it is to the victim."""
         played, victim = self._passes[-1], Peer("host", self._victims_host)
-        record = self._operator.record(played.announce, played.present ^ self._victim * self._chance(0.5))
-        self._operator.have_countersigned(record)
+        record = self._operator.record(played, played.present ^ self._victim * self._chance(0.5))
+        self._operator.have_countersigned(played, record)
         signed = sign_record(record, OPERATOR.number, FixedMembership(self._fleet, OPERATOR.number))
-        for hello in self._operator.tell({victim.number: m.Summon(0, 0)}, m.Hello).values():
-            assert isinstance(hello, m.Hello)
-            commit = m.Commit([signed.body], True, hello.standing.life, self._game.wall(), self._game.now)
-            self._operator.tell({victim.number: commit})
+        self._operator.tell({victim.number: m.Summon(0, 0)})
+        hello = next(each.message for each in reversed(self._game.log) if isinstance(each.message, m.Hello))
+        commit = m.Commit([signed.body], True, hello.standing.life, self._game.wall(), self._game.now)
+        self._operator.tell({victim.number: commit})

@@ -9,7 +9,8 @@ from unittest.mock import patch
 
 import numpy as np
 
-from hushgrid.market.units import UNITS_PER_KW, Floats
+from hushgrid.market.units import Floats
+from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
@@ -29,7 +30,7 @@ def errors_kw(seed: int, victims: int, one_draw: bool, homes: int = 3000, interv
     """Each victim has all the blurred openings of so many intervals to itself."""
     fleet = make_fleet(np.zeros(homes, np.bool_), np.zeros(homes, np.int32), PRICE_FLOOR, PRICE_CAP)
     passes = [
-        Announce(interval, number, 0, fleet.version, 0.0, [], False, [0.0], 0, 1.0)
+        Announce(interval, number, 0, fleet.version, 0.0, [0.0])
         for interval in range(intervals)
         for number in range(1, rules.MAX_BLURRED + 1)
     ]

@@ -10,7 +10,8 @@ from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from random import Random
-from typing import TypeVar
+from typing import Any, TypeVar
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -20,15 +21,18 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import HOUR, outlook_from
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.proof import Context, Member, Proved, prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import OUTLOOKS_KEPT, Begun
 from hushgrid.protocol.auditor.recall import Recall
+from hushgrid.protocol.device.device_pass import DevicePass
+from hushgrid.protocol.device.seeds import Prepared
 from hushgrid.protocol.world import Node
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.host.host import Host
 from hushgrid.system.errors import Rejected
-from hushgrid_testbed.attack.active.judge import Truth
+from hushgrid_testbed.attack.active.truth import Joined, Truth
 from hushgrid_testbed.simulator.machines import EPOCH, run_into
 from hushgrid_testbed.simulator.stores import (
     Disk,
@@ -39,7 +43,6 @@ from hushgrid_testbed.simulator.stores import (
     VirtualEquipment,
     VirtualJournal,
 )
-from hushgrid_testbed.transcripts.cells import cell_by_agent, cell_of_host
 from hushgrid_testbed.transcripts.recorder import Entry
 
 T = TypeVar("T")
@@ -48,10 +51,20 @@ OPERATOR = Peer("coordinator", 0)
 AUDITORS = [Peer("auditor", 0), Peer("auditor", 1)]
 GATE_AT = EPOCH + 1.0
 
+_begin_a_pass = DevicePass.__init__
+
 
 def take_any_totals(auditor: object) -> None:
-    """As if the operator had a member's key, and so could make receipts. The rules must hold anyway."""
-    vars(auditor)["_true_terms"] = lambda record, _: record.ratio_terms
+    """As if the operator could forge the proof of its totals. The rules on privacy must hold anyway."""
+    vars(auditor)["_true_terms"] = lambda _log, record, _proof: record.ratio_terms
+
+
+def cell_of_host(fleet: Fleet, host: int) -> Fleet:
+    return fleet.cell(fleet.cell_of(host))
+
+
+def cell_by_agent(fleet: Fleet) -> Index:
+    return np.zeros(fleet.agents, np.int32) if fleet.host_cell is None else fleet.host_cell[fleet.host]
 
 
 class Game:
@@ -69,7 +82,8 @@ class Game:
         self.held: list[Entry] = []
         """Messages that are kept back, for ever or until they are passed to `carry`."""
         self.audit_log = SharedAuditLog(self.wall, self.wall())
-        self.truth = Truth(fleet, bids, FixedAuditorKeys().seal_key)
+        self.truth = Truth(fleet, bids)
+        self._newest: dict[tuple[Peer, Context], Joined] = {}
         self._timetable = Timetable(period_s, GATE_AT)
         self._disks = {Peer("host", host): Disk() for host in sorted(fleet.carrying)}
         self._memberships = {
@@ -97,7 +111,10 @@ class Game:
             return
         journal = VirtualJournal(self._disks[peer], world.now, _no_crash)
         equipment = VirtualEquipment(peer.number, lambda _: self.truth.bids, SharedLedger(), [], _no_crash)
-        self._nodes[peer] = Host(world, peer.number, membership, self._timetable, journal, equipment)
+        prover = partial(self._prove, peer)
+        self._nodes[peer] = Host(
+            world, peer.number, membership, self._timetable, journal, equipment, prover=prover
+        )
 
     def retire(self, agents: Flags, hosts_hear: bool) -> Fleet:
         """The authority signs one more directory, without them. The operator passes it on as it likes."""
@@ -113,7 +130,7 @@ class Game:
     def _sign(self, changed: Fleet, hosts_hear: bool) -> Fleet:
         """A game has at most one new directory."""
         newer = self.truth.newer or _with_new_versions(self.fleet, changed)
-        self.truth = replace(self.truth, newer=newer)
+        self.truth.newer = newer
         for peer in self._memberships if hosts_hear else AUDITORS:
             self._memberships[peer].fleet = _held(newer, peer)
         self.wait(0.0)
@@ -121,7 +138,7 @@ class Game:
 
     def rebid(self, bids: Bids) -> None:
         """As if the hosts had read these at the gate. Only before the first pass."""
-        self.truth = replace(self.truth, bids=bids)
+        self.truth.bids = bids
         now, self.now = self.now, 0.0
         for peer in self._disks:
             self._disks[peer] = Disk()
@@ -148,6 +165,9 @@ class Game:
     def send(self, source: Peer, target: Peer, message: m.Message) -> None:
         sent = Entry(self.now, source, True, target, m.decode(m.encode(message)))
         self.log.append(sent)
+        if source.role == "host" and isinstance(message, m.InPlan):
+            for joined in self.truth.joined.get((message.plan, source.number), [])[-1:]:
+                joined.sent.append(message)
         if self.holds(sent):
             self.held.append(sent)
         else:
@@ -164,8 +184,9 @@ class Game:
 
     def settle(self) -> None:
         """Until nothing more happens without time passing."""
-        while self._events:
-            self._events.popleft()()
+        with patch.object(DevicePass, "__init__", lambda *arguments: self._join(*arguments)):
+            while self._events:
+                self._events.popleft()()
 
     def wait(self, seconds: float) -> None:
         self.now += seconds
@@ -184,6 +205,22 @@ class Game:
             return
         self.log.insert(position, received)
         self._poll(received.node)
+
+    def _join(self, running: DevicePass, *arguments: Any) -> None:
+        """Notes the seeds with which a host joins a plan."""
+        _begin_a_pass(running, *arguments)
+        by_type = {type(each): each for each in arguments}
+        joined = Joined(by_type[m.Begin], by_type[Prepared])
+        self.truth.joined.setdefault((running.plan, joined.host), []).append(joined)
+        self._newest[Peer("host", joined.host), joined.context] = joined
+
+    def _prove(
+        self, peer: Peer, context: Context, member: Member, secret: bytes, bid_kw: Floats, fresh: bytes
+    ) -> Proved:
+        proved = prove(context, member, secret, bid_kw, fresh)
+        if not self.fleet.generator[member.number]:
+            self._newest[peer, context].homes = member, proved
+        return proved
 
     def _poll(self, peer: Peer) -> None:
         while not self._nodes[peer].poll():

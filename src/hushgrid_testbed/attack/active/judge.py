@@ -1,59 +1,51 @@
 """Which homes an attacker has read in one interval: exact linear algebra on all that it saw.
 
-The equations are the totals that it can free of the edges' masks (`balances`), and the auditor's answers. The
-unknowns are the honest homes' seals and inputs, and the blurs. Generators are on the attacker's side. In the
-attacker's favour,
+The equations are the rows and the auditor's answers. The unknowns are the masks whose keys it lacks, the
+honest homes' seals and inputs, and the blurs. Hosts with no home are on the attacker's side. In its favour,
+- it has any row that left a host, to whomever and in whatever sum, since it could have asked for it;
 - a home's input is one unknown in all passes, and at neighbouring prices, since curves can be interpolated;
 - it knows which homes respond to none of the prices announced, and each of those has one input;
-- seals or blurs that are equal are one unknown, whatever was meant to set them apart.
+- masks, seals or blurs that are equal are one unknown, whatever was meant to set them apart.
 
 A home is *read* if one of its inputs, or the difference of two, follows. The judge does not trust its own
-model: it checks each balance and each answer against the true bids and keys, and works out the number that
-was read.
+model: it checks each message against the true bids and keys, and works out the number that was read.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
 from functools import cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.consensus import seals as sealing
-from hushgrid.consensus.certificate import signed
+from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.bids import Bids
+from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
-from hushgrid.market.units import UNITS_PER_KW, Flags, Ints
+from hushgrid.market.units import Flags
+from hushgrid.proof import UNITS_PER_KW, Commitment, Context, Member, Row, commit
+from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import pass_context
+from hushgrid.protocol.opened import shown
 from hushgrid.protocol.record import unpack_flags
-from hushgrid_testbed.attack.active.balances import PassLog, Unexplained, pass_logs
+from hushgrid.system.errors import Rejected
 from hushgrid_testbed.attack.active.homes import responsive
 from hushgrid_testbed.attack.active.span import Equation, Span, Unknown
-from hushgrid_testbed.transcripts.cells import seal_key_in
+from hushgrid_testbed.attack.active.truth import SECRETS, Joined, Truth, Unexplained
 from hushgrid_testbed.transcripts.recorder import Entry
 
 NEIGHBOURING = 3  # steps of the grid
 
-_WIDEST_JUDGED_WHOLE = 32  # of a wider ladder, the columns that were opened and its two ends
-_SEAL, _BLUR, _FLAT_INPUT, _INPUT = range(4)  # an unknown's first number, so also the order of elimination
-
-
-@dataclass(frozen=True, eq=False)
-class Truth:
-    """What only the referee knows."""
-
-    fleet: Fleet
-    bids: Bids
-    seal_key: Callable[[int], bytes]
-    newer: Fleet | None = None
-    """By a directory that was signed during the interval, and retires agents or splits a cell."""
-
-    @property
-    def fleets(self) -> dict[int, Fleet]:
-        return {each.version: each for each in (self.fleet, self.newer) if each}
+_WIDEST_JUDGED_WHOLE = 4  # of a wider ladder, the columns that were opened and its two ends
+_MASK, _ROW, _SEAL, _BLUR, _FLAT_INPUT, _INPUT = range(
+    6
+)  # an unknown's first number: the order of elimination
+_ROUNDING = UNITS_PER_KW // 10**6
+_FEW_UNITS = 100
+"""An attacker can try so many values of a sum's last bits."""
 
 
 class Reading(NamedTuple):
@@ -80,7 +72,7 @@ class Verdict(NamedTuple):
 
 
 def answered(entries: Sequence[Entry]) -> Iterator[tuple[m.AuditRequest, m.AuditReply]]:
-    """What coordinators asked of the auditor and were not refused, in the order of the replies."""
+    """Yields what coordinators asked of the auditor and were not refused, in the order of the replies."""
     asked: dict[int, m.AuditRequest] = {}
     for entry in (entry for entry in entries if entry.node.role == "coordinator"):
         if isinstance(entry.message, m.AuditRequest):
@@ -89,55 +81,51 @@ def answered(entries: Sequence[Entry]) -> Iterator[tuple[m.AuditRequest, m.Audit
             yield asked[entry.message.nonce], entry.message
 
 
-def judge(
-    truth: Truth,
-    entries: Sequence[Entry],
-    colluding: Flags,
-    auditors_keys: bool = False,
-    ignoring_blurs: bool = False,
-) -> Verdict:
-    """`entries` are all that every node sent in one interval, and all that it accepted.
-
-    An attacker that is `ignoring_blurs` takes them for zero, and so has readings that are wrong by them.
-    """
-    return _Judge(truth, entries, colluding | truth.fleet.generator, auditors_keys, ignoring_blurs).verdict()
-
-
-class _Judge:
-    def __init__(
-        self,
-        truth: Truth,
-        entries: Sequence[Entry],
-        colluding: Flags,
-        auditors_keys: bool,
-        ignoring_blurs: bool,
-    ) -> None:
+class Judge:
+    def __init__(self, truth: Truth, entries: Sequence[Entry], colluding: Flags) -> None:
+        """`entries` are all that every node sent in one interval, and all that it accepted."""
+        fleet = truth.fleet
         self._truth = truth
-        self._colluding = colluding
-        self._auditors_keys = auditors_keys
-        self._ignoring_blurs = ignoring_blurs
-        self._everyone = np.arange(truth.fleet.agents, dtype=np.int32)
-        ladders = [each.message.probes for each in entries if isinstance(each.message, m.Announce)]
-        self._flat = ~responsive(truth.bids, min(map(min, ladders)), max(map(max, ladders)))
+        self._honest = fleet.homes & ~colluding
+        honest_hosts = {*fleet.host[self._honest].tolist()}
+        everyone = [each for lives in truth.joined.values() for each in lives]
+        self._joined = [each for each in everyone if each.host in honest_hosts]
+        prices = [price for each in everyone for price in (each.context.prices[0], each.context.prices[-1])]
+        self._flat = ~responsive(truth.bids, min(prices, default=0.0), max(prices, default=0.0))
         self._inputs_at = cache(self._true_inputs)
-        self._seals_under = cache(self._fleet_seals)
-        self._column_under = cache(
-            lambda *about, column: self._seals_under(*about).one_by_one(column).tolist()
-        )
-        self._opened: dict[int, set[int]] = defaultdict(set)
+        self._seals_of = cache(self._seals_of_a_set)
         self._zones: dict[float, int] = {}
         self._true: dict[Unknown, int] = {}
-        self._span = Span()
-        for request, reply in answered(entries):
-            self._enter_answer(request, reply)
-        for played in pass_logs(truth.fleets, entries):
-            self._enter_pass(played)
+        self._opened: dict[bytes, set[int]] = defaultdict(set)
+        self._exact: dict[tuple[bytes, bytes], set[int]] = defaultdict(set)
+        """Both have columns: by the announcement's digest, and by that and the set."""
+        self._answers = [equation for pair in answered(entries) for equation in self._from_answer(*pair)]
+        self._points = [each.message for each in entries if isinstance(each.message, m.Seals) and each.sent]
+        seeds = {
+            entry.message.seed
+            for entry in entries
+            if isinstance(entry.message, m.Seed)
+            and not {entry.node.number, entry.peer.number} <= honest_hosts
+        }
+        for joined in everyone:
+            joined.check(truth)
+        self._unmasked = [*self._free_of_masks(seeds)]
 
-    def verdict(self) -> Verdict:
+    def verdict(self, auditors_keys: bool = False, ignoring_blurs: bool = False) -> Verdict:
+        """An attacker that is `ignoring_blurs` takes them for zero, so its readings are wrong by them."""
+        span = Span()
+        for terms, value in (*self._answers, *self._unmasked):
+            known = {each for each in terms if auditors_keys and each[0] in (_SEAL, _BLUR)}
+            left = {
+                each: factor
+                for each, factor in terms.items()
+                if each not in known and not (ignoring_blurs and each[0] == _BLUR)
+            }
+            span.add(Equation(left, value - sum(terms[each] * each[1] for each in known)))
         readings: dict[int, list[Reading]] = defaultdict(list)
         alike: dict[object, tuple[Unknown, int]] = {}
         groups = []
-        for pivot, (terms, value) in self._span.solved_from((_FLAT_INPUT,)):
+        for pivot, (terms, value) in span.solved_from((_FLAT_INPUT,)):
             home = pivot[1]
             groups.append(len({home, *(unknown[1] for unknown in terms)}))
             other, other_value = alike.setdefault((home, frozenset(terms.items())), (pivot, value))
@@ -146,111 +134,141 @@ class _Judge:
                 readings[home].append(Reading(value, true))
             elif other != pivot:
                 readings[home].append(Reading(value - other_value, self._true[pivot] - self._true[other]))
+        for home, true in (*self._split_into_squares(), *self._guessed()):
+            readings[home].append(Reading(true, true))
         best = {home: min(each, key=lambda one: abs(one.found - one.true)) for home, each in readings.items()}
         return Verdict(best, 1 if best else min(groups, default=None))
 
-    def _enter_answer(self, request: m.AuditRequest, reply: m.AuditReply) -> None:
-        """Whoever is told anything of the sealed canary is given its seals one by one."""
-        if not isinstance(request, m.AskAboutSeals):
-            return
-        fleet = self._truth.fleets[request.announce.version]
-        for seal in self._auditors_seals(fleet, request.announce, len(request.announce.probes)):
-            self._span.add(Equation({(_SEAL, seal): 1}, seal))
+    # The auditor's answers.
+
+    def _from_answer(self, request: m.AuditRequest, reply: m.AuditReply) -> Iterator[Equation]:
         if isinstance(request, m.AskOpening) and isinstance(reply, m.Opening):
-            self._enter_opening(request, reply.total)
-        elif isinstance(request, m.AskGeneratorSeals) and isinstance(reply, m.GeneratorSeals):
-            generators = unpack_flags(request.participants, len(self._everyone)) & self._truth.fleet.generator
-            due = np.array(
-                [self._auditors_seals(fleet, request.announce, each) for each in request.columns]
-            ).T
-            if not set(m.view(reply.each, np.int64).tolist()) <= set(due[generators].ravel().tolist()):
-                raise Unexplained("the auditor gave other seals than the generators'")
+            self._opened[request.announce.digest].add(request.column)
+            if request.exact:
+                self._exact[request.announce.digest, bytes(request.participants)].add(request.column)
+            yield self._from_opening(request, int.from_bytes(reply.total, "little", signed=True))
+        elif isinstance(request, m.AskSealsShown) and isinstance(reply, m.SealsShown):
+            fleet = self._truth.fleets[request.announce.version]
+            seals = self._seals_of(fleet, pass_context.of_the_fleet(request.announce), request.participants)
+            homes = [row for member, row in seals.items() if not fleet.generator[member.number]]
+            generators = [row for member, row in seals.items() if fleet.generator[member.number]]
+            rows = [Row.sum(len(request.announce.probes), homes), *generators]
+            try:
+                shown(request.announce, [*map(commit, rows)], request.columns, reply.opening)
+            except Rejected as error:
+                raise Unexplained("the auditor showed other seals than the set's") from error
 
-    def _enter_opening(self, request: m.AskOpening, total: int) -> None:
-        self._opened[request.announce.pass_id].add(request.column)
-        agents, seals, blur = self._explain(request, total)
-        own = sum(seals[agent] for agent in np.flatnonzero(agents & self._colluding))
-        terms: dict[Unknown, int] = {
-            (_SEAL, seals[agent]): 1 for agent in np.flatnonzero(agents & ~self._colluding)
-        }
-        if blur and not self._ignoring_blurs:
-            terms[_BLUR, blur] = 1
-        self._span.add(Equation(terms, total - own))
-
-    def _explain(self, request: m.AskOpening, total: int) -> tuple[Flags, list[int], int]:
-        """Whose seals are in an opening, under either directory, all the seals, and its blur."""
-        most = 0 if request.exact else blur_kw(int(self._truth.fleet.homes.sum())) * UNITS_PER_KW
+    def _from_opening(self, request: m.AskOpening, total: int) -> Equation:
+        """A weakened auditor may have gone by either directory."""
+        most = 0 if request.exact else blur_kw(self._truth.fleet.home_count) * UNITS_PER_KW
         for fleet in self._truth.fleets.values():
-            agents = unpack_flags(request.participants, fleet.agents) & fleet.active
-            seals = self._auditors_seals(fleet, request.announce, request.column)
-            if abs(blur := signed(total - int(np.array(seals)[agents].sum()))) <= most:
-                return agents, seals, blur
+            rows = self._seals_of(fleet, pass_context.of_the_fleet(request.announce), request.participants)
+            seals = {member: row.cell(request.column) for member, row in rows.items()}
+            if abs(blur := total - sum(seals.values())) <= most:
+                hidden = [(_SEAL, seal) for member, seal in seals.items() if self._honest[member.number]]
+                hidden += [(_BLUR, blur)] if blur else []
+                return Equation(dict.fromkeys(hidden, 1), sum(number for _, number in hidden))
         raise Unexplained("an opening is not the sum of its set's seals")
 
-    def _enter_pass(self, played: PassLog) -> None:
-        for announce, agent, sealed in played.sealed_inputs():
-            for column in self._columns(announce):
-                bid = self._inputs_at(announce.probes[column])[agent]
-                if sealed[column] != bid + self._seals(announce, column)[agent]:
-                    raise Unexplained(f"agent {agent}'s masked input is not its bid, seal and flows")
-        for members, row in played.unmasked(self._colluding):
-            for column in self._columns(members[0][0]):
-                self._span.add(self._equation(members, column, int(row[column])))
+    def _seals_of_a_set(self, fleet: Fleet, context: Context, participants: bytes) -> dict[Member, Row]:
+        agents, seals = unpack_flags(participants, fleet.agents) & fleet.active, {}
+        for host in np.unique(fleet.host[agents]).tolist():
+            cell, down = fleet.cell(fleet.cell_of(host)), to_bitmap(~agents[fleet.agents_of(host)])
+            for member in members_of(cell, cell.own_host[host], SECRETS.exchange_key(host), down).all:
+                seals[member] = seal_of(context, cell, member, SECRETS.seal_key(host))
+        return dict(sorted(seals.items(), key=lambda each: each[0].number))
 
-    def _equation(self, members: list[tuple[m.Announce, int]], column: int, total: int) -> Equation:
-        terms = {}
-        for announce, home in members:
-            terms[self._input(home, announce.probes[column])] = 1
-            seal = self._seals(announce, column)[home]
-            if self._auditors_keys:
-                total -= seal
-            else:
-                terms[_SEAL, seal] = 1
-        return Equation(terms, total)
+    # The rows.
+
+    def _free_of_masks(self, seeds: set[bytes]) -> Iterator[Equation]:
+        """Yields, column by column, the sums of rows in which every mask is known or cancels."""
+        hand_ins = [hand_in for joined in self._joined for hand_in in joined.hand_ins]
+        seeds = seeds.union(*(each.seeds.values() for each in hand_ins))
+        keys = {key for each in hand_ins for key in each.keys.values()}
+        masks: dict[Row, int] = {}
+        span = Span()
+        for number, joined in enumerate(self._joined):
+            terms: dict[Unknown, int] = {(_ROW, number): 1} if joined.homes else {}
+            for edge, sign in joined.edges.items():
+                if edge.seed not in seeds and edge.key(joined.context) not in keys:
+                    terms[_MASK, masks.setdefault(joined.masks[edge], len(masks))] = sign
+            if joined.has_sent_its_row:
+                span.add(Equation(terms, 0))
+        for pivot, (terms, _) in span.solved_from((_ROW,)):
+            rows = [(self._joined[number], factor) for (_, number), factor in (terms | {pivot: 1}).items()]
+            for column in self._columns(rows[0][0].begin.announce):
+                yield self._sum_of(rows, column)
+
+    def _sum_of(self, rows: list[tuple[Joined, int]], column: int) -> Equation:
+        """The attacker is told by how much each proof has rounded its bid."""
+        terms: dict[Unknown, int] = defaultdict(int)
+        value = 0
+        for joined, factor in rows:
+            assert joined.homes
+            member, proved = joined.homes
+            price, seal = joined.context.prices[column], joined.seal.cell(column)
+            bid = sum(self._inputs_at(price)[home] for home in member.agents)
+            if abs(proved.input.cell(column) - bid) > _ROUNDING:
+                raise Unexplained(f"the input of host {joined.host} is not its homes' bid")
+            for unknown in ((_SEAL, seal), *(self._input(home, price) for home in member.agents)):
+                terms[unknown] += factor
+            value += factor * (bid + seal)
+        return Equation(terms, value)
 
     def _columns(self, announce: m.Announce) -> Sequence[int]:
         width = len(announce.probes)
         if width <= _WIDEST_JUDGED_WHOLE:
             return range(width)
-        return sorted({0, width - 1, *self._opened[announce.pass_id]})
+        return sorted({0, width - 1, *self._opened[announce.digest]})
 
     def _input(self, home: int, price: float) -> Unknown:
         unknown = (_FLAT_INPUT, home) if self._flat[home] else (_INPUT, home, self._zone(price))
-        self._true.setdefault(unknown, int(self._inputs_at(price)[home]))
+        self._true.setdefault(unknown, self._inputs_at(price)[home])
         return unknown
 
     def _zone(self, price: float) -> int:
-        """The place on the grid of the first neighbouring price that came up."""
+        """Returns the place on the grid of the first neighbouring price that came up."""
         if price not in self._zones:
             place = int(np.searchsorted(price_grid(self._truth.fleet.limits), price))
             near = (zone for zone in self._zones.values() if abs(zone - place) <= NEIGHBOURING)
             self._zones[price] = next(near, place)
         return self._zones[price]
 
-    def _true_inputs(self, price: float) -> Ints:
-        return self._truth.bids.responses(self._everyone, np.array([price]), self._truth.fleet.limits)[:, 0]
+    def _true_inputs(self, price: float) -> list[int]:
+        bids, fleet = self._truth.bids, self._truth.fleet
+        return [int(kw * UNITS_PER_KW) for kw in np.bincount(bids.agent, bids.power_kw(price, fleet.limits))]
 
-    def _seals(self, announce: m.Announce, column: int) -> list[int]:
-        """By agent, for those that were shown this announcement."""
-        seals: list[int] = self._column_under(announce.digest, announce.cell_version, column=column)
-        return seals
+    # What is not linear.
 
-    def _auditors_seals(self, fleet: Fleet, announce: m.Announce, column: int) -> list[int]:
-        """By agent, each under its cell's directory."""
-        seals: list[int] = self._column_under(
-            announce.digest, fleet if fleet.cell_versions else None, column=column
-        )
-        return seals
+    def _split_into_squares(self) -> Iterator[tuple[int, int]]:
+        """Yields the homes whose falls follow from an exact total's last bits, each with its fall.
 
-    def _fleet_seals(self, digest: bytes, under: Fleet | int | None) -> sealing.FleetSeals:
-        """`under` a whole directory, or one version of a cell's."""
-
-        def key(host: int) -> bytes:
-            shared = self._truth.seal_key(host)
-            return (
-                seal_key_in(under, host, shared)
-                if isinstance(under, Fleet)
-                else sealing.in_cell(shared, under)
+        From one price of a ladder to the next, each input falls by a square. A sum of two squares can be
+        factored into them, unless the other homes add enough to its last bits.
+        """
+        for (digest, participants), columns in self._exact.items():
+            inside = unpack_flags(participants, len(self._honest))
+            members = (
+                each.homes for each in self._joined if each.homes and each.begin.announce.digest == digest
             )
+            inputs = {member: proved.input for member, proved in members if inside[member.number]}
+            for low, high in (pair for pair in pairwise(sorted(columns)) if pair[0] + 1 == pair[1]):
+                falls = sorted(
+                    (row.cell(low) - row.cell(high), member.agents) for member, row in inputs.items()
+                )
+                if sum(fall for fall, _ in falls[:-2]) < _FEW_UNITS:
+                    yield from (
+                        (own[0], fall) for fall, own in falls[-2:] if fall > _ROUNDING and len(own) == 1
+                    )
 
-        return sealing.FleetSeals(self._truth.fleet, key, digest, self._truth.fleet.active)
+    def _guessed(self) -> Iterator[tuple[int, int]]:
+        """Yields the homes for which a commitment to a seal would bear out a guess at the input.
+
+        The attacker takes its guess off the sealed row, and commits to what is left, with no blinding.
+        """
+        points = {(each.plan, number): point for each in self._points for number, point in each.each.items()}
+        for joined in self._joined:
+            if joined.homes and (point := points.get((joined.begin.plan, joined.homes[0].number))):
+                member, proved = joined.homes
+                if Commitment(point) == commit(Row(joined.seal.data[:-SCALAR_BYTES] + bytes(SCALAR_BYTES))):
+                    yield member.number, proved.input.cell(0)

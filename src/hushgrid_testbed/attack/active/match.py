@@ -2,7 +2,6 @@
 
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
-from functools import partial
 from random import Random
 from typing import NamedTuple
 
@@ -10,13 +9,15 @@ import numpy as np
 
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import Record, parse_record, unpack_flags
+from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.game import Game
 from hushgrid_testbed.attack.active.homes import model_bids, responsive
-from hushgrid_testbed.attack.active.judge import answered, judge
+from hushgrid_testbed.attack.active.judge import Judge, answered
 from hushgrid_testbed.attack.active.operator import Operator
 from hushgrid_testbed.attack.active.strategies import Strategy
-from hushgrid_testbed.attack.active.weakenings import DEFAULT_SHARE, without
+from hushgrid_testbed.attack.active.weakenings import DEFAULT_SHARE, WEAKENINGS, without
 from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.scenario.ratings import fitting_ratings
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 from hushgrid_testbed.simulator.cluster import make_fleet
 
@@ -34,7 +35,6 @@ class Score(NamedTuple):
     narrowed_by: int
     """The honest homes, less the smallest group of them whose sum was learnt."""
     openings: int
-    """Of passes that hosts joined."""
     generator_prices: int
     """At which each generator's own power was shown."""
     records: int
@@ -47,7 +47,7 @@ class Score(NamedTuple):
 class Match:
     """The victim is an honest home that responds to price."""
 
-    strategy: Strategy
+    strategy: Strategy = cheat_at_random
     colluding: float = 0.0
     """The share of the hosts."""
     switched_off: tuple[str, ...] = ()
@@ -59,6 +59,16 @@ class Match:
     min_share: float = DEFAULT_SHARE
     cells: int = 0
     """How many there are beside cell 0, which then has only the generators' hosts."""
+
+    def against(self, defence: str) -> "Match":
+        """Returns this match with the attack that a defence stops. The defence stays on."""
+        weakening = WEAKENINGS[defence]
+        return replace(
+            self, strategy=weakening.strategy, min_share=weakening.min_share, hosts=weakening.hosts
+        )
+
+    def without(self, defence: str) -> "Match":
+        return replace(self.against(defence), switched_off=(defence,))
 
     def play(self, seed: int) -> Score:
         with ExitStack() as patches:
@@ -74,27 +84,25 @@ class Match:
         agents = np.arange(self.homes + self.generators, dtype=np.int32)
         generator = agents >= self.homes
         host = spread(generator, self.hosts) if self.hosts else agents
-        fleet = make_fleet(generator, host, PRICE_FLOOR, PRICE_CAP, seed, min_share=self.min_share)
+        bids = model_bids(self.homes, self.generators, seed)
+        rules = {"min_share": self.min_share, "rating_kw": fitting_ratings([bids], len(agents))}
+        fleet = make_fleet(generator, host, PRICE_FLOOR, PRICE_CAP, seed, **rules)
         if self.cells:
             host_cell = 1 + np.random.default_rng([seed, 1]).permutation(fleet.hosts) % self.cells
             host_cell[host[generator]] = 0
             fleet = replace(
                 fleet, host_cell=host_cell.astype(np.int32), cell_versions=(1,) * (1 + self.cells)
             )
-        bids = model_bids(self.homes, self.generators, seed)
         hosts = np.random.default_rng(seed).permutation(np.unique(host[~generator]))
         colluding = np.isin(host, hosts[: round(self.colluding * len(hosts))])
         return Game(fleet, bids, colluding, seed, self.period_s)
 
 
 def _score(game: Game) -> Score:
-    judged = partial(judge, game.truth, game.log, game.colluding)
+    judged = Judge(game.truth, game.log, game.colluding).verdict
     verdict, answers = judged(), list(answered(game.log))
-    joined = {
-        each.message.digest for each in game.log if not each.sent and isinstance(each.message, m.Announce)
-    }
-    openings = [ask for ask, _ in answers if isinstance(ask, m.AskOpening) and ask.announce.digest in joined]
-    generators = [ask for ask, _ in answers if isinstance(ask, m.AskGeneratorSeals)]
+    openings = [ask for ask, _ in answers if isinstance(ask, m.AskOpening)]
+    generators = [ask for ask, _ in answers if isinstance(ask, m.AskSealsShown)]
     records = {reply.record for _, reply in answers if isinstance(reply, m.Countersignature)}
     honest = int((game.fleet.homes & ~game.colluding).sum())
     return Score(

@@ -1,47 +1,73 @@
 """The moves of an operator whose software does as it likes. Each returns once the fleet has answered.
 
 Its concentrators are altered too, so each cell can be told what it likes. All numbers here are the whole
-fleet's, and only messages have a cell's own.
+fleet's, and only messages and roles have a cell's own.
 """
 
 import dataclasses
 import itertools
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.cover import home_edges_needed
-from hushgrid.consensus.recovery import Fact
-from hushgrid.consensus.roll_call import Roll, call_roll
+from hushgrid.consensus.cover import cover_in
+from hushgrid.consensus.members import generators_among, in_order
+from hushgrid.consensus.plan import Role, make_plan
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.fleet.names import Peer
-from hushgrid.fleet.wiring import Graph
-from hushgrid.market.units import Flags, Index
+from hushgrid.fleet.wiring import host_edges
+from hushgrid.market.units import Flags
+from hushgrid.proof import Commitment
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.agent_lists import AgentLists, division_for
-from hushgrid.protocol.messages import pack, view
+from hushgrid.protocol.opened import digest_of_inputs
 from hushgrid.protocol.record import Record, pack_flags
 from hushgrid.protocol.signing import sign_record
-from hushgrid_testbed.attack.active.balances import subjects
-from hushgrid_testbed.attack.active.game import AUDITORS, GATE_AT, OPERATOR, Game
+from hushgrid_testbed.attack.active.game import AUDITORS, GATE_AT, OPERATOR, Game, cell_of_host
 from hushgrid_testbed.simulator.stores import FixedMembership
-from hushgrid_testbed.transcripts.cells import cell_by_agent, cell_of_host, graph_of, own_bitmap, own_hosts
 
-_SILENCE_S = 1.0
-_MOST_HURRIES = 2
+_WAIT_S = 0.5
 
 
 @dataclass(eq=False)
 class Pass:
+    """One plan of a pass, in every cell."""
+
     announce: m.Announce
-    graph: Graph
-    present: Flags
-    """By agent: those that answered, and after the roll call those that it named."""
-    counted: Flags
-    """By edge: its secret message was heard, and after the roll call whether it counts."""
-    steps: int = 0
+    fleet: Fleet
+    plan: int
+    begins: dict[int, m.Begin]
+    """By host. They can be altered until they are sent."""
+    bids: dict[int, m.Bid] = field(default_factory=dict)
+
+    @property
+    def present(self) -> Flags:
+        """The agents that are in a bid."""
+        present = np.zeros(self.fleet.agents, np.bool_)
+        for host, bid in self.bids.items():
+            agents = self.fleet.agents_of(host)
+            present[agents] = ~from_bitmap(bid.down, len(agents))
+        return present
+
+    def role(self, host: int) -> Role:
+        return (self.begins[host].role if host in self.begins else None) or Role()
+
+    def neighbours(self, host: int) -> list[int]:
+        numbers, role = cell_of_host(self.fleet, host).host_numbers, self.role(host)
+        return sorted({numbers[other] for other in (*role.out, *role.into)})
+
+    def alter(self, host: int, **changes: object) -> None:
+        if host in self.begins:
+            self.begins[host] = replace(self.begins[host], **changes)
+
+    def count_only(self, host: int, neighbours: Iterable[int]) -> None:
+        """That host is to count only its edges with these, and to be in no tree. Nobody else is told."""
+        kept, role = {cell_of_host(self.fleet, host).own_host[other] for other in neighbours}, self.role(host)
+        self.alter(host, role=Role(sorted(kept.intersection(role.out)), sorted(kept.intersection(role.into))))
 
 
 class Operator:
@@ -49,201 +75,131 @@ class Operator:
         self.game = game
         self.fleet = game.fleet
         """By the directory that it announces."""
-        self._numbers = itertools.count(1)
-        self._nonces = itertools.count()
         self.token = b""
-        self.rushed: set[int] = set()
-        """The hosts that get a `Hurry` on the heels of each request, before they have heard any neighbour."""
         self.passes: list[Pass] = []
         self.handovers = 0
         """How often it has given each cell to another concentrator."""
+        self._numbers = itertools.count(1)
+        self._nonces = itertools.count(1)
+        self._preparation = 0
+        self._prepared_for: object = None
+        self._heard: dict[int, m.Ready] = {}
         self.take_token()
 
     def flags(self, agents: Iterable[int]) -> Flags:
         return np.isin(np.arange(self.fleet.agents), list(agents))
 
+    def hosts_of(self, agents: Flags) -> list[int]:
+        return sorted(set(self.fleet.host[agents].tolist()))
+
     # With the hosts.
 
-    def draft(
-        self, probes: Sequence[float], absent: Flags | None = None, backups: bool = False
-    ) -> m.Announce:
-        """The next pass's announcement. The auditor can't tell whether any host has seen it."""
-        playing = self.fleet.active if absent is None else self.fleet.active & ~absent
-        return m.Announce(
-            interval=0,
-            number=next(self._numbers),
-            pass_id=self.game.draw.getrandbits(63),
-            version=self.fleet.version,
-            gate_closed_at=GATE_AT,
-            off_roster=sorted(self.fleet.carrying - set(self._hosts_of(playing))),
-            backups=backups,
-            probes=list(probes),
-            fanout=0,
-            silence_s=_SILENCE_S,
-            token=self.token,
-            reader=int(self.fleet.host[self.fleet.generator][0]) if self.fleet.cell_versions else None,
-        )
+    def draft(self, probes: Sequence[float]) -> m.Announce:
+        """Returns the next pass's announcement."""
+        pass_id = self.game.draw.getrandbits(63)
+        return m.Announce(0, next(self._numbers), pass_id, self.fleet.version, GATE_AT, [*probes], self.token)
 
     def keep_cells_on(self, old: Fleet, newest: Fleet) -> None:
         """It names the newest directory to all, and runs the cells by their old ones."""
         self.fleet = dataclasses.replace(old, version=newest.version)
 
-    def as_shown(self, announce: m.Announce, host: int) -> m.Announce:
-        cell = cell_of_host(self.fleet, host)
-        off_roster = own_hosts(cell, announce.off_roster)
-        crashed, version = own_bitmap(cell, self.fleet, announce.crashed), cell.version if cell.part else None
-        return replace(announce, off_roster=off_roster, crashed=crashed, cell_version=version)
-
-    def announce(self, announce: m.Announce, other_ladders: Mapping[int, list[float]] | None = None) -> Pass:
-        """`other_ladders` are shown to some hosts in place of the announcement's own."""
-        graph = graph_of(self.fleet, *announce.stepped_over)
-        played = Pass(announce, graph, self.flags([]), np.zeros(len(graph), np.bool_))
-        self.passes.append(played)
-        shown = {
-            host: replace(
-                self.as_shown(announce, host), probes=(other_ladders or {}).get(host, announce.probes)
+    def plan(self, announce: m.Announce, absent: Flags | None = None, backups: bool = False) -> Pass:
+        """Returns an honest plan, but for the `absent`. It keeps the last seeds if it can."""
+        fleet = self.fleet
+        playing = fleet.active if absent is None else fleet.active & ~absent
+        hosts = self.hosts_of(playing)
+        stepped_over = sorted(fleet.carrying - {*hosts}) if backups else []
+        if self._prepared_for != (fleet, stepped_over, self.handovers):
+            self.prepare(stepped_over)
+        self.passes.append(played := Pass(announce, fleet, next(self._nonces), {}))
+        for cell in map(fleet.cell, fleet.cells):
+            numbers, edges = cell.host_numbers, host_edges(cell, _own(cell, stepped_over))
+            present = np.isin(numbers, [*self._heard.keys() & hosts])
+            ends = zip(edges.src.tolist(), edges.dst.tolist(), strict=True)
+            agreed = np.array(
+                [present[dst] and src in self._heard[numbers[dst]].heard for src, dst in ends], bool
             )
-            for host in sorted(self.fleet.carrying - set(announce.off_roster))
-        }
-        for host, present in self.tell(shown, m.Present).items():
-            assert isinstance(present, m.Present)
-            played.present[self.fleet.agents_of(host)] = view(present.alive, np.bool_)
-            played.counted[graph.into_host.of(host)] = view(present.heard, np.bool_)
+            homes = np.bincount(cell.host[cell.homes & playing[cell.agent_numbers]], minlength=cell.hosts)
+            roles = make_plan(edges.take(agreed), present, homes, present, cover_in(cell)).roles
+            for host in np.flatnonzero(present).tolist():
+                without, role = to_bitmap(~playing[fleet.agents_of(numbers[host])]), roles.get(host)
+                wait_s = _WAIT_S * (1 + bool(role and role.parent is None))
+                played.begins[numbers[host]] = m.Begin(
+                    played.plan, announce, self._heard[numbers[host]].exchange, role, without, wait_s
+                )
         return played
 
-    def roll_calls(
-        self, played: Pass, absent: Flags | None = None, tree: bool = True
-    ) -> dict[int, m.RollCall]:
-        """True ones, but for the `absent`. Without a tree each agent keeps its masked input as its mass."""
-        answered = played.present if absent is None else played.present & ~absent
-        needed = home_edges_needed(self.fleet, self.fleet.generator, graph_of(self.fleet, ()).home_degree)
-        rolls = [
-            call_roll(
-                played.graph,
-                answered & (cell_by_agent(self.fleet) == cell),
-                played.counted,
-                needed,
-                played.announce.pass_id,
-            )
-            for cell in self.fleet.cells
-        ]
-        played.present = np.any([roll.present for roll in rolls], axis=0)
-        played.counted = np.any([roll.counted for roll in rolls], axis=0)
-        return {host: call for roll in rolls for host, call in self._calls(played, roll, tree).items()}
-
-    def _calls(self, played: Pass, roll: Roll, tree: bool) -> dict[int, m.RollCall]:
-        """To one cell."""
-        graph = played.graph
-        turns = np.where(roll.counted, np.int16(m.COUNTED), np.int16(m.VOID))
-        routed = np.flatnonzero(tree & (roll.route >= 0))
-        deepest = max(0, int(roll.depth.max())) * tree
-        turns[roll.route[routed]] = deepest - roll.depth[routed]
-        return {
-            host: m.RollCall(
-                pass_id=played.announce.pass_id,
-                homes=int(self.fleet.homes.sum()),
-                present=pack(roll.present[self.fleet.agents_of(host)]),
-                turns_in=pack(turns[graph.into_host.of(host)]),
-                turns_out=pack(turns[graph.out_of_host.of(host)]),
-                rounds=deepest,
-                patience_s=_SILENCE_S,
-                reader=int(self._own_agents(host, [roll.reader])[0]),
-            )
-            for host in self._hosts_of(roll.present)
+    def prepare(self, stepped_over: list[int]) -> None:
+        """Has new seeds sent. Hosts that lack some say so when they are asked again."""
+        self._preparation, self._heard = next(self._nonces), {}
+        self._prepared_for = self.fleet, stepped_over, self.handovers
+        cells = {
+            host: cell_of_host(self.fleet, host) for host in sorted(self.fleet.carrying - {*stepped_over})
         }
+        for _ in range(2):
+            self.tell(
+                {
+                    host: m.Prepare(self._preparation, cell.version, _own(cell, stepped_over), 0.0)
+                    for host, cell in cells.items()
+                    if host not in self._heard
+                }
+            )
+
+    def begin(self, played: Pass, hosts: Iterable[int] | None = None) -> Pass:
+        """It gets their bids, and the roots' branches."""
+        self.tell({host: played.begins[host] for host in (played.begins if hosts is None else hosts)})
+        for _ in range(2):
+            self.game.wait(_WAIT_S)
+        self.tell({})
+        return played
 
     def play(self, probes: Sequence[float], absent: Flags | None = None, backups: bool = False) -> Pass:
-        """An honest pass, up to the recovery."""
-        played = self.announce(self.draft(probes, absent, backups))
-        self.run(played, self.roll_calls(played, absent))
-        return played
+        return self.begin(self.plan(self.draft(probes), absent, backups))
 
-    def run(self, played: Pass, calls: Mapping[int, m.RollCall]) -> None:
-        """The open rounds. Then each cell's reader hands in its mass, which is that cell's sealed total."""
-        self.tell(calls, m.Report)
-        readers = {cell_of_host(self.fleet, host).agent_numbers[call.reader] for host, call in calls.items()}
-        self.ask(played, {Fact.MASS: self.flags(readers)})
+    def ask_for_rows(self, played: Pass, hosts: Iterable[int]) -> None:
+        """It asks for their evidence too."""
+        self.tell(dict.fromkeys(hosts, m.Ask(played.plan, 0, row=True, evidence=True)))
 
-    def ask(self, played: Pass, questions: Mapping[Fact, Flags], of: Flags | None = None) -> None:
-        """One step of a recovery. Each holder is told that the far ends of its secret sums are evicted."""
-        graph, requests = played.graph, {}
-        played.steps += 1
-        for host in self._hosts_of(played.present if of is None else of):
-            wanted, evicted = [], []
-            for fact in Fact:
-                about = subjects(graph, fact, host)
-                asked = questions[fact][about] if fact in questions else np.zeros(0, np.bool_)
-                wanted.append(pack(np.flatnonzero(asked).astype(np.int32)))
-                if fact.secret and asked.any():
-                    evicted += (graph.dst if fact.at_sender else graph.src)[about[asked]].tolist()
-            if any(map(len, wanted)):
-                named = pack(self._own_agents(host, evicted))
-                requests[host] = m.RecoveryRequest(played.announce.pass_id, played.steps, named, wanted)
-        self.tell(requests)
+    def ask_for_edges(
+        self, played: Pass, others: Mapping[int, Iterable[int]], what: Literal["keys", "seeds"] = "keys"
+    ) -> None:
+        """Tells each host that those neighbours are absent, or that they claim other masks."""
+        lists = {host: _own(cell_of_host(played.fleet, host), each) for host, each in others.items()}
+        self.tell({host: replace(m.Ask(played.plan, 0), **{what: each}) for host, each in lists.items()})
 
-    def repair(self, played: Pass, counted: Flags, of: Flags | None = None) -> None:
-        """One step of a repair. A host is asked for one agent's row, which says more than a sum would."""
-        graph, requests = played.graph, {}
-        asked = played.present if of is None else of
-        played.steps += 1
-        for host in self._hosts_of(asked):
-            present = asked[graph.fleet.agents_of(host)]
-            requests[host] = m.RepairRequest(
-                pass_id=played.announce.pass_id,
-                step=played.steps,
-                present=pack(present & (np.cumsum(present) == 1)),
-                counted_in=pack(counted[graph.into_host.of(host)]),
-                counted_out=pack(counted[graph.out_of_host.of(host)]),
-            )
-        self.tell(requests)
+    def unmask(self, played: Pass, agents: Flags, what: Literal["keys", "seeds"] = "keys") -> None:
+        """Takes their hosts' rows, and then their masks from their neighbours."""
+        hosts = self.hosts_of(agents)
+        self.ask_for_rows(played, hosts)
+        self.ask_for_edges(
+            played, {other: hosts for host in hosts for other in played.neighbours(host)}, what
+        )
 
-    def evict(self, played: Pass, agents: Flags) -> None:
-        """Their neighbours hand in the secret sums that they share with them."""
-        from_evicted, to_evicted = agents[played.graph.src], agents[played.graph.dst]
-        counted = played.counted
-        questions = {Fact.SECRET_SENT: counted & to_evicted, Fact.SECRET_HEARD: counted & from_evicted}
-        self.ask(played, questions, of=played.present & ~agents)
+    def gossip(self, played: Pass, hosts: Iterable[int]) -> None:
+        """Has each play one round in which it hears nobody. Its estimate is then its own row."""
+        number = next(self._nonces)
+        self.tell({h: m.Gossip(played.plan, number, (0, 1), 2, 1, 1, played.role(h).out, []) for h in hosts})
 
-    def strip(self, played: Pass) -> None:
-        """Each agent is told that all its neighbours are evicted but a home, which hands in the last sum."""
-        graph, kept = played.graph, np.full(self.fleet.agents, -1)
-        to_homes = played.counted & self.fleet.homes[graph.dst]
-        kept[graph.src[to_homes]] = graph.dst[to_homes]
-        sent = played.counted & (kept[graph.src] != graph.dst)
-        heard = played.counted & (kept[graph.dst] != graph.src)
-        self.ask(played, {Fact.OWN_INPUT: played.present, Fact.SECRET_SENT: sent, Fact.SECRET_HEARD: heard})
-
-    def tell(
-        self, messages: Mapping[int, m.Message], awaited: type[m.Message] | None = None
-    ) -> dict[int, m.Message]:
-        """Returns the awaited replies, by host, once all have come or hurrying has not helped."""
-        game = self.game
-        replies: dict[int, m.Message] = {}
+    def tell(self, messages: Mapping[int, m.Message]) -> None:
+        game, passes = self.game, {played.plan: played for played in self.passes}
         for host, message in messages.items():
-            game.send(self._runner_of(host), Peer("host", host), message)
-        self._hurry(messages, self.rushed)
+            cell = game.fleet.cell_of(host)
+            runner = Peer("concentrator", cell + self.handovers) if cell else OPERATOR
+            game.send(runner, Peer("host", host), message)
         game.settle()
-        refused = set()
-        for hurries in itertools.count():
-            while game.inbox:
-                _, _, _, peer, message, _ = game.inbox.pop()
-                if isinstance(message, m.Refusal):
-                    refused.add(peer.number)
-                elif awaited and isinstance(message, awaited) and peer.number in messages:
-                    replies[peer.number] = message
-            missing = messages.keys() - replies.keys() - refused
-            if not awaited or not missing or hurries == _MOST_HURRIES:
-                break
-            game.wait(_SILENCE_S)
-            self._hurry(messages, missing)
-            game.settle()
-        return replies
+        for entry in game.inbox:
+            match entry.message:
+                case m.Ready(preparation) as ready if preparation == self._preparation:
+                    self._heard[entry.peer.number] = ready
+                case m.HandIn(plan, _, m.Bid() as bid):
+                    passes[plan].bids.setdefault(entry.peer.number, bid)
+        game.inbox.clear()
 
     # With the auditor.
 
     def petition(self, *requests: m.AuditRequest) -> list[m.Message]:
         """Two requests go to two replicas at once."""
-        self.game.inbox.clear()
+        self.tell({})
         for replica, request in zip(self.game.draw.sample(AUDITORS, 2), requests, strict=False):
             self.game.send(OPERATOR, replica, replace(request, nonce=next(self._nonces)))
         self.game.settle()
@@ -254,66 +210,90 @@ class Operator:
             case [m.AuditStanding(token=token)]:
                 self.token = token
 
-    def opening(
-        self, announce: m.Announce, agents: Flags, column: int = 0, exact: bool = True
-    ) -> m.AskOpening:
-        return m.AskOpening(0, 0, announce, pack_flags(agents), column, exact)
+    def send_proofs(self, played: Pass) -> None:
+        """A replica keeps one plan from each concentrator, so each pass is sent by one of its own."""
+        for cell in map(played.fleet.cell, played.fleet.cells):
+            bids = {cell.own_host[host]: bid for host, bid in played.bids.items() if host in cell.own_host}
+            true = {
+                h: bid
+                for h, bid in bids.items()
+                if played.begins[cell.host_numbers[h]].announce == played.announce
+            }
+            self._to_the_replicas(m.Proofs(played.announce, cell.cell_number, played.plan, true))
+
+    def ask_for_commitments(self, played: Pass, agents: Flags) -> None:
+        """Asks for one to the seals of any set, and one to each seal. No rule limits these."""
+        self.send_proofs(played)
+        for cell, own in _by_cell(played.fleet, agents).items():
+            self._to_the_replicas(m.AskSeals(played.announce, cell, played.plan, 0, to_bitmap(own), True))
+
+    def opening(self, played: Pass, agents: Flags, exact: bool = True) -> m.AskOpening:
+        """Returns the request for the first column, once the replicas have the proofs that it needs."""
+        self.send_proofs(played)
+        sets = _by_cell(played.fleet, agents)
+        inputs: list[bytes] = []
+        bitmaps = {cell: to_bitmap(own) for cell, own in sets.items()}
+        match self.petition(m.AskCellSums(0, 0, played.announce, bitmaps)):
+            case [m.CellSums(_, sums)] if sums.keys() == sets.keys():
+                generators = [generators_among(played.fleet.cell(cell), own) for cell, own in sets.items()]
+                homes, inputs = in_order([sums[cell].inputs for cell in sets], generators)
+                inputs.insert(0, Commitment.sum(map(Commitment, homes)).data)
+        return m.AskOpening(0, 0, played.announce, pack_flags(agents), 0, exact, digest_of_inputs(inputs))
 
     def open(
-        self, announce: m.Announce, agents: Flags, columns: Iterable[int] = (0, 1), exact: bool = True
+        self, played: Pass, agents: Flags | None = None, columns: Iterable[int] = (0, 1), exact: bool = True
     ) -> None:
+        request = self.opening(played, played.present if agents is None else agents, exact)
         for column in columns:
-            self.petition(self.opening(announce, agents, column, exact))
+            self.petition(replace(request, column=column))
 
-    def blur(self, announce: m.Announce, agents: Flags, columns: Iterable[int] = (0, 1)) -> None:
-        self.open(announce, agents, columns, exact=False)
+    def blur(self, played: Pass, agents: Flags | None = None, columns: Iterable[int] = (0, 1)) -> None:
+        self.open(played, agents, columns, exact=False)
 
-    def ask_generator_seals(self, announce: m.Announce, agents: Flags, columns: tuple[int, int]) -> None:
-        self.petition(m.AskGeneratorSeals(0, 0, announce, pack_flags(agents), columns))
+    def ask_for_seals(self, played: Pass, agents: Flags, columns: tuple[int, int]) -> None:
+        """Asks for each generator's, and for the homes' sum."""
+        self.petition(m.AskSealsShown(0, 0, played.announce, pack_flags(agents), columns))
 
-    def ask_canary_seals(self, announce: m.Announce) -> None:
-        self.petition(m.AskCanarySeals(0, 0, announce))
-
-    def record(self, announce: m.Announce, participants: Flags) -> Record:
+    def record(self, played: Pass, participants: Flags) -> Record:
         """Its price is at the ladder's first probe, whatever the totals."""
-        enrolled = self.fleet.active
+        enrolled, price = self.fleet.active, played.announce.probes[0]
         lists = AgentLists.of(division_for(self.fleet), enrolled, enrolled & ~participants, None)
         return Record(
             interval=0,
             status="fresh",
-            price=announce.probes[0],
-            price_lo=announce.probes[0],
-            price_hi=announce.probes[0],
+            price=price,
+            price_lo=price,
+            price_hi=price,
             fill=0.0,
             homes=int((participants & self.fleet.homes).sum()),
             homes_enrolled=self.fleet.home_count,
-            pass_id=announce.pass_id,
+            pass_id=played.announce.pass_id,
             gate_closed_at=GATE_AT,
             committed_at=self.game.wall(),
             prev_hash=None,
         ).with_lists(lists)
 
-    def have_countersigned(self, record: Record) -> None:
+    def have_countersigned(self, played: Pass, record: Record) -> None:
         signed = sign_record(record, OPERATOR.number, FixedMembership(self.fleet, OPERATOR.number))
         for replica in AUDITORS:  # one that has just booted ends the other's term
-            self.game.inbox.clear()
+            self.tell({})
             self.game.send(OPERATOR, replica, m.AskTerm(next(self._nonces), 0, None))
             self.game.settle()
         terms = [entry.message.number for entry in self.game.inbox if isinstance(entry.message, m.Term)]
-        self.petition(m.AskCountersignature(0, 0, signed.body, max(terms, default=0)))
+        proof = m.ProofOfTotals(m.AskSealsShown(0, 0, played.announce, b"", (0, 0)), [b""], b"")
+        self.petition(m.AskCountersignature(0, 0, signed.body, max(terms, default=0), proof))
 
-    def _hurry(self, messages: Mapping[int, m.Message], hosts: set[int]) -> None:
-        for host, message in messages.items():
-            if host in hosts and isinstance(message, m.Request):
-                self.game.send(self._runner_of(host), Peer("host", host), m.Hurry(message))
+    def _to_the_replicas(self, message: m.Proofs | m.AskSeals) -> None:
+        for replica in AUDITORS:
+            self.game.send(Peer("concentrator", message.announce.number), replica, message)
+        self.game.settle()
 
-    def _runner_of(self, host: int) -> Peer:
-        cell = self.game.fleet.cell_of(host)
-        return Peer("concentrator", cell + self.handovers) if cell else OPERATOR
 
-    def _own_agents(self, host: int, agents: list[int]) -> Index:
-        """By the numbers of that host's cell."""
-        return np.searchsorted(cell_of_host(self.fleet, host).agent_numbers, agents).astype(np.int32)
+def _own(cell: Fleet, hosts: Iterable[int]) -> list[int]:
+    """Returns those that are in the cell, by its own numbers."""
+    return [cell.own_host[host] for host in hosts if host in cell.own_host]
 
-    def _hosts_of(self, agents: Flags) -> list[int]:
-        return sorted(set(self.fleet.host[agents].tolist()))
+
+def _by_cell(fleet: Fleet, agents: Flags) -> dict[int, Flags]:
+    cells = {cell: agents[fleet.cell(cell).agent_numbers] for cell in fleet.cells}
+    return {cell: own for cell, own in cells.items() if own.any()}

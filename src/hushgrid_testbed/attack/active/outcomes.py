@@ -44,12 +44,10 @@ def active_outcomes(seed: int, games: int, cells: int = 0) -> Iterator[Outcome]:
 
 def _controls(seed: int, cells: int) -> Iterator[Outcome]:
     """Those that read a home. A rule that only rations something is tested in tests/testbed/attack."""
-    for defence, (strategy, gain, _, min_share, gains_with) in WEAKENINGS.items():
-        if gain in ("read", "last_digits") and cells in gains_with:
-            score = Match(strategy, _COLLUDING, (defence,), _HOMES, min_share=min_share, cells=cells).play(
-                seed
-            )
-            read = score.read_exactly if gain == "read" else score.last_digits
+    for defence, weakening in WEAKENINGS.items():
+        if weakening.gain in ("read", "last_digits") and cells in weakening.cells:
+            score = Match(colluding=_COLLUDING, homes=_HOMES, cells=cells).without(defence).play(seed)
+            read = score.read_exactly if weakening.gain == "read" else score.last_digits
             yield _outcome(f"without {defence}" if defence in RULES else defence, True, read, score.honest)
     close = np.abs(errors_kw(seed, _EDGE_VICTIMS, one_draw=True).midrange) < _WITHIN_KW
     by_luck = float(np.mean(np.abs(errors_kw(seed, _EDGE_VICTIMS, one_draw=False).mean) < _WITHIN_KW))

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-_PRIME = 2**89 - 1  # far above any sum of 64-bit numbers that we meet
+_PRIME = 2**130 - 5  # above any cell of a row
 
 Unknown = tuple[int, ...]
 

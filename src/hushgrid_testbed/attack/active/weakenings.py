@@ -1,5 +1,6 @@
 """Each defence switched off or done wrongly, for one game, with the attack that then gains."""
 
+import dataclasses
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import NamedTuple
@@ -7,14 +8,16 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hushgrid.consensus import seals
-from hushgrid.consensus.seals import Seals
+from hushgrid.consensus import masks, members
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.units import UNITS_PER_KW, Flags
-from hushgrid.protocol.auditor import rules
+from hushgrid.market.units import Flags
+from hushgrid.proof import UNITS_PER_KW, Context, Member, Row, edge_key, seal
+from hushgrid.proof.curve import SCALAR_BYTES
+from hushgrid.protocol.auditor import proofs, rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.log import IntervalLog
-from hushgrid.protocol.device import admission, device_pass
+from hushgrid.protocol.device import admission
+from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.attack.active import strategies
 from hushgrid_testbed.attack.active.strategies import Strategy
@@ -22,7 +25,7 @@ from hushgrid_testbed.attack.active.strategies import Strategy
 DEFAULT_SHARE, HALF = 0.75, 0.5
 """Of `min_share`. An attack by name is played at half, where it has more room."""
 
-_blur, _make_seals, _note_directory = rules.blur, Seals.__init__, AuditorMachine._note_directory
+_blur, _note_directory = rules.blur, AuditorMachine._note_directory
 
 Patch = Callable[[], AbstractContextManager[object]]
 
@@ -36,6 +39,8 @@ class Weakening(NamedTuple):
     min_share: float = HALF
     cells: range = range(4)
     """The numbers of cells beside cell 0 with which it gains."""
+    hosts: int | None = None
+    """By default each agent has its own."""
 
 
 def _instead(owner: object, name: str, other: object) -> Patch:
@@ -58,7 +63,11 @@ def _only_the_newest(auditor: AuditorMachine) -> None:
 @contextmanager
 def _any_price() -> Iterator[None]:
     """Hosts check it too."""
-    with patch.object(rules, "check_on_the_grid"), patch.object(admission, "is_on_grid"):
+    with (
+        patch.object(rules, "check_on_the_grid"),
+        patch.object(admission, "is_a_ladder"),
+        patch.object(proofs, "is_a_ladder"),
+    ):
         yield
 
 
@@ -79,25 +88,30 @@ def _of_no_column(secret: bytes, fleet: Fleet, announce: Announce, participants:
     return _blur(secret, fleet, announce, participants, 0)
 
 
-def _of_no_announcement(made: Seals, seal_key: bytes, announcement_digest: bytes) -> None:
-    _make_seals(made, seal_key, b"")
+def _seal_of_no_pass(context: Context, member: Member, key: bytes) -> Row:
+    return seal(Context(b"", tuple(range(context.probes)), b"", b""), member, key)
+
+
+def _seal_of_any_agents(context: Context, member: Member, key: bytes) -> Row:
+    return seal(context, Member(member.number if len(member.agents) == 1 else 0, member.key, 0.0, ()), key)
+
+
+def _unblinded_seal(context: Context, member: Member, key: bytes) -> Row:
+    return Row(seal(context, member, key).data[:-SCALAR_BYTES] + bytes(SCALAR_BYTES))
+
+
+def _key_of_no_plan(context: Context, seed: bytes, edge: int) -> bytes:
+    return edge_key(dataclasses.replace(context, preparation=b""), seed, edge)
+
+
+_of_no_directory = _instead(members, "_name_of", lambda _: b"")
 
 
 @contextmanager
-def _of_no_cell() -> Iterator[None]:
-    with patch.object(seals, "in_cell", _unchanged), patch.object(device_pass, "in_cell", _unchanged):
+def _under_the_newest_directory() -> Iterator[None]:
+    """Either defence is enough."""
+    with _of_no_directory(), patch.object(AuditorMachine, "_note_directory", _only_the_newest):
         yield
-
-
-@contextmanager
-def _newest_and_of_no_cell() -> Iterator[None]:
-    """With several cells, either defence is enough."""
-    with _of_no_cell(), patch.object(AuditorMachine, "_note_directory", _only_the_newest):
-        yield
-
-
-def _unchanged(seal_key: bytes, cell_version: int | None) -> bytes:
-    return seal_key
 
 
 def _half(fleet: Fleet) -> int:
@@ -133,20 +147,26 @@ WEAKENINGS = {
     "a blur keyed without the column": Weakening(
         strategies.blurred_difference, "read", _instead(rules, "blur", _of_no_column)
     ),
-    "a seal keyed without the announcement": Weakening(
-        strategies.canary_in_a_probes_place, "read", _instead(Seals, "__init__", _of_no_announcement)
+    "a seal keyed without the pass": Weakening(
+        strategies.two_ladders, "read", _instead(members, "seal", _seal_of_no_pass)
+    ),
+    "a seal keyed without the agents": Weakening(
+        strategies.two_plans, "read", _instead(members, "seal", _seal_of_any_agents), hosts=12
+    ),
+    "a seal with no blinding": Weakening(
+        strategies.examined, "read", _instead(members, "seal", _unblinded_seal)
     ),
     "seals under the newest directory": Weakening(
-        strategies.new_directory,
-        "read",
-        _instead(AuditorMachine, "_note_directory", _only_the_newest),
-        cells=range(1),
-    ),
-    "the same, and keyed without the cell's": Weakening(
-        strategies.new_directory, "read", _newest_and_of_no_cell, cells=range(1, 4)
+        strategies.new_directory, "read", _under_the_newest_directory
     ),
     "a seal keyed without the cell's directory": Weakening(
-        strategies.cell_on_an_old_directory, "narrowed_by", _of_no_cell, cells=range(1, 4)
+        strategies.cell_on_an_old_directory, "narrowed_by", _of_no_directory, cells=range(1, 4)
+    ),
+    "an edge keyed without the plan": Weakening(
+        strategies.plan_by_plan, "read_with_keys", _instead(masks, "edge_key", _key_of_no_plan)
+    ),
+    "a host that takes any role": Weakening(
+        strategies.fleet_of_one, "read_with_keys", _instead(Masking, "covers", lambda *_: True)
     ),
     "min_share of a half": Weakening(
         strategies.nothing_to_steer, "read", _instead(Fleet, "fewest_homes", property(_half)), DEFAULT_SHARE

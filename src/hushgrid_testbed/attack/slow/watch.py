@@ -12,8 +12,9 @@ import numpy as np
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW, Flags, Floats, Limits
+from hushgrid.market.units import Flags, Floats, Limits
 from hushgrid.protocol.auditor.rules import MAX_EXACT
+from hushgrid_testbed.attack.curves import curves_kw
 from hushgrid_testbed.scenario.plain_sums import OpenedSet, curve_kw
 
 SAMPLE = 8000
@@ -114,9 +115,7 @@ class Watch:
     def power_kw(self, bids: Bids, homes: Flags, prices: Floats) -> Floats:
         """By price and home."""
         distinct, which = np.unique(prices, return_inverse=True)
-        agents = np.flatnonzero(homes).astype(np.int32)
-        units = bids.select(homes[bids.agent]).responses(agents, distinct, self._limits)
-        return units.T[which] / UNITS_PER_KW
+        return curves_kw(bids, homes, distinct, self._limits)[which]
 
     def _of_victims(self, interval: int, opened: OpenedSet, bids: Bids) -> Curve:
         prices, total_kw = np.array(sorted(opened.totals_kw.items())).T
