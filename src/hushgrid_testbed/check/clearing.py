@@ -11,6 +11,8 @@ from hushgrid_testbed.check.records import IMBALANCES, Entry
 
 BID_RESOLUTION_KW = 1e-7
 """An agent's power counts to a tenth of a milliwatt, so a total this near zero for each agent is zero."""
+_MOST_ROUNDING_KW = 5e-7
+"""No proof rounds an agent's power by more, so a record's `bound_kw` is believed up to this for each."""
 _WATT_KW = 0.001
 
 
@@ -35,7 +37,7 @@ def judge_fresh(
     if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
         blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
         return np.zeros(len(offers.agent), np.bool_), np.zeros(len(offers.agent))
-    slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
+    slack_kw = max(BID_RESOLUTION_KW * int(taking_part.sum()), _bound_kw(entry, taking_part))
     truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
     _judge_price(terms, entry.price, truth, blame)
 
@@ -65,6 +67,10 @@ def judge_fresh(
     _judge_choices(entry.price, scheduled, power_kw, offers, blame)
     _judge_totals(terms, entry, taking_part, power_kw, offers, blame)
     return _within_tolerance(conduct.own_price, truth), power_kw
+
+
+def _bound_kw(entry: Entry, taking_part: Flags) -> float:
+    return min(entry.bound_kw or 0.0, _MOST_ROUNDING_KW * int(taking_part.sum()))
 
 
 def _power_kw(terms: Terms, curves: Curves, price: float) -> Floats:

@@ -26,6 +26,15 @@ class Lies:
     """By agent number. It is asked only if someone lied."""
     named: Mapping[int, Collection[int]]
     """By interval, the agents that the servers named for a false power."""
+    member: Index | None = None
+    """By agent number, which agents prove one bid together. With None, each proves its own."""
+
+    def with_their_members(self, agents: Sequence[int]) -> list[int]:
+        """Returns these agents and all that share a proof with one, since they are left out together."""
+        if self.member is None:
+            return [*agents]
+        together: list[int] = np.flatnonzero(np.isin(self.member, self.member[[*agents]])).tolist()
+        return together
 
 
 @dataclass(frozen=True, eq=False)

@@ -66,9 +66,9 @@ def judge(
 class _Trial:
     def __init__(self, terms: Terms, faults: Sequence[Fault], found: Findings) -> None:
         self._terms, self._found = terms, found
-        self._excuses = Excuses(terms, faults)
-        self._attendance = Attendance(terms, found)
         self._liars = Liars(terms, terms.lies, faults, found) if terms.lies else None
+        self._excuses = Excuses(terms, [*faults, *(self._liars.excuses if self._liars else ())])
+        self._attendance = Attendance(terms, found)
         self._seating = Seating()
         self._memory = Memory(terms.expire_after, terms.envelopes is not None)
         self._connection = Connection(terms)

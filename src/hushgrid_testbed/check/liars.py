@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags
@@ -26,7 +27,10 @@ class Liars:
         self._found = found
         self._other_faults = Excuses(terms, (fault for fault in faults if fault.kind != "liar"))
         self._lying: defaultdict[int, list[int]] = defaultdict(list)
+        self.excuses: list[Fault] = []
+        """For the homes that share a liar's proof."""
         for fault in (fault for fault in faults if fault.kind == "liar"):
+            self.excuses.append(replace(fault, agents=lies.with_their_members(fault.agents)))
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._lying[interval] += fault.agents
 
@@ -36,16 +40,21 @@ class Liars:
         Naming follows the commit, and a simulated fault after that counts as the next interval's.
         """
         interval = entry.interval
-        lying, named = np.zeros((2, len(taking_part)), np.bool_)
+        lying, beside_a_liar, named = np.zeros((3, len(taking_part)), np.bool_)
         lying[self._lying[interval]] = True
+        beside_a_liar[self._lies.with_their_members(self._lying[interval])] = True
         named[[agent for agent in self._lies.named.get(interval, ()) if agent < len(named)]] = True
         _, healthy = self._other_faults.stayed_up_and_healthy(interval)
-        self._blame(interval, named & healthy & ~lying, "an honest agent was named for a false power")
+        self._blame(interval, named & healthy & ~beside_a_liar, "an honest agent was named for a false power")
         if entry.status != "fresh" or entry.price is None or not lying.any():
             return
         true_kw = np.bincount(bids.agent, bids.power_kw(entry.price), len(lying))
-        claimed_kw = true_kw + lie_at(np.array(entry.price), self._lies.lie_kw)
-        beyond = lying & (np.abs(claimed_kw) > _SLACK * self._lies.rating_kw())
+        claimed_kw = true_kw + lying * lie_at(np.array(entry.price), self._lies.lie_kw)
+        member = np.arange(len(lying)) if self._lies.member is None else self._lies.member
+        together_kw, rating_kw = (
+            np.bincount(member, kw)[member] for kw in (claimed_kw, self._lies.rating_kw())
+        )
+        beyond = lying & (np.abs(together_kw) > _SLACK * rating_kw)
         self._blame(interval, beyond & taking_part, "a home that claimed more than its rating was counted")
         until_delivered = range(interval, min(interval + 2, self._terms.intervals))
         if not any(map(self._other_faults.may_be_stale, until_delivered)):

@@ -5,6 +5,8 @@ left crash as soon as their host can tell that the last pass is over, so that al
 and commit. Those on a stalled host, which may sleep through both, crash at the gate. If churn is spread over
 the period instead, each crashes at its own moment, unless the next gate has closed by then. An agent that
 shares its host has nothing of its own to lose after the commit, so it is then spared.
+
+A slow host stalls before each round in which it sends: its seeds, its row, and every round of gossip.
 """
 
 import heapq
@@ -12,6 +14,7 @@ import itertools
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import Literal, Protocol, TypeVar
 
 import msgspec
@@ -30,6 +33,7 @@ from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import Journal
+from hushgrid.system.errors import Rejected
 
 T = TypeVar("T")
 
@@ -307,7 +311,10 @@ class FaultyHost:
         self.device = self.host.device
         self.connected = self.host.connected
         self._slow = number in faults.slow(self._fleet)
-        self._stalled_for: int | None = None
+        self._stalled_for: set[object] = set()
+        self._is_stall_due = False
+        self._held: list[tuple[Peer, m.Message]] = []
+        """Each begins a round, and waits for its stall."""
         self._interval: int | None = None
         """None from a record to the next gate."""
         self._drawn_for = 0
@@ -329,6 +336,8 @@ class FaultyHost:
         if isinstance(message, m.Commit) and self._interval is not None and not self._faults.is_spread:
             for record in reaching(message, self._interval):  # they have done nothing since it was committed
                 self._crash(1.0, record.committed_at)
+        if isinstance(message, m.Prepare) and self._stalls_before(message.preparation):
+            return self._held.append((peer, message))
         self.host.receive(peer, message)
         if self._interval is not None and self.device.next_interval > self._interval:
             self._close()
@@ -336,11 +345,15 @@ class FaultyHost:
             self._open(self.device.current.announce)
 
     def poll(self) -> float:
-        current = self.device.current
-        if self._slow and current and current.plan != self._stalled_for:
-            self._stalled_for = current.plan
+        if current := self.device.current:
+            self._stalls_before(current.gossiping.request.gossip if current.gossiping else current.plan)
+        if self._is_stall_due:
+            self._is_stall_due = False
             self._stage.stall(self._faults.slow_delay_ms / 1000)
             return 0.0
+        while self._held:
+            with suppress(Rejected):
+                self.host.receive(*self._held.pop(0))
         pending = len(self._victims) or self._kill_moment < np.inf
         if pending and self._world.now() - self._crashed_at >= _CRASH_EVERY_S:
             self._crash((self._world.now() - self._opened_at) / self._faults.window_s(self._lengths_s))
@@ -351,8 +364,18 @@ class FaultyHost:
             self._crash(1.0)
         return min(due_s, 4 * _CRASH_EVERY_S) if pending else due_s
 
+    def _stalls_before(self, round_name: object) -> bool:
+        """Returns whether this is a slow host, and the round is new to it. A stall is then due."""
+        is_due = self._slow and round_name not in self._stalled_for
+        if is_due:
+            self._stalled_for.add(round_name)
+            self._is_stall_due = True
+        return is_due
+
     def _sent(self, message: m.Message) -> None:
         current = self.device.current
+        if isinstance(message, m.Share):
+            self._stalls_before((message.gossip, message.round + 1))
         if isinstance(message, m.HandIn) and message.bid and current and not self._faults.is_spread:
             self._settling |= len(current.announce.probes) == len(price_grid(self._membership.fleet.limits))
 

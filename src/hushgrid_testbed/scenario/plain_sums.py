@@ -16,7 +16,8 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
-from hushgrid.market.units import MAX_AGENT_KW, UNITS_PER_KW, Flags, Floats, Limits
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Limits, most_rounding_kw
+from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.log import Begun, IntervalLog
 from hushgrid.protocol.messages import Announce
@@ -164,7 +165,7 @@ class PlainMarket:
             if outage and number in outage.passes:
                 present &= ~outage.agents
             audit.begin_pass(probes, present, self.totals_kw(present))
-            search.begin(search.window, probes)
+            search.begin(search.window, probes, most_rounding_kw(int(present.sum())))
             opened, cleared.finding = _open_pass(search, audit, present)
             cleared.sets.append(opened)
             if opened.totals_kw:
@@ -196,11 +197,7 @@ class PlainAuditor:
             pass_id=self._passes,
             version=self._fleet.version,
             gate_closed_at=0.0,
-            off_roster=[],
-            backups=False,
             probes=probes.tolist(),
-            fanout=0,
-            silence_s=1.0,
         )
 
     def open(self, price: float, *, exact: bool) -> float:
@@ -220,7 +217,7 @@ def _open_pass(
 ) -> tuple[OpenedSet, Bracket | Imbalance | None]:
     """As `protocol.coordinator.unsealing` does."""
     totals_kw, blurred_kw = dict[float, float](), dict[float, float]()
-    crossing = search.crossing(int(np.count_nonzero(present)))
+    crossing = search.crossing()
     while (price := search.next_blurred(audit.left(exact=False))) is not None:
         blurred_kw[price] = audit.open(price, exact=False)
         search.opened_blurred(price, blurred_kw[price])

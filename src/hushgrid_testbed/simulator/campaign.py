@@ -20,7 +20,8 @@ from msgspec.structs import asdict
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags
 from hushgrid.protocol.cell.cell_pass import CellPass
-from hushgrid.protocol.messages import CellTotal, Message, decode, encode
+from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.messages import PROVEN, CellTotal, Complaint, Message, decode, encode
 from hushgrid.protocol.world import Node, World
 from hushgrid_testbed.check.cover import lacks_cover
 from hushgrid_testbed.check.evidence import Lies
@@ -28,14 +29,14 @@ from hushgrid_testbed.cluster.named import named_host
 from hushgrid_testbed.faults.injection import FaultyCoordinator, FaultyHost, Relay
 from hushgrid_testbed.faults.liars import lying
 from hushgrid_testbed.faults.misdeeds import SPOILERS, Misbehaving
-from hushgrid_testbed.simulator.audit import audit, audit_history
+from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cheats import Cheater
 from hushgrid_testbed.simulator.cluster import Build, Cluster
 from hushgrid_testbed.simulator.directories import Authority
 from hushgrid_testbed.simulator.grid import use_controls
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import STORMY_INTERVALS, Blow, Evidence, Nemesis, at_once
-from hushgrid_testbed.simulator.peace import amiss_in_peace
+from hushgrid_testbed.simulator.peace import amiss_in_peace, outside_the_trees, without_their_own_price
 from hushgrid_testbed.simulator.secrecy import Eavesdropper
 from hushgrid_testbed.simulator.stories import Story
 
@@ -77,6 +78,8 @@ class Telling:
         self._hits: list[Counter[str]] = []
         """Of each node that has run: how often each fault met a message of its own."""
         self._named: defaultdict[int, list[int]] = defaultdict(list)
+        self._accused: dict[int, tuple[int, Complaint]] = {}
+        """By host, the first lie that a cell held against it, and in which interval."""
         self._totals: defaultdict[int, dict[tuple[int, int], CellTotal]] = defaultdict(dict)
         """By interval, and then by pass and cell: the last that was added up."""
         setup = dataclasses.replace(story.setup, wrap=self._wrap, membership=self.authority.membership)
@@ -99,7 +102,7 @@ class Telling:
             lies = stack.enter_context(lying(story.liars, story.lie_kw))
             stack.enter_context(self._eavesdropper.knowing_the_seals())
             stack.enter_context(self._reading_the_logs())
-            stack.enter_context(self._watching_the_totals())
+            stack.enter_context(self._watching_the_cells())
             self._play_until_peace()
             self.nemesis.withdraw_idle_excuses()
             findings = [*self._judged(), *self._beyond_the_judge()]
@@ -110,12 +113,13 @@ class Telling:
         return Played(self.cluster, faults, [*dict.fromkeys(findings + self._eavesdropper.findings())])
 
     def change_directory(self, _: Peer, seconds: float) -> Evidence:
-        """Homes join or leave, and honest agents' ratings double.
+        """Homes join or leave, and honest hosts' ratings double.
 
         It is copied to one server at once, and to every coordinator after so long.
         """
         cluster, authority, last = self.cluster, self.authority, self.authority.published[-1]
-        rating_kw = last.rating_of(last.agent_numbers) * (2 - np.isin(last.agent_numbers, self._story.liars))
+        is_with_a_liar = np.isin(last.host, last.host[[*self._story.liars]])
+        rating_kw = last.rating_of(last.agent_numbers) * (2 - is_with_a_liar)
         authority.publish(active=self._enrolled_next(), rating_kw=rating_kw)
         authority.copy_to([self._draw.choice(cluster.coordinators + cluster.auditors)])
         cluster.network.after(seconds, partial(authority.copy_to, cluster.coordinators))
@@ -176,7 +180,11 @@ class Telling:
             self._play_through(interval)
             if cheater.has_struck:
                 break
-        return [*cheater.findings(), *audit_history(self.cluster)]
+        cheated = {"interval": first, "until": self._gates_closed, "kind": "cheat"}
+        self.cluster.notes += [
+            cheated | {"agents": agents} for agents in ([], [*range(self.cluster.setup.fleet.agents)])
+        ]
+        return [*cheater.findings(), *self._judged()]
 
     def _has_cheated(self) -> bool:
         return bool(self._cheater and self._cheater.has_struck)
@@ -202,15 +210,20 @@ class Telling:
             self._named[self.cluster.interval - 1] += self._story.setup.fleet.agents_of(host).tolist()
 
     @contextmanager
-    def _watching_the_totals(self) -> Iterator[None]:
-        add_up = CellPass._total
+    def _watching_the_cells(self) -> Iterator[None]:
+        add_up, note = CellPass._total, Roster.note
+
+        def noted(roster: Roster, host: int, complaint: Complaint) -> None:
+            if complaint in (*PROVEN, "nonsense"):
+                self._accused.setdefault(roster.fleet.host_numbers[host], (self.cluster.interval, complaint))
+            note(roster, host, complaint)
 
         def watched(played: CellPass) -> CellTotal:
             announce, total = played.setting.announce, add_up(played)
             self._totals[announce.interval][announce.pass_id, played._fleet.cell_number] = total
             return total
 
-        with patch.object(CellPass, "_total", watched):
+        with patch.object(CellPass, "_total", watched), patch.object(Roster, "note", noted):
             yield
 
     def _standing_faults(self, lies: Counter[int]) -> Iterator[Blow]:
@@ -232,10 +245,12 @@ class Telling:
 
     def _judged(self) -> list[str]:
         story, fleets = self._story, self.authority.published
+        first = fleets[0]
+        member = np.where(first.generator, first.hosts + first.agent_numbers, first.host)
         return audit(
             self.cluster,
             intervals=self._gates_closed,
-            lies=Lies(story.lie_kw, lambda: fleets[0].rating_of(fleets[0].agent_numbers), self._named),
+            lies=Lies(story.lie_kw, lambda: first.rating_of(first.agent_numbers), self._named, member),
             enrolled=self._enrolled,
             lacks_cover=lambda up: any(lacks_cover(fleet, up & fleet.active) for fleet in fleets),
         )
@@ -247,6 +262,11 @@ class Telling:
         return next((fleet for fleet in fleets if fleet.home_count == counted), fleets[0]).active
 
     def _beyond_the_judge(self) -> Iterator[str]:
+        story = self._story
+        dishonest = {*story.misbehaving, *story.setup.fleet.host[[*story.liars]].tolist()}
+        for host, (interval, complaint) in self._accused.items():
+            if host not in dishonest:
+                yield f"interval {interval}: host {host} is honest, and was named: {complaint}"
         for interval, totals in self._totals.items():  # an examination would hide a wrong sum
             is_honest = SPOILERS.isdisjoint(self._story.misbehaving.values())
             if is_honest and any(total.was_examined for total in totals.values()):
@@ -255,11 +275,13 @@ class Telling:
         for record in self.cluster.ledger.records:
             if record.reason == "no_certificate":
                 yield f"interval {record.interval}: it used up its passes without a certificate"
+            amiss = [*without_their_own_price(self.cluster, record)]
             is_before = record.gate_closed_at - EPOCH + period_s <= self.nemesis.first_at
             if is_before or self._is_in_peace(record.gate_closed_at):
                 in_force = self.authority.published[0 if is_before else -1]
-                amiss = amiss_in_peace(self._story, self.cluster, in_force, record, is_before)
-                yield from (f"interval {record.interval}: {what}" for what in amiss)
+                amiss += amiss_in_peace(story, self.cluster, in_force, record, is_before)
+                amiss += outside_the_trees(story, self._totals[record.interval].values())
+            yield from (f"interval {record.interval}: {what}" for what in amiss)
 
 
 class _Echoing(Relay):

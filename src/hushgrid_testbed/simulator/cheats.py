@@ -39,6 +39,7 @@ Cheat = Literal[
 CHEATS: tuple[Cheat, ...] = get_args(Cheat)
 
 _ROW_IS_MADE_S = 0.1
+_BACK_WITHIN_S = 3.0
 
 
 class Cheater:
@@ -58,6 +59,7 @@ class Cheater:
         """By interval: a host with homes, and the pass in which it is picked on."""
         self._plans: set[tuple[Peer, int]] = set()
         """Each victim's plans in that pass."""
+        self._picked_on_at = 0.0
 
     def begin(self, cluster: Cluster) -> None:
         self._cluster = cluster
@@ -88,20 +90,17 @@ class Cheater:
         elif not self._picks_on(world, peer, message):
             world.send([peer], message)
 
-    def heard(self, message: m.Message) -> m.Message:
-        """A leader that grows a set drops the pass that it has opened, and forgets who was left out of it."""
-        if self.cheat != "grows_a_set" or self._cluster_interval not in self._victims:
+    def heard(self, message: m.Message) -> m.Message | None:
+        """A leader that grows a set waits for its victim, drops the pass, and forgets who was left out."""
+        if self.cheat != "grows_a_set" or not self._victims or self._cluster.interval not in self._victims:
             return message
         match message:
             case m.Opening(nonce) if not self.has_struck:
-                return m.AuditRefusal(nonce, "unproved")
+                is_back = self._cluster.network.now > self._picked_on_at + _BACK_WITHIN_S
+                return m.AuditRefusal(nonce, "unproved") if is_back else None
             case m.AuditStanding():
                 return replace(message, left_out=b"")
         return message
-
-    @property
-    def _cluster_interval(self) -> int | None:
-        return None if self._first_interval is None else self._cluster.interval
 
     # On hosts.
 
@@ -135,6 +134,7 @@ class Cheater:
                 message.announce.interval, own
             ) == own:
                 self._plans.add((host, message.plan))
+                self._picked_on_at = self._cluster.network.now
                 if strips:
                     self._strip(world, host, message, message.role)
         return isinstance(message, m.InPlan) and (host, message.plan) in self._plans
@@ -251,4 +251,5 @@ class _Misled:
         self._cheater = cheater
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        self._node.receive(peer, self._cheater.heard(message))
+        if heard := self._cheater.heard(message):
+            self._node.receive(peer, heard)

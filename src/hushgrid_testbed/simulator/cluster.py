@@ -8,6 +8,7 @@ from functools import lru_cache, partial
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
@@ -27,6 +28,7 @@ from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults, FaultyCoordinator, FaultyHost, Relay
+from hushgrid_testbed.field.faults import handicaps
 from hushgrid_testbed.scenario.grid import Grid, Meter
 from hushgrid_testbed.simulator.machines import EPOCH, Killed, Network, Process
 from hushgrid_testbed.simulator.stores import (
@@ -46,6 +48,9 @@ Build = Callable[[World], Node]
 
 LEDGER = Peer("coordinator", -1)
 """Stands for the ledger in a cut."""
+
+_SLOW_SYNC_S = 1.5
+_THIN_BYTES_A_S = 0.5e6 / 8
 
 
 def make_fleet(
@@ -101,6 +106,7 @@ class Cluster:
         self.on_moment: Callable[[Peer, str], None] = lambda peer, name: None
         each_interval = map(self.bids_of, itertools.count())
         self._meter = Meter(setup.grid, setup.fleet, each_interval) if setup.grid else None
+        self._slow_disks = self._hand_out_handicaps()
         for peer in self.nodes:
             self._start(peer)
 
@@ -139,6 +145,15 @@ class Cluster:
         entries = (disk.read("prices", interval) for disk in self.disks.values())
         return [OwnPrices.from_bytes(entry) for entry in entries if entry]
 
+    def _hand_out_handicaps(self) -> set[Peer]:
+        """Slows the lines of some hosts of one home. Returns those that have slow disks instead."""
+        fleet, faults = self.setup.fleet, self.setup.faults
+        lone = fleet.host[fleet.homes & (fleet.host_sizes[fleet.host] == 1)]
+        drawn = handicaps(replace(faults, slow_hosts=0, liars=0), lone)
+        self.network.extra_delay_s = {Peer("host", host): faults.far_ms / 2000 for host in drawn.far}
+        self.network.uplink_bytes_a_s = {Peer("host", host): _THIN_BYTES_A_S for host in drawn.thin_line}
+        return {Peer("host", host) for host in drawn.slow_disk}
+
     def _start(self, peer: Peer) -> None:
         process = Process(self.network, peer, lambda: self.clock_offsets_s[peer])
         build = getattr(self, f"_{peer.role}")
@@ -163,6 +178,12 @@ class Cluster:
         self.on_moment(process.peer, name)
         if not process.alive:
             raise Killed
+        if (
+            process.peer in self._slow_disks
+            and name.startswith("after saving")
+            and name != "after saving bids"
+        ):
+            process.block(_SLOW_SYNC_S)  # bids share the sync of the entry that they come with
 
     def _membership(self, process: Process, fleet: Fleet, **others: Any) -> FixedMembership:
         return self.setup.membership(process.peer, FixedMembership(fleet, process.peer.number, **others))

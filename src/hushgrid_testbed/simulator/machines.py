@@ -54,6 +54,10 @@ class Network:
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._serial = itertools.count()
         self.cell_of: Callable[[int], int] = lambda host: 0
+        self.extra_delay_s: dict[Peer, float] = {}
+        """Of a far node's line, each way."""
+        self.uplink_bytes_a_s: dict[Peer, float] = {}
+        self._uplink_free_at: dict[Peer, float] = {}
         self._served: dict[Peer, set[int]] = {}
 
     def after(self, seconds: float, event: Callable[[], object]) -> None:
@@ -124,7 +128,14 @@ class Network:
 
     def _carry(self, link: _Link, source: "Process", frame: bytes) -> None:
         target = link.ends[link.ends[0] is source]
-        due = max(self.now + self.draw.uniform(0.0002, 0.001), link.free_at.get(source.peer, 0.0) + 1e-9)
+        sent_at = self.now
+        if rate := self.uplink_bytes_a_s.get(source.peer):
+            sent_at = max(sent_at, self._uplink_free_at.get(source.peer, 0.0)) + len(frame) / rate
+            self._uplink_free_at[source.peer] = sent_at
+        extra_s = self.extra_delay_s.get(source.peer, 0.0) + self.extra_delay_s.get(target.peer, 0.0)
+        due = max(
+            sent_at + extra_s + self.draw.uniform(0.0002, 0.001), link.free_at.get(source.peer, 0.0) + 1e-9
+        )
         link.free_at[source.peer] = due
         self.after(due - self.now, partial(target.deliver, partial(target.receive, source.peer, frame, link)))
 
@@ -169,6 +180,9 @@ class Process:
         self._backlog: deque[Callable[[], object]] = deque()
         self._poll_at = float("inf")
         self._worker_free_at = 0.0
+        self._jobs: deque[tuple[Callable[[], Any], Future[Any]]] = deque()
+        self._blocked_s = 0.0
+        """For how long the job that has just run holds up the worker."""
         self._slept_s = 0.0
 
     def start(self, build: Callable[[World], Node]) -> None:
@@ -220,9 +234,14 @@ class Process:
             0.0002, 0.004
         )
         self._network.after(
-            self._worker_free_at - self._network.now, partial(self.deliver, partial(run_into, work, future))
+            self._worker_free_at - self._network.now,
+            partial(self.deliver, partial(self._queue, work, future)),
         )
         return future
+
+    def block(self, seconds: float) -> None:
+        """Makes the running job take so much longer. Its effects come at once, and its result late."""
+        self._blocked_s += seconds
 
     def deliver(self, event: Callable[[], object]) -> None:
         """Run this now, or after the pause, in order."""
@@ -255,6 +274,26 @@ class Process:
         if self.linked.get(peer) is link:
             del self.linked[peer]
             self.node.disconnected(peer)
+
+    def _queue(self, work: Callable[[], Any], future: Future[Any]) -> None:
+        self._jobs.append((work, future))
+        self._work()
+
+    def _work(self) -> None:
+        while self._jobs and not self._blocked_s:
+            work, future = self._jobs.popleft()
+            run_into(work, outcome := Future[Any]())
+            if self._blocked_s:
+                self._network.after(
+                    self._blocked_s, partial(self.deliver, partial(self._unblock, outcome, future))
+                )
+            else:
+                run_into(outcome.result, future)
+
+    def _unblock(self, outcome: Future[Any], future: Future[Any]) -> None:
+        self._blocked_s = 0.0
+        run_into(outcome.result, future)
+        self._work()
 
     def _wake(self, seconds: float) -> None:
         if (due := self._network.now + max(seconds, _STEP_S)) < self._poll_at:

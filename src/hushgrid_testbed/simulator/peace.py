@@ -1,12 +1,13 @@
 """What is asked of an interval that came before the nemesis's first blow, or after its last was over."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags
+from hushgrid.protocol.messages import CellTotal
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
 from hushgrid_testbed.check.participation import Excuses
@@ -17,6 +18,9 @@ _FOR_WANT_OF_A_NODE = ("deadline", "no_auditor", "auditor_refused")
 _LIMITS_S: dict[Severity, float] = {"mild": 1.0, "standard": 15.0, "harsh": 20.0}
 """Of the clearing time. They are in virtual seconds, so they hold the protocol's waits, and not its work."""
 _GOSSIP_S = 2.0
+_HOSTS_FOR_A_TREE = 8
+_BY_TREE = 0.75
+_WITH_THEIR_OWN_PRICE = 0.99
 
 
 def amiss_in_peace(
@@ -26,13 +30,13 @@ def amiss_in_peace(
     if record.reason in _FOR_WANT_OF_A_NODE and not story.setup.faults.slow_hosts:
         yield f"{record.reason} after the faults had stopped"
     gossips = story.setup.tuning.consensus == "gossip"
-    if is_before and story.severity == "mild" and gossips and record.consensus == "tree":
+    if is_before and story.severity == "mild" and gossips and record.consensus in ("tree", "sum"):
         yield "gossip gave way to the tree, though nothing was lost"
     if record.status != "fresh":
         return
     if record.homes_enrolled != in_force.home_count:
         yield "the newest directory is not in force"
-    acts = Acts.from_journals(cluster.setpoints(record.interval), cluster.own_prices(record.interval))
+    acts = _acts(cluster, record)
     awaited = _healthy(cluster, record.interval)[acts.agent] & ~acts.stale
     took_s = np.fmax.reduce(acts.acted_at[awaited], initial=record.committed_at) - record.gate_closed_at
     limit_s = _LIMITS_S[story.severity]
@@ -40,15 +44,37 @@ def amiss_in_peace(
         limit_s += _GOSSIP_S
     if took_s > limit_s:
         yield f"it took {took_s:.1f} s until the last healthy device had acted, and {limit_s:g} s are allowed"
-    # A row that came back from the cell, after a later loss of the disk, has neither its time nor its price.
-    without_a_price = awaited & ~np.isnan(acts.acted_at) & np.isnan(acts.own_price)
-    if story.severity == "mild" and without_a_price.any():
-        yield f"agent {acts.agent[without_a_price][0]} did not work out the price, though nothing was lost"
+
+
+def outside_the_trees(story: Story, totals: Iterable[CellTotal]) -> Iterator[str]:
+    """If nothing is lost, trees must carry three quarters of the hosts of any cell that has a few."""
+    if story.severity == "mild" and story.setup.tuning.consensus == "tree":
+        for total in totals:
+            if total.hosts >= _HOSTS_FOR_A_TREE and total.by_tree < _BY_TREE * total.hosts:
+                yield f"trees carried only {total.by_tree} of a cell's {total.hosts} hosts"
+
+
+def without_their_own_price(cluster: Cluster, record: Record) -> Iterator[str]:
+    """This holds in every fresh interval, for the agents that acted and stayed healthy through the next."""
+    acts, excuses = _acts(cluster, record), _excuses(cluster, record.interval + 1)
+    healthy = _healthy(cluster, record.interval) & excuses.stayed_up_and_healthy(record.interval + 1)[1]
+    due = healthy[acts.agent] & ~acts.stale & ~np.isnan(acts.acted_at)
+    agents, without = (np.unique(acts.agent[rows]) for rows in (due, due & np.isnan(acts.own_price)))
+    if len(without) > (1 - _WITH_THEIR_OWN_PRICE) * len(agents):
+        yield f"{len(without)} of {len(agents)} participants did not work out the price, first {without[0]}"
+
+
+def _acts(cluster: Cluster, record: Record) -> Acts:
+    return Acts.from_journals(cluster.setpoints(record.interval), cluster.own_prices(record.interval))
+
+
+def _excuses(cluster: Cluster, interval: int) -> Excuses:
+    fleet = cluster.setup.fleet
+    terms = Terms(fleet.generator, interval + 1, *fleet.limits)
+    return Excuses(terms, (msgspec.convert(note, Fault) for note in cluster.notes))
 
 
 def _healthy(cluster: Cluster, interval: int) -> Flags:
     """It leaves out the agents whose journal of that interval was later lost."""
-    fleet = cluster.setup.fleet
-    terms = Terms(fleet.generator, interval + 1, *fleet.limits)
-    excuses = Excuses(terms, (msgspec.convert(note, Fault) for note in cluster.notes))
+    excuses = _excuses(cluster, interval)
     return excuses.stayed_up_and_healthy(interval)[1] & ~excuses.disk_lost(interval)

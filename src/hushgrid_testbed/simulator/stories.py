@@ -26,8 +26,8 @@ from hushgrid_testbed.simulator.machines import EPOCH
 Severity = Literal["mild", "standard", "harsh"]
 """Of the faults that last a whole story. In a mild one, messages are only repeated and reordered."""
 
-LEAST_LIE = 6.0
-"""The least that a liar claims, in times its rating. Today's proof lets a lone forger through up to five."""
+LEAST_LIE = 1.01
+"""The least that a liar claims, in times its rating."""
 
 _MARKETS = 5  # they repeat
 _MOST_INTERVALS = 18
@@ -36,6 +36,7 @@ _SEVERITIES: tuple[Severity, ...] = ("mild", "standard", "harsh", "harsh", "hars
 _HOSTS_TO_OUTVOTE_ONE = 4
 _FEWEST_HOSTS_A_CELL = 5
 _FEWEST_HOMES_TO_SPARE_SOME = 12
+_MOST_AGENTS_WITH_A_LIAR = 3
 _LEAST_RATING_KW = 0.01
 
 
@@ -60,7 +61,7 @@ class Story:
 def draw_story(seed: int, homes: int | None = None, cells: bool = False, grid: bool = False) -> Story:
     """Each part has a draw of its own, so that changing one leaves the others as they were.
 
-    Seeds take turns at the weighting, the cheat and the severity, so that any 60 in a row have every mix.
+    Seeds take turns at the weighting, the cheat and the severity, so that any 195 in a row have every mix.
     """
     setup = _draw_setup(seed, homes or ((15, 30, 60)[seed % 3] if cells else None))
     setup = _in_cells(seed, setup) if cells else setup
@@ -79,6 +80,8 @@ def draw_story(seed: int, homes: int | None = None, cells: bool = False, grid: b
             liars, lie_kw = _draw_liars(seed, setup.fleet)
             misbehaving = _draw_misdeeds(seed, setup.fleet)
             story = dataclasses.replace(story, misbehaving=misbehaving, liars=liars, lie_kw=lie_kw)
+    if story.severity != "mild":
+        faults = _with_handicaps(faults)
     return dataclasses.replace(story, setup=dataclasses.replace(setup, faults=faults))
 
 
@@ -124,6 +127,13 @@ def _draw_faults(seed: int, hosts: int) -> Faults:
     )
 
 
+def _with_handicaps(faults: Faults) -> Faults:
+    """Each comes in a quarter of the stories, for a tenth of the homes that have their own hosts."""
+    draw = random.Random(f"handicaps {faults.seed}")
+    kinds = "far_homes", "slow_disks", "thin_lines"
+    return replace(faults, **{kind: draw.choice([0, 0, 0, 0.1]) for kind in kinds})
+
+
 def _in_cells(seed: int, setup: Setup) -> Setup:
     """Its generators are in cell 0, and its homes on a few hosts in each of 1 to 3 others."""
     draw, fleet = random.Random(f"cells {seed}"), setup.fleet
@@ -153,7 +163,7 @@ def _rated(seed: int, setup: Setup) -> Setup:
     largest_kw = largest_bids_kw(sound, fleet.agents)
     is_loose = _some(draw, fleet, 0.2)
     rating_kw = np.where(is_loose, ratings_for(largest_kw), np.maximum(largest_kw, _LEAST_RATING_KW))
-    share = 0.0 if fleet.links is not None else draw.choice([0.0, 0.1, 0.5, 1.0])
+    share = 0.0 if fleet.links is not None else draw.choice([0.0, 0.1, 0.5, 1.0, 1.0, 1.0])
     fleet = _with_hosts_of_their_own(fleet, _some(draw, fleet, share))
     return dataclasses.replace(setup, fleet=dataclasses.replace(fleet, rating_kw=rating_kw))
 
@@ -166,22 +176,25 @@ def _with_hosts_of_their_own(fleet: Fleet, moved: Flags) -> Fleet:
 
 
 def _draw_misdeeds(seed: int, fleet: Fleet) -> dict[int, Misdeed]:
-    """Two times in five, a host with no generator misbehaves."""
+    """Three times in five, a host misbehaves. One with a generator is drawn more rarely."""
     draw = random.Random(f"misdeed {seed}")
-    hosts = np.flatnonzero(fleet.host_sizes == fleet.host_homes).tolist()
-    if fleet.hosts < _HOSTS_TO_OUTVOTE_ONE or fleet.links is not None or not hosts or draw.random() > 0.4:
+    misdeed = draw.choice(MISDEEDS)
+    has_a_generator = misdeed == "false_generator_row" or draw.random() < 0.1
+    hosts = np.flatnonzero((fleet.host_sizes > fleet.host_homes) == has_a_generator).tolist()
+    if fleet.hosts < _HOSTS_TO_OUTVOTE_ONE or fleet.links is not None or not hosts or draw.random() > 0.6:
         return {}
-    return {draw.choice(hosts): draw.choice(MISDEEDS)}
+    return {draw.choice(hosts): misdeed}
 
 
 def _draw_liars(seed: int, fleet: Fleet) -> tuple[tuple[int, ...], float]:
-    """Half of the time, up to three of the homes that have hosts of their own lie."""
+    """Half of the time up to three homes lie, by more than all the homes of their hosts are rated."""
     draw = random.Random(f"liars {seed}")
-    alone: Index = fleet.agent_numbers[fleet.homes & (fleet.host_sizes[fleet.host] == 1)]
-    if fleet.home_count < _FEWEST_HOMES_TO_SPARE_SOME or not len(alone) or draw.random() < 0.5:
+    few: Index = fleet.agent_numbers[fleet.homes & (fleet.host_sizes[fleet.host] <= _MOST_AGENTS_WITH_A_LIAR)]
+    if fleet.home_count < _FEWEST_HOMES_TO_SPARE_SOME or not len(few) or draw.random() < 0.5:
         return (), 0.0
-    liars = sorted(draw.sample(alone.tolist(), min(len(alone), draw.choice([1, 1, 3]))))
-    rating_kw = fleet.rating_of(np.array(liars)).max() + _LEAST_RATING_KW
+    liars = sorted(draw.sample(few.tolist(), min(len(few), draw.choice([1, 1, 3]))))
+    by_host_kw = np.bincount(fleet.host, fleet.rating_of(fleet.agent_numbers) * fleet.homes)
+    rating_kw = by_host_kw[fleet.host[liars]].max() + _LEAST_RATING_KW
     return tuple(liars), float(draw.choice([-1, 1]) * (1 + draw.choice([LEAST_LIE, 100, 1e4])) * rating_kw)
 
 

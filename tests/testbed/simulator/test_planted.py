@@ -3,6 +3,7 @@
 import pytest
 
 from hushgrid_testbed.simulator.campaign import Telling, play
+from hushgrid_testbed.simulator.cheats import CHEATS
 from hushgrid_testbed.simulator.planted import BUGS
 from hushgrid_testbed.simulator.stories import draw_story
 from tests.findings.simulated import once_at
@@ -10,20 +11,39 @@ from tests.testbed.simulator.support import story_of_a_street
 
 # By bug: the most seeds that it may take, from 0 on and with 12 homes, and the words of its finding.
 CAUGHT = {
-    "no-masks": (4, "was not masked in a Shares"),
+    "no-masks": (4, "was not masked in a Branch"),
     "old-running-sum-wins": (21, "gossip gave way to the tree"),
     "any-proof-holds": (10, "claimed more than its rating was counted"),
-    "device-trusts-roll-call": (8, "was not masked"),
-    "follows-a-fork": (8, "acted on a forged record"),
-    "no-countersignature-needed": (8, "acted on a forged record"),
-    "sets-may-grow": (8, "a set has a home that an earlier one lacked"),
     "wrong-fill": (4, "a setpoint is not the one that the record and the saved bid give"),
     "deliver-before-appending": (4, "acted on a record that was not committed"),
-    "drop-a-correction": (8, "a pass failed its certificate"),
+    "drop-a-correction": (8, "a total was false, though no host had spoiled it"),
+}
+# These show only under one cheat, which seeds take turns at.
+CAUGHT_BY_A_CHEAT = {
+    "device-trusts-the-plan": ("strips_a_home", "was not masked"),
+    "device-shows-its-last-key": ("asks_for_every_key", "was not masked"),
+    "auditor-trusts-the-lines": ("forges_a_line", "the auditor signed a forged record"),
+    "follows-a-fork": ("forks_the_chain", "acted on a forged record"),
+    "no-countersignature-needed": ("skips_the_auditor", "acted on a forged record"),
+    "sets-may-grow": ("grows_a_set", "a set has a home that an earlier one lacked"),
 }
 
 
-@pytest.mark.parametrize("bug", [bug for bug in BUGS if bug != "answer-before-saving"])
+def test_every_bug_is_tried_here_and_seeds_take_turns_at_the_cheats():
+    assert {*CAUGHT, *CAUGHT_BY_A_CHEAT, "answer-before-saving"} == {*BUGS}
+    assert {draw_story(seed, homes=2).cheat for seed in range(len(CHEATS))} == {*CHEATS}
+
+
+@pytest.mark.parametrize("bug", CAUGHT_BY_A_CHEAT)
+def test_a_cheat_shows_up_a_planted_bug(bug):
+    cheat, words = CAUGHT_BY_A_CHEAT[bug]
+    with BUGS[bug]():
+        assert any(
+            words in finding for finding in play(story_of_a_street(cheat=cheat), most_blows=0).findings
+        )
+
+
+@pytest.mark.parametrize("bug", CAUGHT)
 def test_a_planted_bug_is_caught(bug):
     seeds, words = CAUGHT[bug]
     with BUGS[bug]():

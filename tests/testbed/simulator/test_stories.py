@@ -7,7 +7,9 @@ import sys
 import numpy as np
 import pytest
 
+from hushgrid.consensus.examination import Examination
 from hushgrid.fleet.graph import draw_edges
+from hushgrid.protocol.device.own_ratio import OwnRatio
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS
 from hushgrid_testbed.simulator.campaign import Telling, play
@@ -40,6 +42,10 @@ AT_A_SERVER = (
 )
 
 
+def outcomes(played):
+    return {(record.status, tuple(record.left_out.tolist())) for record in played.cluster.ledger.records}
+
+
 @pytest.mark.parametrize(
     ("seed", "flags"),
     [
@@ -67,7 +73,14 @@ def test_each_kind_of_blow_strikes_and_costs_no_promise(kind):
 
 @pytest.mark.parametrize("cheat", CHEATS)
 def test_each_cheat_is_tried_and_gains_nothing(cheat):
-    played = play(story_of_a_street(cheat=cheat), most_blows=0)
+    story = story_of_a_street(cheat=cheat)
+    if cheat == "forges_a_cells_total":
+        cells = {"host_cell": story.setup.fleet.homes.astype(np.int32), "cell_versions": (1, 1)}
+        fleet = dataclasses.replace(story.setup.fleet, **cells)
+        story = dataclasses.replace(
+            story, setup=dataclasses.replace(story.setup, fleet=fleet, concentrators=1)
+        )
+    played = play(story, most_blows=0)
     assert (played.struck, played.findings) == ([cheat], [])
 
 
@@ -91,13 +104,7 @@ def test_each_fault_that_lasts_is_seen_to_strike():
     assert played.findings == []
 
 
-SLACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a proof has some slack")
-
-
-@pytest.mark.parametrize(
-    "times_its_rating",
-    [*(pytest.param(times, marks=SLACK) for times in (1.01, 1.5)), 2, -2],
-)
+@pytest.mark.parametrize("times_its_rating", [1.01, 1.5, 2, -2])
 def test_a_home_that_claims_more_than_its_rating_is_left_out_and_named(times_its_rating):
     """It is rated 100 kW."""
     story = story_of_a_street(liars=(4,), lie_kw=times_its_rating * 100 + 2)
@@ -105,7 +112,48 @@ def test_a_home_that_claims_more_than_its_rating_is_left_out_and_named(times_its
     if played.struck != ["lie"]:
         raise RuntimeError("it did not lie")
     assert played.findings == []
-    assert all(record.left_out.tolist() == [4] for record in played.cluster.ledger.records)
+    assert outcomes(played) == {("fresh", (4,))}
+
+
+def test_a_host_is_left_out_whole_with_its_liar():
+    """Homes 13 and 14 share a host, so they are rated 200 kW together."""
+    story = story_of_a_street(host=np.minimum(np.arange(15), 13), liars=(14,), lie_kw=210.0)
+    played = play(story, most_blows=0)
+    assert (played.struck, played.findings) == (["lie"], [])
+    assert outcomes(played) == {("fresh", (13, 14))}
+
+
+def test_a_lie_within_the_rating_has_a_true_proof_and_the_judge_sees_the_false_total():
+    played = play(story_of_a_street(liars=(4,), lie_kw=1.0), most_blows=0)
+    assert outcomes(played) == {("fresh", ())}
+    assert any("total_lo_kw is" in finding for finding in played.findings)
+
+
+@pytest.mark.parametrize(
+    ("handicap", "least_s"), [("far_homes", 0.6), ("slow_disks", 1.5), ("thin_lines", 0.9)]
+)
+def test_a_home_with_a_handicap_costs_time_and_keeps_its_place(handicap, least_s):
+    played = play(story_of_a_street(Faults(**{handicap: 0.1}), limits=(-1000.0, 17_500.0)), most_blows=0)
+    assert (played.findings, outcomes(played)) == ([], {("fresh", ())})
+    assert all(each.committed_at - each.gate_closed_at > least_s for each in played.cluster.ledger.records)
+
+
+def test_naming_an_honest_host_is_a_finding(monkeypatch):
+    monkeypatch.setattr(Examination, "_has_relayed_truly", lambda _, host: host != 5)
+    findings = play(story_of_a_street(misbehaving={9: "false_row"}), most_blows=0).findings
+    assert "interval 0: host 5 is honest, and was named: spoiled_the_total" in findings
+
+
+def test_a_plan_without_trees_is_a_finding(monkeypatch):
+    monkeypatch.setattr("hushgrid.consensus.plan._grow_trees", lambda *_: None)
+    findings = play(story_of_a_street(severity="mild"), most_blows=0).findings
+    assert findings and all("trees carried only 0 of" in finding for finding in findings)
+
+
+def test_a_ratio_that_reaches_no_device_is_a_finding(monkeypatch):
+    monkeypatch.setattr(OwnRatio, "hear", lambda *_: None)
+    findings = play(story_of_a_street(), most_blows=0).findings
+    assert findings and all("12 of 12 participants did not work out" in finding for finding in findings)
 
 
 def test_a_clearing_that_takes_too_long_is_a_finding():
@@ -125,7 +173,6 @@ def test_the_command_tells_a_story_and_fails_on_a_planted_bug():
     assert planted.returncode == 1 and "was not masked" in planted.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ratio is passed along two edges only")
 def test_a_home_works_out_the_price_although_its_first_two_in_neighbours_are_down():
     story = story_of_a_street()
     telling, edges = Telling(story, most_blows=0), draw_edges(story.setup.fleet)
