@@ -87,10 +87,15 @@ groups:
         annotations:
           summary: A scheduled generator has not confirmed its setpoint, or the schedule does not balance. The console says which.
       - alert: HushgridDevicesDisagree
-        expr: max by (job, code) (hushgrid_problem{code=~"record_refused|price_disputed"}) == 1
+        expr: max by (job, code) (hushgrid_problem{code="record_refused"}) == 1
         labels: {severity: critical}
         annotations:
-          summary: Devices refuse the record, or worked out other totals than it shows. The console says how many.
+          summary: Devices refuse the record, and hold their last setpoints. The console says which.
+      - alert: HushgridFalseTotal
+        expr: max by (job) (hushgrid_problem{code="false_total"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A concentrator or the leader gave a total that the proofs don't bear out. The console names it.
       - alert: HushgridPriceUnchecked
         expr: max by (job) (hushgrid_problem{code="price_unchecked"}) == 1
         for: 10m

@@ -68,6 +68,14 @@ def test_a_lost_concentrator_or_broker_is_critical_once_a_cell_has_none(site: Si
     assert problems(site, board)[0] == code and board.health.problems[0].severity == severity
 
 
+def test_a_concentrator_that_gave_a_false_total_is_named_and_hides_no_other_problem(site: Site) -> None:
+    board = site.board()
+    site.report(false_total="concentrator 1 gave a false total", problem="the disk is full")
+    assert problems(site, board) == ["coordinator_blocked", "false_total"]
+    named = board.health.problems[1]
+    assert "concentrator 1 gave a false total" in named.message and named.severity == "critical"
+
+
 def test_a_silent_or_blocked_coordinator(site: Site) -> None:
     board = site.board()
     site.report(problem="the disk is full")
@@ -192,9 +200,7 @@ def test_what_the_devices_made_of_the_record_is_shown(site: Site) -> None:
     assert board.health.coordinator.device_checks.unknown == 70
     site.report(price_checks=PriceChecks(0, agreeing=60, unknown=4900))
     assert problems(site, board) == ["price_unchecked"]
-    site.report(price_checks=PriceChecks(0, differing=4960))
-    assert problems(site, board) == ["price_disputed"]
-    assert "4,960 participants" in board.health.problems[0].message
+    assert "(4,900)" in board.health.problems[0].message
     site.report(price_checks=PriceChecks(0, agreeing=4960, holding={3: "wrong_fill"}))
     assert problems(site, board) == ["record_refused"]
     assert "its fill" in board.health.problems[0].message

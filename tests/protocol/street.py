@@ -148,7 +148,8 @@ class Street:
 
     @property
     def problem(self) -> str | None:
-        return health(self.play().cluster).problem
+        said = health(self.play().cluster)
+        return said.problem or said.false_total
 
     def that_tell_the_price(self, interval: int = 0) -> set[int]:
         """Returns the agents that have worked it out for themselves."""

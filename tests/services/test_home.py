@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 import numpy as np
@@ -14,10 +15,10 @@ from hushgrid.devices.adapters.discovery import announcements
 from hushgrid.devices.adapters.settings import MqttConfig
 from hushgrid.devices.household import Household
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Ping, Shares, encode
+from hushgrid.protocol.messages import Bid, Branch, HandIn, Ping, Seed, SentByHosts, encode
 from hushgrid.services.home.config import load_home
 from hushgrid.services.home.status import HomeStatus, describe
-from hushgrid.services.home.traffic import CountingWorld
+from hushgrid.services.home.traffic import NAMES, CountingWorld, name_of
 from hushgrid.system.errors import BadInput
 
 ROOT = Path(__file__).parents[2]
@@ -100,7 +101,7 @@ def test_the_owner_and_home_assistant_see_problems_and_what_left(load):
 
     own, outside, home = Peer("host", 4), Outside(), household(load(FULL_HOME))
     world = CountingWorld(outside, own)
-    world.send(iter([Peer("host", 1), Peer("host", 2), own]), Shares(1, 1, memoryview(b""), memoryview(b"1")))
+    world.send(iter([Peer("host", 1), Peer("host", 2), own]), Seed(1, b"1"))
     world.send([Peer("coordinator", 0)], Ping())
     world.close_interval()
     home.bids(0, AGENT)
@@ -108,13 +109,20 @@ def test_the_owner_and_home_assistant_see_problems_and_what_left(load):
 
     assert len(outside.sent) == 4
     assert world.traffic.last.bytes == sum(size for peer, size in outside.sent if peer != own)
-    for line in ("3 messages", "to host-2: 1 masked shares", "PROBLEM: silent: no power_kw reading yet"):
+    for line in ("3 messages", "to host-2: 1 random seed", "PROBLEM: silent: no power_kw reading yet"):
         assert line in describe(status)
     for sensor in announcements(MqttConfig(), status.household.devices).values():
         found = {"value_json": msgspec.to_builtins(status)}
         for key in re.findall(r"\w+", re.search(r"value_json\S+", sensor["value_template"])[0]):
             assert key in found, sensor
             found = found[key]
+
+
+def test_all_that_can_leave_the_house_has_a_name_in_plain_words():
+    assert NAMES.keys() == {*get_args(SentByHosts)}
+    assert name_of(HandIn(1, 1)) == "sign of life"
+    assert name_of(HandIn(1, 1, Bid(b"", [b""]), branches=[Branch(1, [0], b"")])) == "proof with masked sum"
+    assert name_of(HandIn(1, 1, row=b"1", keys={1: b""})) == "masked bid with keys of absent neighbours"
 
 
 def test_systemd_accepts_the_units(tmp_path):

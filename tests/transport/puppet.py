@@ -10,10 +10,8 @@ import sys
 import threading
 from pathlib import Path
 
-import numpy as np
-
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import NewDirectory, view
+from hushgrid.protocol.messages import Malformed, NewDirectory
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.service import serve
 from hushgrid.system.errors import Rejected
@@ -35,10 +33,10 @@ class Puppet:
         if order == "reject":
             raise Rejected("replayed")
         if order == "misshapen":
-            view(memoryview(b"abc"), np.int32)
-        elif order == "raise":
+            raise Malformed(order)
+        if order == "raise":
             raise KeyError(order)
-        elif order == "loop":
+        if order == "loop":
             self.world.send([Peer("host", 0)], NewDirectory(b"looped"))
         elif order == "work":
             self.work = self.world.submit(lambda: threading.current_thread() is threading.main_thread())

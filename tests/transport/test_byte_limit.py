@@ -6,11 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hushgrid.consensus.masks import SECRET_ROUNDS
-from hushgrid.consensus.open_rounds import gossip_rounds
 from hushgrid.fleet.broker_access import MOST_SUBSCRIPTIONS, TOKEN_FILE, BrokerAccess, subject
 from hushgrid.fleet.names import Peer, peer_name
-from hushgrid.protocol.messages import MOST_COPIES, Announce, Ping, encode
+from hushgrid.protocol.messages import Announce, Begin, Gossip, Ping, encode
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.runtime import NodeRuntime
@@ -18,40 +16,59 @@ from hushgrid.transport.session import RESET
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, config_of
 from tests.transport.test_broker_links import Brokered, Client
 
-FRAME = 161_000
-ROWS = FRAME - (1 << 16)
-TREE_ROUNDS = SECRET_ROUNDS * MOST_COPIES + 2
+ROW = 31_000
+FRAME = ROW + (1 << 16)
+SMALL = 200
+"""A seed, a share or a ratio."""
 
 
-def announce(pass_id, fanout=0):
-    return Announce(0, 1, pass_id, 1, 0.0, [], False, [1.0], fanout, 1.0)
+def announce(plan):
+    return Begin(plan, Announce(0, 1, 1, 1, 0.0, [1.0]), 1, 1, None, b"", 0.0)
 
 
-def allows(limit, rounds, now=0.0):
-    """Of the widest ladder, on six edges. Each round has a second packet, which says that it is over."""
-    return all(limit.allows(7, size, FRAME, now) for _ in range(rounds) for size in (ROWS, 0))
+def gossip(plan, number, rounds):
+    return Gossip(plan, number, (0, 1), 6, rounds, 3, [], [])
 
 
-@pytest.mark.parametrize("fanout", range(7))
-def test_the_widest_passes_may_come_back_to_back_and_one_may_be_late(fanout):
-    limit, rounds = ByteLimit(), TREE_ROUNDS + (gossip_rounds(fanout, 2) if fanout else 0)
-    for pass_id in range(50):
-        limit.announced(announce(pass_id, fanout))
-        assert allows(limit, 2 * rounds)
-    limit.announced(announce(50))
-    assert allows(limit, rounds)
+def allows(limit, plans, now=0.0):
+    """A plan has a branch on the whole grid, a ratio, and a seed that is asked for again and again."""
+    return all(limit.allows(7, size, FRAME, now) for _ in range(plans) for size in (ROW, *[SMALL] * 20))
 
 
-def test_a_host_may_start_in_the_middle_of_gossip_but_not_for_ever():
-    assert allows(ByteLimit(), gossip_rounds(1, 2))
-    assert not allows(ByteLimit(), gossip_rounds(1, 2), now=600.0)
+def test_the_widest_passes_may_come_back_to_back_and_a_few_may_be_late():
+    limit = ByteLimit()
+    for plan in range(50):
+        limit.announced(announce(plan))
+        assert allows(limit, 4)
+
+
+def test_gossip_may_be_long_and_start_again_and_a_neighbour_may_be_ahead():
+    limit = ByteLimit()
+    limit.announced(announce(1))
+    for number in range(5):
+        for rounds in range(50, 1001, 50):
+            assert all(limit.allows(7, SMALL, FRAME, 0.0) for _ in range(50))
+            limit.announced(gossip(1, number, rounds))
+    assert not all(limit.allows(7, FRAME, FRAME, 0.0) for _ in range(20))
+
+
+def test_a_host_that_is_in_no_plan_may_be_sent_the_seeds_of_many_but_not_for_ever():
+    limit = ByteLimit()
+    assert all(limit.allows(7, SMALL, FRAME, 0.0) for _ in range(300))
+    assert not all(limit.allows(7, SMALL, FRAME, 0.0) for _ in range(300))
 
 
 def test_a_trickle_never_adds_up_and_a_repeated_announcement_forgives_nothing():
     limit = ByteLimit()
     limit.announced(announce(1))
     assert all(allows(limit, 1, now) for now in range(0, 3600, 5))
-    assert not all(limit.announced(announce(1)) or allows(limit, 1, 3600.0) for _ in range(50))
+    assert not all(limit.announced(announce(turn % 2)) or allows(limit, 1, 3600.0) for turn in range(50))
+
+
+def test_a_cell_takes_answers_to_echoes_and_asks_for_ever_beside_an_examination():
+    limit, frame = ByteLimit(runs_cells=True), 590_000
+    assert all(limit.allows(7, frame, frame, 0.0) for _ in range(3))
+    assert all(limit.allows(7, SMALL, frame, tick / 40) for tick in range(40 * 300))
 
 
 class Host(NodeRuntime):
@@ -101,19 +118,10 @@ def test_a_host_with_too_many_peers_to_name_still_hears_when_it_cuts_one_off(tmp
         net.reaches(neighbour, victim)
 
 
-@pytest.mark.parametrize("fanout", range(1, 7))
-def test_in_gossip_a_home_may_send_a_row_on_so_many_edges_a_round_and_little_more(fanout):
-    limit, rounds = ByteLimit(), gossip_rounds(fanout, 2)
-    limit.announced(announce(1, fanout))
-    sizes = [ROWS, 0] * 2 * TREE_ROUNDS + [fanout * ROWS // 6, 0] * 2 * rounds
-    assert all(limit.allows(7, size, FRAME, 0.0, ROWS // 6) for size in sizes)
-    assert not all(limit.allows(7, 100_000, FRAME, 0.0, ROWS // 6) for _ in range(20))
-
-
 def test_a_home_that_floods_in_gossip_is_cut_off_long_before_it_has_filled_a_line(tmp_path):
     with closing(Brokered(tmp_path, agents=3)) as net, ExitStack() as stack:
         victim, leader = Host(net, stack), net.start(COORDINATOR)
-        net.until(lambda: leader.links.send(HOST_0, encode(announce(1, fanout=2))) or victim.heard)
+        net.until(lambda: leader.links.send(HOST_0, encode(gossip(1, 1, 150))) or victim.heard)
         for _ in range(60):
             victim._links["host"].broker_message(subject("host-1", "host-0").encode(), RESET * 200_000)
         assert victim.cut_off() == {HOST_1.number: "sending too much"}

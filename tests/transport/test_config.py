@@ -3,6 +3,7 @@ from pathlib import Path
 import pytest
 
 from hushgrid.market.timetable import Timetable
+from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import Limits, load_config, write_config
@@ -43,3 +44,11 @@ def test_a_malformed_config_names_its_file_and_key(tmp_path, text, named):
     with pytest.raises(BadInput) as refusal:
         load_config(path, HostConfig)
     assert str(path) in str(refusal.value) and named in str(refusal.value)
+
+
+def test_a_setting_that_has_gone_is_refused_with_its_upgrade_step(tmp_path):
+    (path := tmp_path / "node.toml").write_text(
+        "number = 0\n[ledger]\npath = 'l.db'\n[tuning]\nspread_s = 8.0\n"
+    )
+    with pytest.raises(BadInput, match=r"node\.toml: `spread_s` is no longer a setting.*Delete its line"):
+        load_config(path, CoordinatorConfig)

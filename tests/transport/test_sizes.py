@@ -4,10 +4,15 @@ import msgspec
 import numpy as np
 import pytest
 
-from hushgrid.fleet.graph import draw_edges, most_edges_between, most_edges_of
+from hushgrid.fleet.graph import most_in_neighbours
 from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import host_edges
+from hushgrid.market.price_grid import price_grid
+from hushgrid.proof import Context, Member, prove
+from hushgrid.proof.keys import key_pair
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.agent_lists import AgentLists, Division
+from hushgrid.protocol.cell.copies import copy_sizes
 from hushgrid.protocol.record import Record
 from hushgrid.transport.sizes import largest_frame_bytes
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -24,9 +29,33 @@ def one_home_among_large_hosts():
 def test_a_home_may_send_little_however_large_the_others_are():
     fleet = one_home_among_large_hosts()
     assert largest_frame_bytes(fleet, 100_000, HOME, COORDINATOR) < 700_000
-    assert largest_frame_bytes(fleet, 100_000, HOME, HOST_0) < 200_000
-    assert largest_frame_bytes(fleet, 100_000, HOST_0, HOME) < 200_000
-    assert largest_frame_bytes(fleet, 100_000, HOST_0, HOST_1) > 12_500 * 1924 * 8
+    assert largest_frame_bytes(fleet, 0, HOME, HOST_0) < 100_000
+    assert largest_frame_bytes(fleet, 0, HOST_0, HOST_1) < 100_000
+
+
+@pytest.mark.parametrize(("homes", "generators"), [(1, 0), (0, 1), (0, 60), (5000, 60)])
+def test_all_that_a_host_can_owe_on_the_whole_grid_fits_one_frame(homes, generators):
+    host = np.concatenate([np.zeros(homes + generators, np.int32), np.arange(1, 400)])
+    fleet = make_fleet(np.arange(len(host)) < generators, host, -500.0, 17_500.0)
+    context = Context(b"", tuple(price_grid(fleet.limits)), b"", b"")
+    member = Member(0, key_pair(bytes(32)).public, 10_000.0, (0,))
+    proved = prove(context, member, bytes(32), np.zeros(context.probes), bytes(32))
+    row, edges = proved.input.data, host_edges(fleet)
+    branch = m.Branch(2**63, [2**20] * 7, row, m.HostSignature(bytes(64), bytes(2048)))
+    children = [branch] * int((edges.dst == 0).sum())
+    by_edge = {2**40 + edge: bytes(64) for edge in range(((edges.dst == 0) | (edges.src == 0)).sum())}
+    bid = m.Bid(bytes(len(host) // 8), [proved.proof] * (1 + generators), [row] * generators)
+    owed = m.HandIn(2**63, 1, bid, row, [branch, *children], by_edge, m.Evidence(by_edge, children), by_edge)
+    assert len(m.encode(owed)) <= largest_frame_bytes(fleet, 0, HOST_0, COORDINATOR)
+    assert len(m.encode(branch)) <= largest_frame_bytes(fleet, 0, HOST_1, HOST_0)
+
+
+def test_a_large_host_may_leave_its_largest_copy_with_its_cell():
+    assert largest_frame_bytes(one_home_among_large_hosts(), 0, HOST_1, COORDINATOR) > copy_sizes(12_500)[-1]
+
+
+def test_on_direct_links_a_host_may_pass_a_large_directory_to_its_neighbour():
+    assert largest_frame_bytes(one_home_among_large_hosts(), 500_000, HOME, HOST_0) > 500_000
 
 
 @pytest.mark.parametrize("imposed", [False, True])
@@ -45,12 +74,9 @@ def test_no_graph_has_more_edges_than_the_limits_allow_for(seed, imposed):
         links=draw.integers(8, size=(12, 2), dtype=np.int32) if imposed else None,
     )
     for absent in range(7):
-        edges = draw_edges(fleet, draw.permutation(8)[:absent].tolist())
-        between = np.zeros((8, 8), np.int64)
-        np.add.at(between, (fleet.host[edges.src], fleet.host[edges.dst]), 1)
-        for sender, receiver in np.ndindex(8, 8):
-            assert between[sender, receiver] <= most_edges_between(fleet, sender, receiver)
-            assert between[sender].sum() + between[:, sender].sum() <= most_edges_of(fleet, sender)
+        edges = host_edges(fleet, sorted(draw.permutation(8)[:absent].tolist()))
+        for receiver in range(8):
+            assert (edges.dst == receiver).sum() <= most_in_neighbours(fleet, receiver)
 
 
 @pytest.mark.parametrize("agents", [400_000, 4_000_000])

@@ -126,7 +126,7 @@ def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
         troubles = f"{len(brokers.down)} down, {len(brokers.cut_off)} cut off"
         yield "brokers", f"{len(brokers.up)} up, {troubles}{pairs}"
     if checks := state.device_checks:
-        counts = f"{checks.agreeing:,} agree, {checks.differing:,} differ, {checks.unknown:,} can't tell"
+        counts = f"{checks.agreeing:,} agree, {checks.unknown:,} can't tell"
         yield "own price", f"in interval {checks.interval}: {counts}"
     if state.dropped:
         yield "dropped", ", ".join(f"{count:,} {reason}" for reason, count in sorted(state.dropped.items()))

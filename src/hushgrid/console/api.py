@@ -26,7 +26,6 @@ _DOUBTS: tuple[ProblemCode, ...] = (
     "ledger_diverged",
     "overdue",
     "record_refused",
-    "price_disputed",
 )
 
 

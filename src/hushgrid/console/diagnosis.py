@@ -43,6 +43,7 @@ GRACE_S = 10.0
 _MOST_NAMED = 8
 _MANY_IDLE = 0.05  # of the homes; a few always crash between the total and the record
 _COMPLAINTS = {
+    "disconnected": "lost its link or restarted in the middle of a pass",
     "silent": "did not answer in time; check its link, its load and its disk",
     "isolated": "can't reach its neighbours",
     "refused": "refused to take part; its log says why",
@@ -53,11 +54,8 @@ _COMPLAINTS = {
     "second_token": "sits the interval out, because the auditor lost its log and began it again",
     "no_seal_key": "holds no key that the directory lists for its seals; renew it, and copy the directory",
     "nonsense": "sent a reply that makes no sense",
-    "spoiled_the_total": "spoiled a total",
+    "spoiled_the_total": "spoiled a total with a false row, sum or key; its software may have been altered",
     "false_power": "could not prove that it bid within its rating; its software may have been altered",
-    "false_receipt": "gave no receipt, or a false one",
-    "disputed_a_sum": "disagrees with a neighbour about what passed between them",
-    "no_generator_row": "lost a generator in the middle of a pass, which had to be run again",
     "keeps_restarting": "says again and again that it has restarted",
 }
 _CONTRADICTIONS = {
@@ -360,17 +358,10 @@ def _device_objections(checks: PriceChecks) -> Iterator[Problem]:
             f"Hosts: {_some(sorted(checks.holding))}. If that is most of them, the leader is faulty: stop it."
         )
         yield Problem(code="record_refused", severity="critical", message=message)
-    if checks.differing:
-        message = (
-            f"In interval {checks.interval}, {checks.differing:,} participants found other totals than "
-            f"the record's, and {checks.agreeing:,} the same. They have acted on it. Many point to a "
-            "faulty leader, or the host that read the tree; a few to a neighbour that lies."
-        )
-        yield Problem(code="price_disputed", severity="critical", message=message)
-    if checks.unknown > checks.agreeing + checks.differing:
+    if checks.unknown > checks.agreeing:
         message = (
             f"In interval {checks.interval}, most participants ({checks.unknown:,}) could not work out the "
-            "price, so the record's totals went unchecked. If this goes on, suspect the leader."
+            "price themselves. They acted on the auditor's signature. If this goes on, suspect the leader."
         )
         yield Problem(code="price_unchecked", severity="warning", message=message)
 
@@ -397,6 +388,9 @@ def _coordinator_problems(report: Report) -> Iterator[Problem]:
     if report.health.problem:
         message = f"This coordinator can't work: {report.health.problem}"
         yield Problem(code="coordinator_blocked", severity="critical", message=message)
+    if report.health.false_total:
+        message = f"The proofs show that {report.health.false_total}. That total is in no record."
+        yield Problem(code="false_total", severity="critical", message=message)
     if report.directory_conflict:
         message = (
             f"The enrolment authority has forgotten a change: {report.directory_conflict}. Nodes keep the "
@@ -498,9 +492,7 @@ def _state(report: Report) -> CoordinatorState:
 def _device_checks(checks: PriceChecks) -> DeviceChecks | None:
     if checks.interval is None:
         return None
-    return DeviceChecks(
-        interval=checks.interval, agreeing=checks.agreeing, differing=checks.differing, unknown=checks.unknown
-    )
+    return DeviceChecks(interval=checks.interval, agreeing=checks.agreeing, unknown=checks.unknown)
 
 
 def _duration(seconds: float) -> str:

@@ -29,7 +29,6 @@ FORECAST_PROGRAM_ID = "price-forecast"
 _FORECAST_EVENT_ID = "forecast"
 STALE_PAYLOAD = "HUSHGRID_STALE"
 WARNING_PAYLOAD = "HUSHGRID_WARNING"
-_OBJECTIONS = ("record_refused", "price_disputed")
 _EVENT_ID = re.compile(r"interval-(0|[1-9][0-9]{0,11})")
 _KWH_PER_MWH = 1000
 
@@ -96,8 +95,8 @@ class Feed:
             payloads.append({"type": "PRICE", "values": [record.price / _KWH_PER_MWH]})
         if record.status == "stale":
             payloads.append({"type": STALE_PAYLOAD, "values": [record.reason]})
-        if objections := [code for code in doubts if code in _OBJECTIONS]:
-            payloads.append({"type": WARNING_PAYLOAD, "values": objections})
+        if "record_refused" in doubts:
+            payloads.append({"type": WARNING_PAYLOAD, "values": ["record_refused"]})
         period = _period(self._start(record), self._period_s)
         return _metadata(f"interval-{record.interval}", "EVENT", record.committed_at) | {
             "programID": PROGRAM_ID,

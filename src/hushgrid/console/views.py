@@ -37,6 +37,7 @@ ProblemCode = Literal[
     "broker_down",
     "broker_cut_off",
     "concentrator_down",
+    "false_total",
     "gossip_unused",
     "hosts_cut_off",
     "hosts_gone",
@@ -48,7 +49,6 @@ ProblemCode = Literal[
     "homes_not_acting",
     "out_of_balance",
     "record_refused",
-    "price_disputed",
     "price_unchecked",
 ]
 
@@ -351,11 +351,10 @@ class Brokers(View):
 
 
 class DeviceChecks(View):
-    """How many participants found a record's totals from their own ratio, found others, or could not tell."""
+    """How many participants found a record's totals from their own ratio, and how many could not tell."""
 
     interval: int
     agreeing: int
-    differing: int
     unknown: int
 
 

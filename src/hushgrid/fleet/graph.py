@@ -63,19 +63,11 @@ def draw_edges(fleet: Fleet, stepped_over: Sequence[int] = ()) -> Edges:
     return edges.take(~loops) if loops.any() else edges
 
 
-def most_edges_between(fleet: Fleet, sender: int, receiver: int) -> int:
-    """From one host to another, whichever hosts are absent."""
-    sizes = fleet.ever_on_host[[sender, receiver]]
-    return LAYERS * int(sizes.min() if fleet.links is None else sizes.max())
-
-
-def most_edges_of(fleet: Fleet, host: int) -> int:
-    """A host's in-edges and out-edges together, whichever hosts are absent."""
-    in_rings = 2 * LAYERS * int(fleet.ever_on_host[host])
-    if fleet.links is None:
-        return in_rings
-    links = fleet.links[(fleet.links == host).any(axis=1)]
-    return max(in_rings, LAYERS * int(fleet.ever_on_host[links].max(axis=1).sum()))
+def most_in_neighbours(fleet: Fleet, host: int) -> int:
+    """Returns how many hosts may have an edge to this one at once, whichever hosts are absent."""
+    if fleet.links is not None:
+        return int((fleet.links[:, 1] == host).sum())
+    return min(fleet.hosts - 1, LAYERS * int(fleet.ever_on_host[host]))
 
 
 def possible_neighbours(fleet: Fleet, host: int) -> set[int]:

@@ -26,6 +26,10 @@ def roots_in(probes: int, roots_per_probe: int) -> int:
     return probes * roots_per_probe + SPARE_ROOTS
 
 
+def proof_bytes(probes: int, roots_per_probe: int) -> int:
+    return Z_AT + Z_BYTES * roots_in(probes, roots_per_probe)
+
+
 def after_commitment(context: Context, member: Member, commitment: bytes) -> bytes:
     """Returns the hash that begins with g."""
     return sha256(b"C" + context.digest + member.entry + commitment).digest()

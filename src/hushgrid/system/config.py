@@ -16,6 +16,9 @@ from hushgrid.system.files import replace_file
 Table = TypeVar("Table", bound=msgspec.Struct)
 Positive = Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
 
+_REMOVED_KEYS = {"spread_s": "all cells now begin a pass at once"}
+"""Keys that an earlier release took, and why each has gone."""
+
 
 def read_toml(path: Path) -> dict[str, Any]:
     """Reads TOML as editors save it, which some do with a byte-order mark."""
@@ -29,7 +32,7 @@ def load_table(path: Path, kind: type[Table]) -> Table:
     except OSError as error:
         raise BadInput(f"{path}: can't be read: {error.strerror}") from error
     except (ValueError, msgspec.ValidationError) as error:
-        raise BadInput(f"{path}: {str(error).replace('`$.', '`')}") from error
+        raise BadInput(f"{path}: {_explained(error)}") from error
     return _anchored(table, path.absolute().parent)
 
 
@@ -37,6 +40,13 @@ def write_table(path: Path, table: msgspec.Struct, *, durable: bool = True) -> N
     import tomli_w  # running nodes never write one
 
     replace_file(path, tomli_w.dumps(_plain(table)).encode(), durable=durable)
+
+
+def _explained(error: Exception) -> str:
+    for key, why in _REMOVED_KEYS.items():
+        if f"unknown field `{key}`" in str(error):
+            return f"`{key}` is no longer a setting, since {why}. Delete its line"
+    return str(error).replace("`$.", "`")
 
 
 def _to_path(kind: type, value: object) -> Path:

@@ -6,8 +6,8 @@ The debt is paid off in three ways:
 
 - a small share of the time that passes, the same for every host;
 - a further share, as large as the host's share of the fleet's agents;
-- the time that this node spends sending, if it is a host. Rounds go in step, so an honest neighbour sends
-  about as much as this node does, however wide or long the pass is.
+- the time that this node spends sending, if it is a host. Gossip goes in step, so an honest neighbour sends
+  about as much as this node does, however many rounds there are.
 
 A host whose debt passes its limit is cut off, and for twice as long each time.
 """

@@ -31,7 +31,6 @@ from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import QUEUE_BYTES, Events, frame_limit_bytes
 from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WELCOME, Session
-from hushgrid.transport.sizes import rows_bytes
 
 _FIRST_RETRY_S = 0.4
 _LONGEST_RETRY_S = 20.0  # a host stops there, after seven tries
@@ -92,7 +91,7 @@ class Contact:
     __slots__ = (
         "_called_at", "_doubt_at", "_own", "_retry_s", "_sending_limit_bytes", "_sent_at", "_strays",
         "_subject", "_unconfirmed", "answered", "called", "is_shut_out", "limit_bytes", "peer",
-        "rows_bytes", "tend_at", "unreported_cpu_s",
+        "tend_at", "unreported_cpu_s",
     )  # fmt: skip
 
     def __init__(self, own: OwnEnd, peer: Peer) -> None:
@@ -123,8 +122,6 @@ class Contact:
     def follow_directory(self) -> None:
         own = self._own
         self.limit_bytes = frame_limit_bytes(own.config, own.membership, self.peer, own.me)
-        between_hosts = self.peer.role == own.me.role
-        self.rows_bytes = rows_bytes(own.membership.fleet, self.peer) if between_hosts else 0
         self._sending_limit_bytes = frame_limit_bytes(own.config, own.membership, own.me, self.peer)
 
     def send(self, frame: bytes) -> None:

@@ -45,6 +45,7 @@ from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch, replace_file
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig
+from hushgrid.transport.host_keys import HostKeys
 
 KEPT_FILE = "adopted-directory.signed"
 SPARE_FILE = "spare-directory.signed"
@@ -90,6 +91,7 @@ class FileMembership(ListedKeys):
             self._offered_at = self._offer_path.stat().st_mtime
         self.handed_over: bytes | None = None
         """A directory that came from the enrolment service, for `refresh` to adopt."""
+        self._host_keys = HostKeys()
         self._highest_caller = -1
         """Of the hosts that were turned away as unlisted."""
         self._directory_watch = Watch(config.directory)
@@ -241,9 +243,10 @@ class FileMembership(ListedKeys):
         return self.identity.certificate
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
-        match self.identity.vouched_for(certificate, Peer("host", host)):
-            case (credential, key) if not self.directory.has_revoked(credential):
-                return _signed_by(key.public_bytes_raw(), SIGNATURE_CONTEXT + data, signature)
+        match self._host_keys.vouched_for(self.identity, certificate, host):
+            case (credential, key) if credential.expires_at >= time.time():
+                is_signed = _signed_by(key, SIGNATURE_CONTEXT + data, signature)
+                return is_signed and not self.directory.has_revoked(credential)
         return False
 
     def refresh(self) -> None:

@@ -41,7 +41,10 @@ class Events(Protocol):
 
 
 def frame_limit_bytes(config: NodeConfig, membership: FileMembership, sender: Peer, receiver: Peer) -> int:
-    directory_bytes = len(membership.signed)
+    are_brokered_hosts = sender.role == receiver.role == "host" and (
+        config.broker or membership.directory.brokers
+    )
+    directory_bytes = 0 if are_brokered_hosts else len(membership.signed)
     return config.limits.frame_bytes or largest_frame_bytes(
         membership.fleet, directory_bytes, sender, receiver
     )

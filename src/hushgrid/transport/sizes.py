@@ -1,16 +1,17 @@
 """The largest frame that one node may send another. Both ends work it out from the directory."""
 
-import math
-
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import most_edges_between, most_edges_of
+from hushgrid.fleet.graph import most_in_neighbours
 from hushgrid.fleet.names import Peer
+from hushgrid.market.price_grid import price_grid
+from hushgrid.proof.transcript import proof_bytes
+from hushgrid.protocol.cell.copies import copy_sizes
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, widest_row_bytes
 
 SMALL_FIELDS_BYTES = 1 << 16
 
-_ROWS_AN_AGENT = 2  # in a recovery: its mass, and its masked input
-_ROWS_AN_EDGE = 2  # its open running sum, and either its secret one or a copy of a masked input
+_SIGNATURE_BYTES = 2200  # with the longest certificate
+_BYTES_A_NEIGHBOUR = 400  # a key, a seed and a commitment for an edge each way, and its number in a branch
 _RECORD_BYTES_A_GENERATOR = 14
 _DIRECTORY_GROWTH = 2  # a host may pass on a newer directory than the coordinator's
 _NEW_DIRECTORY_BYTES = 64 << 20  # a pilot's directory must be able to give way to a town's
@@ -18,31 +19,34 @@ _LARGEST_BYTES = 2**31 - 1
 
 
 def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiver: Peer) -> int:
-    row_bytes = widest_row_bytes(fleet.limits)
+    """`directory_bytes` is zero if the sender passes no directory to this receiver."""
     if fleet.part:
         if any(end.role == "host" and end.number not in fleet.own_host for end in (sender, receiver)):
             return SMALL_FIELDS_BYTES
         sender, receiver = (_in_cell(fleet, end) for end in (sender, receiver))
     if sender.role != "host":
-        largest = _NEW_DIRECTORY_BYTES + 16 * fleet.agents  # also a batch of records, or everybody's seals
+        largest = _NEW_DIRECTORY_BYTES + 16 * fleet.agents  # also a batch of records, or of proofs
     elif receiver.role == "host":
-        largest = row_bytes * most_edges_between(fleet, sender.number, receiver.number)
+        largest = widest_row_bytes(fleet.limits)
     else:
         agents = int(fleet.ever_on_host[sender.number])
-        rows = _ROWS_AN_AGENT * agents + _ROWS_AN_EDGE * most_edges_of(fleet, sender.number)
-        reply = 3 * row_bytes * rows // 2  # each has a receipt, of half its size
         hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + 4 * agents
-        passes_directories_on = len(fleet.cells) == 1 and not fleet.part
-        largest = max(reply, hello, _DIRECTORY_GROWTH * directory_bytes * passes_directories_on)
+        largest = max(_hand_in_bytes(fleet, sender.number), hello + copy_sizes(agents)[-1])
+    if sender.role == "host" and len(fleet.cells) == 1 and not fleet.part:
+        largest = max(largest, _DIRECTORY_GROWTH * directory_bytes)
     return min(SMALL_FIELDS_BYTES + largest, _LARGEST_BYTES)
 
 
-def rows_bytes(fleet: Fleet, sender: Peer) -> float:
-    """The most that a host sends in a round of gossip, if each of its agents uses one edge."""
-    if fleet.links is not None:
-        return math.inf  # an agent may have many edges in one layer
-    host = fleet.own_host.get(sender.number)
-    return 0 if host is None else widest_row_bytes(fleet.limits) * int(fleet.ever_on_host[host])
+def _hand_in_bytes(cell: Fleet, host: int) -> int:
+    """Returns the size of all that a host can owe at once, in an examination on the whole grid.
+
+    Its agents that have left count too, since a pass keeps its directory.
+    """
+    generators = int((cell.host[cell.generator] == host).sum())
+    row_bytes, children = widest_row_bytes(cell.limits), most_in_neighbours(cell, host)
+    members = (1 + generators) * (proof_bytes(len(price_grid(cell.limits)), 2) + row_bytes)
+    branches = (1 + 2 * children) * (row_bytes + _SIGNATURE_BYTES)
+    return members + branches + _BYTES_A_NEIGHBOUR * (cell.hosts if cell.links is not None else 2 * children)
 
 
 def _in_cell(cell: Fleet, peer: Peer) -> Peer:

@@ -11,7 +11,7 @@ import { showServices } from "./services.js";
 import { byId, clock, dated, number, power, seconds } from "./text.js";
 
 const POLL_MS = 1000;
-const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused", "price_disputed"];
+const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused"];
 let schedule, heardAt;
 
 function tile(id, value, note) {
@@ -62,10 +62,10 @@ function showCoordinator(state) {
 }
 
 function showChecks(checks, leading) {
-  const all = checks ? checks.agreeing + checks.differing + checks.unknown : 0;
+  const all = checks ? checks.agreeing + checks.unknown : 0;
   if (!all) return tile("checks", null, leading ? "none has reported" : "only the leader hears them");
   const share = Math.floor((1000 * checks.agreeing) / all) / 10;
-  tile("checks", `${number(share, 1)}%`, `${number(checks.differing)} differ, ${number(checks.unknown)} can't tell`);
+  tile("checks", `${number(share, 1)}%`, `${number(checks.unknown)} can't tell`);
 }
 
 function showImport({ import_kw, over_limit_kw, target_kw, limit_kw, export_limit_kw }) {

@@ -95,7 +95,7 @@ class AuditorLink:
         problem = None
         if not self.replicas:
             problem = "no auditor is connected"
-        elif self._refusal in ("false_receipt", *ENDS_THE_TERM):
+        elif self._refusal in ENDS_THE_TERM:
             pass  # that is not the auditor's doing
         elif self._refusal and (self._unanswered or self._refusal not in _MAY_PASS):
             problem = f"the auditor refuses: {_ADVICE.get(self._refusal, self._refusal.replace('_', ' '))}"

@@ -118,6 +118,7 @@ class CoordinatorMachine:
             auditor=of_clearing if of_clearing.problem or not leader else self._auditor_for_terms.health(),
             cells=[cells.health_of(cell, healths) for cell in cells.numbers] if cells else [],
             concentrators={each: each in connected for each in self._membership.concentrators},
+            false_total=cells.problem if cells else None,
         )
 
     def _own_hosts(self) -> list[m.HostHealth]:

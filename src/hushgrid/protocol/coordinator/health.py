@@ -45,6 +45,8 @@ class Health(msgspec.Struct, frozen=True):
     """Only a leader knows."""
     concentrators: dict[int, bool] = {}
     """By number, whether each is connected to this coordinator."""
+    false_total: str | None = None
+    """Names the servers that have lately given this leader one."""
 
 
 def added_up(cells: list[PriceChecks]) -> PriceChecks:

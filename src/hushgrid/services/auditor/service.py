@@ -15,6 +15,7 @@ from hushgrid.services.auditor.day_ahead import DayAheadFile
 from hushgrid.services.auditor.note import note_of, recall_from
 from hushgrid.services.auditor.review import log_warnings
 from hushgrid.services.console_process import console_beside
+from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.runtime import Runtime
 
@@ -27,6 +28,7 @@ def serve(config: AuditorConfig) -> None:
     """Run until SIGTERM or SIGINT."""
     with contextlib.ExitStack() as stack:
         runtime = stack.enter_context(Runtime(config))
+        make_proof_tables(runtime.membership.fleet.limits)
         keys = FileAuditorKeys(config, runtime.membership)
         audit_log = open_audit_log(config.log, config.number, config.timetable)
         stack.callback(runtime.submit, audit_log.close)  # on the thread that uses it, after its last call

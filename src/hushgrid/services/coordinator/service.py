@@ -21,6 +21,7 @@ from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
 from hushgrid.services.coordinator.revocations import posting_revocations
+from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
@@ -41,6 +42,7 @@ def serve(
     note_an_upgrade(config)
     with contextlib.ExitStack() as stack:
         runtime = stack.enter_context(Runtime(config))
+        make_proof_tables(runtime.membership.fleet.limits)
         ledger = open_ledger(config.ledger, config.number)
         stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
         stack.enter_context(posting_revocations(config.ledger, config.number, runtime.membership))

@@ -30,7 +30,7 @@ _WHY_STALE = {
 class Check(msgspec.Struct, frozen=True):
     """Of the newest record, against the totals that this home worked out from its neighbours' messages."""
 
-    verdict: Literal["agreed", "differed", "refused", "none"] = "none"
+    verdict: Literal["agreed", "refused", "none"] = "none"
     own_price: float | None = None
 
 
@@ -40,8 +40,6 @@ def own_check(record: Record | None, fault: Contradiction | None, prices: OwnPri
     if record is None or prices is None or prices.interval != record.interval or not len(prices.agent):
         return Check()
     own_price = None if math.isnan(prices.price[0]) else float(prices.price[0])
-    if prices.differs[0]:
-        return Check("differed", own_price)
     return Check() if own_price is None else Check("agreed", own_price)
 
 

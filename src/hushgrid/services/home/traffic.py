@@ -13,10 +13,30 @@ from typing import TypeVar
 import msgspec
 
 from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import Message, encode
 from hushgrid.protocol.world import World
 
 T = TypeVar("T")
+
+NAMES: dict[type, str] = {
+    m.Hello: "hello",
+    m.Acted: "acted",
+    m.Ping: "sign of life",
+    m.Echo: "sign of life",
+    m.NewDirectory: "directory",
+    m.AskHead: "request for the newest record",
+    m.Seed: "random seed",
+    m.Ready: "ready",
+    m.Refusal: "refusal",
+    m.HandIn: "sign of life",
+    m.Branch: "masked sum",
+    m.Share: "masked share",
+    m.Estimate: "estimate of the sealed total",
+    m.Ratio: "ratio",
+    m.AskMasses: "request for the ratio",
+}
+"""What its owner is told of each kind that a host sends."""
 
 
 class Sent(msgspec.Struct, frozen=True):
@@ -31,6 +51,21 @@ class Traffic(msgspec.Struct, frozen=True):
     """Between the two latest setpoints."""
     total_messages: int
     total_bytes: int
+
+
+def name_of(message: Message) -> str:
+    """Returns a message's name in plain words. A `HandIn` is named by all that it holds."""
+    if not isinstance(message, m.HandIn):
+        return NAMES.get(type(message), type(message).__name__)
+    held = {
+        "proof": message.bid,
+        "masked bid": message.row,
+        "masked sum": message.branches,
+        "keys of absent neighbours": message.keys,
+        "evidence of its sum": message.evidence,
+        "disputed seeds": message.seeds,
+    }
+    return " with ".join(name for name, part in held.items() if part) or NAMES[m.HandIn]
 
 
 class CountingWorld:
@@ -51,7 +86,7 @@ class CountingWorld:
 
     def send(self, peers: Iterable[Peer], message: Message) -> None:
         listed = list(peers)
-        kind = type(message).__name__.lower()
+        kind = name_of(message)
         size = len(encode(message))
         with self._lock:
             for peer in listed:

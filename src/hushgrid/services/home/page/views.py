@@ -20,7 +20,6 @@ _READINGS = {
 }
 _CHECKS = {
     "agreed": "<b>Agreed.</b> From its neighbours' messages, this home worked out the record's totals.",
-    "differed": "<b class=bad>Did not agree.</b> This home worked out other totals, and told the operator.",
     "refused": "<b class=bad>Refused.</b> The record contradicts itself, or the auditor has not signed it.",
     "none": "<b>Not checked.</b> It takes a fresh record, and the neighbours' messages for that interval.",
 }
