@@ -8,7 +8,8 @@ import pytest
 from hushgrid.market.units import Limits
 from hushgrid.proof import curve
 from hushgrid.services.proof_tables import make_proof_tables
-from tests.support import free_port, hushgrid
+from tests.support import free_port
+from tests.testbed.cluster.runs import hushgrid
 
 WITHOUT_IT = (
     "import sys; sys.modules['hushgrid.proof._native'] = None\n"
@@ -25,8 +26,8 @@ def nodes(tmp_path_factory):
         ("enroll", grid, "host", "--homes", "1"),
         ("enroll", grid, "concentrator", "--address", concentrator),
     ):
-        code, *said = hushgrid(*command)
-        assert code == 0, said
+        done = hushgrid(*command)
+        assert done.returncode == 0, done.stderr
     return grid / "nodes"
 
 

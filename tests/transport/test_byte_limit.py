@@ -23,7 +23,7 @@ SMALL = 200
 
 
 def announce(plan):
-    return Begin(plan, Announce(0, 1, 1, 1, 0.0, [1.0]), 1, 1, None, b"", 0.0)
+    return Begin(plan, Announce(0, 1, 1, 1, 0.0, [1.0]), 1, None, b"", 0.0)
 
 
 def gossip(plan, number, rounds):

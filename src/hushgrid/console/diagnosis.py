@@ -54,7 +54,7 @@ _COMPLAINTS = {
     "second_token": "sits the interval out, because the auditor lost its log and began it again",
     "no_seal_key": "holds no key that the directory lists for its seals; renew it, and copy the directory",
     "nonsense": "sent a reply that makes no sense",
-    "spoiled_the_total": "spoiled a total with a false row, sum or key; its software may have been altered",
+    "spoiled_the_total": "spoiled a total",
     "false_power": "could not prove that it bid within its rating; its software may have been altered",
     "keeps_restarting": "says again and again that it has restarted",
 }
