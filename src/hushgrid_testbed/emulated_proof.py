@@ -29,7 +29,7 @@ def prove_openly(
     """
     probes = context.probes
     each = member.roots_per_probe
-    roots = roots_of(context, member, bid_kw)
+    roots = roots_of(context, member, secret, bid_kw)
     a = np.frombuffer(roots, "<u4").astype(np.uint64)
     on_falls, on_roots, draws = _fixed(probes, each)
     witness = curve.shape(probes, each), roots, draws

@@ -176,7 +176,7 @@ def test_two_proofs_from_a_copied_machine_show_no_bid(change, monkeypatch):
         other_member = replace(member, agents=(1, 2))
     else:
         other_context = replace(context, **{change: tuple(range(20)) if change == "prices" else b"another"})
-    roots = curve.numbers_in(prover.roots_of(context, member, bid_kw), 4)
+    roots = curve.numbers_in(prover.roots_of(context, member, secret_of(member.number), bid_kw), 4)
 
     def roots_that_are_read():
         one, other = proved_by(context, member, bid_kw), proved_by(other_context, other_member, other_kw)

@@ -1,17 +1,18 @@
 """The prover. Secrets reach only hashes, NumPy's loops and the native module."""
 
+import hashlib
 import hmac
 import itertools
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from hushgrid.proof import curve, transcript
 from hushgrid.proof.curve import TRIALS, native
 from hushgrid.proof.keys import key_pair
 from hushgrid.proof.rows import Row
-from hushgrid.proof.statement import UNITS_PER_KW, Context, Member, digest_of
+from hushgrid.proof.statement import MOST_DITHER, UNITS_PER_KW, Context, Member, digest_of
 from hushgrid.proof.transcript import G_BYTES, S_AT, S_BYTES, TAU_AT, Z_AT, Z_BYTES
 
 _FRESH_BYTES = 32
@@ -41,21 +42,35 @@ def prove(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fr
     own = key_pair(secret)
     if own.public != member.key:
         raise ValueError(f"this secret does not belong to the key that is listed for member {member.number}")
-    roots = roots_of(context, member, bid_kw)
+    roots = roots_of(context, member, secret, bid_kw)
     seed = hmac.digest(secret, digest_of(b"prover", fresh, context.digest, member.entry, roots), "sha256")
     keys = (hmac.digest(seed, b"%d" % attempt, "sha256") for attempt in itertools.count())
     attempts = (_attempt(context, member, own.private, roots, key) for key in keys)
     return next(proved for proved in attempts if _hides_its_roots(proved.proof))
 
 
-def roots_of(context: Context, member: Member, bid_kw: ArrayLike) -> bytes:
+def roots_of(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike) -> bytes:
     """Returns the roots of the rounded bid's falls, and the spare ones, as 4 bytes each."""
     bid = np.asarray(bid_kw, np.float64)
     if bid.shape != (context.probes,) or np.isnan(bid).any():
         raise ValueError(f"a bid must have a number at each of the ladder's {context.probes} prices")
     units = np.ceil(bid.clip(-member.rating_kw, member.rating_kw) * (UNITS_PER_KW / member.scale))
     shape = curve.shape(context.probes, member.roots_per_probe)
-    return native.round_bid(shape, member.rating, units.astype("<i8").tobytes())
+    dither = _dither(context, member, secret)
+    dithered = np.minimum(units.astype(np.int64), member.rating - dither) + dither
+    return native.round_bid(shape, member.rating, dithered.astype("<i8").tobytes())
+
+
+def _dither(context: Context, member: Member, secret: bytes) -> NDArray[np.int64]:
+    """Returns a tiny secret curve that falls at every price, in the member's own units.
+
+    Without it, a total's fall where only two homes respond would be a sum of two squares, and could be
+    factored into them. Like the seal it is the same in every plan, so that one seal never has two inputs.
+    """
+    key = hmac.digest(secret, digest_of(b"dither", context.pass_digest, member.entry), "sha256")
+    draws = np.frombuffer(hashlib.shake_128(key).digest(4 * context.probes), "<u4").astype(np.int64)
+    falls = draws * (MOST_DITHER // member.scale // context.probes) >> 32
+    return falls.cumsum()[::-1]
 
 
 def _attempt(context: Context, member: Member, key: bytes, roots: bytes, random_key: bytes) -> Proved:

@@ -20,6 +20,8 @@ _MAX_ROOTS = 16384
 MAX_PROBES = (_MAX_ROOTS - SPARE_ROOTS) // 2
 """It is more than the whole grid has between the widest limits that a directory allows."""
 MAX_RATING_KW = 2.0**40
+MOST_DITHER = 1 << 24
+"""In common units: the most that the prover adds to a bid, to hide the last bits of a total."""
 
 
 def digest_of(*parts: bytes) -> bytes:
@@ -122,4 +124,4 @@ class Member:
         left = 2 * self.rating
         for _ in range(self.roots_per_probe):
             left = 2 * math.isqrt(left)  # the most by which a number exceeds the square below it
-        return (left + 1) * self.scale / UNITS_PER_KW
+        return ((left + 1) * self.scale + MOST_DITHER) / UNITS_PER_KW

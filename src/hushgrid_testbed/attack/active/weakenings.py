@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hushgrid.consensus import masks, members
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags
-from hushgrid.proof import UNITS_PER_KW, Context, Member, Row, edge_key, seal
+from hushgrid.proof import UNITS_PER_KW, Context, Member, Row, edge_key, prover, seal
 from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.protocol.auditor import proofs, rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
@@ -153,6 +153,7 @@ WEAKENINGS = {
     "a seal keyed without the agents": Weakening(
         strategies.two_plans, "read", _instead(members, "seal", _seal_of_any_agents), hosts=12
     ),
+    "no dither": Weakening(strategies.last_bits, "read", _instead(prover, "_dither", lambda *_: 0)),
     "a seal with no blinding": Weakening(
         strategies.examined, "read", _instead(members, "seal", _unblinded_seal)
     ),
