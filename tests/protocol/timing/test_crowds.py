@@ -1,20 +1,20 @@
-"""N17: hosts that stalled for some seconds cost the interval, though minutes were left."""
+"""Many hosts that stall together for some seconds cost time, and not the interval."""
 
 import pytest
 
+from tests.findings.simulated import steady
 from tests.protocol.simulated.support import cluster_for
-from tests.protocol.simulated.test_clearing import ordinary
 
 
 def stalled_for(seconds: float, one_dies: bool = False):
     """Half of the hosts stall at the first announcement, and the rest are too few."""
-    cluster = cluster_for(ordinary(200, 1), hosts=8, deadline_s=240.0, fleet={"min_share": 0.75})
+    cluster = cluster_for(steady(200, 1), hosts=8, deadline_s=240.0, fleet={"min_share": 0.75})
     running = set(cluster.hosts[4:])
 
     def stall(_peer, name):
-        if name == "sending Announce" and running and one_dies:
+        if name == "sending Begin" and running and one_dies:
             cluster.kill(cluster.hosts[3], 1000)
-        while name == "sending Announce" and running:
+        while name == "sending Begin" and running:
             cluster.network.processes[running.pop()].pause(seconds)
 
     cluster.on_moment = stall

@@ -1,17 +1,18 @@
-"""S26: when every link lost 5% of its packets, healthy hosts were given up on. Times are virtual."""
+"""Healthy hosts take part though their lines lose packets. Times are virtual."""
 
 import random
 from collections import defaultdict
 
 import pytest
 
-from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.messages import Present, Report, Shares
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import NotePass
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import clearing_s, outcomes, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.street import ALL_IN, Street
 
 LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
 LEGS = 2  # to the broker, and from it
@@ -60,16 +61,20 @@ def test_every_interval_is_fresh_and_hosts_are_seldom_left_out():
 
 
 def stalling(*stalls_s: dict[int, float]):
-    """For each interval: by host, how long its first `Present` is held up."""
+    """For each interval: by host, how long its first `HandIn` is held up."""
     left = [dict(each) for each in stalls_s]
-    passes: dict[int, int] = {}
+    plans: dict[int, int] = {}
 
     def stall_s(node, message) -> float:
-        if not isinstance(message, Present):
+        if not isinstance(message, m.HandIn):
             return 0.0
-        return left[passes.setdefault(message.pass_id, len(passes))].pop(node.number, 0.0)
+        return left[plans.setdefault(message.plan, len(plans))].pop(node.number, 0.0)
 
     return played(stall_s, len(stalls_s))
+
+
+def test_a_host_whose_packet_is_lost_three_times_running_is_not_left_out():
+    assert outcomes(stalling({7: resending_s(3)})) == [("fresh", set())]
 
 
 @pytest.mark.parametrize("losses", [3, 4])
@@ -78,51 +83,27 @@ def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out
     assert outcomes(cluster) == [("fresh", set())] * 4
 
 
-def test_two_hosts_that_stall_win_a_third_no_time():
-    cluster = stalling(*({host: resending_s(2)} for host in (5, 6, 5, 6)), {7: 30.0})
-    assert outcomes(cluster)[-1] == ("fresh", {7}) and clearing_s(cluster)[-1] < 1.5
-
-
-def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
+def test_hosts_that_have_stalled_win_a_dead_one_no_time():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
-    assert clearing_s(cluster)[-2] < 4.0 and clearing_s(cluster)[-1] < 1.5
+    assert max(clearing_s(cluster)[-2:]) < 1.5
 
 
-def test_one_host_cant_make_links_with_long_round_trips_count_as_lossy():
-    """N88. Neighbours that wait for it reply a round trip after they are hurried. Then it falls silent."""
+def test_far_homes_slow_disks_and_thin_lines_take_part_when_one_packet_in_a_hundred_is_lost():
+    draw, far, slow, thin = random.Random(0), {3, 4, 5}, {5, 6, 7}, {7, 8, 9}
+    street = Street(intervals=10, first_gate_s=20.0)
 
-    def last_clearing_s(victims):
-        class Far(Relay):
-            def send(self, peers, message):
-                for peer in peers:
-                    if self.world.peer != Peer("host", 5) or not withholds(peer, message):
-                        cluster.network.after(0.3, lambda peer=peer: self.world.send([peer], message))
+    def stall_s(round_trip_s):
+        def of(message):
+            packets = LEGS * (1 + len(m.encode(message)) // 1400)
+            return (FIRST_RESEND_S + round_trip_s) * (draw.random() > 0.99**packets)
 
-        def withholds(peer, message):
-            if cluster.interval:
-                return isinstance(message, Shares | Present | Report)
-            return isinstance(message, Shares) and peer.number in victims
+        return of
 
-        cluster = cluster_for(
-            steady(200, 2),
-            hosts=HOSTS,
-            timetable=Timetable(60.0, EPOCH + 11, 59.0, 2),
-            wrap=lambda _, world, build: build(Far(world)),
-        )
-        cluster.run()
-        assert outcomes(cluster) == [("fresh", set()), ("fresh", {5})]
-        return clearing_s(cluster)[-1]
-
-    assert last_clearing_s(victims=(0, 1, 2)) < last_clearing_s(victims=()) + 0.5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S26: a first stall looks like a dead host")
-def test_a_host_whose_packet_is_lost_three_times_running_is_not_left_out():
-    stalls_s = [resending_s(3)]
-
-    def stall_s(node, message) -> float:
-        is_struck = stalls_s and node == Peer("host", HOSTS - 1) and isinstance(message, Present)
-        return stalls_s.pop() if is_struck else 0.0
-
-    assert over_tcp(stall_s, 1) == [("fresh", set())]
+    street.delay(thin, lambda message: 8 * len(m.encode(message)) / 500e3, queued=True)
+    street.delay(far, stall_s(0.6), queued=True)
+    street.delay({*range(street.fleet.hosts)} - far, stall_s(0.0), queued=True)
+    street.delay(far, 0.6)
+    for host in slow:
+        street.slow_job(host, NotePass, 1.5)
+    assert street.outcomes == [ALL_IN] * 10

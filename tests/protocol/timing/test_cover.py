@@ -1,0 +1,101 @@
+"""A home whose neighbours are down gets backup neighbours. One that can have none costs nobody else."""
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.bids import Row
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid_testbed.faults.misdeeds import misbehaving
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.findings.simulated import once_at, outcomes, play_until, sending_through, steady
+from tests.protocol.simulated.support import cluster_for
+from tests.protocol.street import Street, home_at
+
+GENERATORS = 60
+HOMES_BY_HOST = [1000, 15, 0, *[600] * 5, 1, 1]
+FARM, LIAR, LONE, DEAD = 1, 3, 13, 14
+
+
+@pytest.mark.parametrize("with_a_stall", [False, True], ids=["", "and half of the others stall"])
+@pytest.mark.parametrize(
+    "moment", ["sending Summon", "sending Begin"], ids=["from the start", "from the gate"]
+)
+def test_a_home_whose_neighbours_are_all_down_takes_part(moment, with_a_stall):
+    home, street = home_at("leaf"), Street(intervals=2, limits=(30.0, 80.0), fleet={"min_share": 0.1})
+    cluster, down = street.cluster, {*home.out, *home.into}
+
+    def strike():
+        for peer in cluster.hosts:
+            if peer.number in down:
+                cluster.kill(peer, down_s=1e6, power_loss=True)
+            elif with_a_stall and peer.number % 2 != home.host % 2:
+                cluster.network.processes[peer].pause(6.0)
+
+    once_at(cluster, moment, 0, strike)
+    assert street.outcomes == [("fresh", down)] * 2
+    assert street.outcome(*down).left_out == down
+
+
+def test_homes_that_lack_cover_in_many_cells_cost_no_pass():
+    """Each cell has two homes, of which one is down."""
+    market, cells = steady(2600, 3), 4
+    host = np.arange(len(market.roles)) % 2
+    host[-2 * cells :] = 2 + np.arange(2 * cells)
+    fleet = {"host_cell": np.arange(2 + 2 * cells, dtype=np.int32) // 2, "cell_versions": (1,) * (cells + 1)}
+    cluster = cluster_for(market, host=host, fleet=fleet)
+    for down in cluster.hosts[2::2]:
+        cluster.kill(down, down_s=1000)
+    cluster.network.run_until(lambda: cluster.interval == 3, 600)
+    assert [(record.status, record.passes) for record in cluster.ledger.records[1:]] == [("fresh", 1)] * 2
+
+
+@pytest.mark.parametrize("killed_later", [0, 1])
+def test_a_fresh_interval_of_two_openings_lacks_no_more_homes_than_the_promise_allows(killed_later):
+    """A farm's neighbours are down. After the first opening, another home loses its only neighbour."""
+    home_host = np.repeat(range(len(HOMES_BY_HOST)), HOMES_BY_HOST)
+    rows = [Row(agent, "unit", 0.0, -100.0, 20.0, 120.0) for agent in range(GENERATORS)]
+    for home in range(len(home_host)):
+        rows.append(Row(GENERATORS + home, "base", 1.0, 1.0, 0.0, 0.0))
+        rows.append(Row(GENERATORS + home, "battery", 1.0, -1.0, 30 + home / 100, 30.01 + home / 100))
+    cells = np.repeat([0, 1, 2], [3, 5, 2]).astype(np.int32)
+    cluster = cluster_for(
+        Market(("generator",) * GENERATORS + ("home",) * len(home_host), [rows]),
+        host=np.concatenate([[1] + [2] * (GENERATORS - 1), home_host]),
+        fleet={"host_cell": cells, "cell_versions": (1, 1, 1), "min_share": 0.5},
+        timetable=Timetable(300.0, EPOCH + 15, 240.0, 1),
+    )
+    if killed_later:
+        once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[9], down_s=1e6))
+    play_until(cluster, 13)
+    cluster.kill(cluster.hosts[0], down_s=1e6)
+    cluster.network.run_until(lambda: len(cluster.ledger.records) == 1, 400)
+    (record,) = cluster.ledger.records
+    assert record.status == "fresh"
+    assert record.homes >= 0.995 * (sum(HOMES_BY_HOST[1:]) - killed_later)
+
+
+def test_a_slow_liar_beside_a_generator_costs_the_other_homes_of_its_cell_nothing():
+    """Meanwhile a lone home in another cell lacks cover."""
+
+    def six_seconds_late(world, peer, message):
+        cluster.network.after(6 * isinstance(message, m.HandIn), lambda: world.send([peer], message))
+
+    liar = Peer("host", LIAR)
+    slow, lying = sending_through(liar, six_seconds_late), misbehaving(liar, "false_edge")
+    home_host = np.repeat(range(1, 15), [2, *[8] * 6, *[80] * 5, 1, 1])
+    rows = [Row(agent, "unit", 0.0, -1000.0, 20.0, 120.0) for agent in range(2)]
+    rows += [Row(2 + home, "base", 1.0, 1.0, 0.0, 0.0) for home in range(len(home_host))]
+    cluster = cluster_for(
+        Market(("generator",) * 2 + ("home",) * len(home_host), [rows]),
+        host=np.concatenate([[0, FARM], home_host]),
+        fleet={"host_cell": np.repeat(np.arange(4, dtype=np.int32), [1, 7, 5, 2]), "cell_versions": (1,) * 4},
+        timetable=Timetable(300.0, EPOCH + 15, 240.0, 1),
+        wrap=lambda peer, world, build: slow(peer, world, lambda world: lying(peer, world, build)),
+    )
+    play_until(cluster, 13)
+    cluster.kill(cluster.hosts[DEAD], down_s=1e6)
+    cluster.network.run_until(lambda: len(cluster.ledger.records) == 1, 300)
+    assert outcomes(cluster) == [("fresh", {LIAR, LONE, DEAD})]

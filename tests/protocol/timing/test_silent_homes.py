@@ -1,0 +1,96 @@
+"""A home that dies, hangs or never pays costs a few seconds at most, and nobody else a place."""
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import FreezeBids
+from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street, at_every_place, home_at, in_every_form
+
+INTERVALS = 3
+EVERYONE = {*range(GENERATORS + HOMES)}
+
+
+def that_never_pays(how: str) -> Street:
+    street = Street(intervals=INTERVALS)
+    if how == "keeps talking":
+        street.alter(A_HOME, m.HandIn, lambda said: m.Refusal(said.plan, "not_caught_up"))
+    elif how == "its bid read hangs":
+        street.slow_job(A_HOME, FreezeBids, 1e6)
+    else:
+        street.alter(A_HOME, m.HandIn | m.Branch, lambda _: None)
+    assert street.outcomes == [("fresh", {A_HOME})] * INTERVALS
+    return street
+
+
+@pytest.mark.parametrize("how", ["falls silent", "its bid read hangs", "keeps talking"])
+def test_a_home_that_never_pays_is_named_and_costs_one_patience(how):
+    street = that_never_pays(how)
+    assert street.named == {A_HOME: "silent"}
+    assert max(street.clearing_s) < 4.1
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "falls silent",
+        "its bid read hangs",
+        pytest.param(
+            "keeps talking",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="N45: it looks like a slow disk"
+            ),
+        ),
+    ],
+)
+def test_it_costs_under_a_second_from_its_second_interval_on(how):
+    assert max(that_never_pays(how).clearing_s[1:]) < 1
+
+
+@in_every_form
+@at_every_place
+@pytest.mark.parametrize("kind", [m.Seed, m.Ready, m.HandIn], ids=lambda kind: kind.__name__)
+def test_a_home_that_dies_before_it_has_handed_in_costs_only_its_own_place(kind, place, form):
+    street, dead = Street(form), home_at(place, form).host
+    street.silence(dead, lambda said: isinstance(said, kind))
+    assert street.outcome(dead).left_out == {dead}
+    assert street.that_tell_the_price() == EVERYONE - {dead}
+    assert street.record.consensus == ("gossip" if form == "gossip" else "tree")
+
+
+@at_every_place
+def test_one_that_dies_afterwards_stays_in(place):
+    street, dead = Street(), home_at(place).host
+    street.alter("coordinator", m.AskSeals, lambda said: street.cluster.kill(Peer("host", dead), 1e6) or said)
+    assert street.outcome(dead).left_out == set()
+
+
+@at_every_place
+@pytest.mark.parametrize("kind", [m.HandIn, m.Branch, m.Acted], ids=lambda kind: kind.__name__)
+def test_the_cell_gets_a_dead_homes_row_or_the_keys_of_its_edges_but_never_both(kind, place):
+    """Operator and auditor together could read it from both."""
+    street, dead, rows, keys = Street(), home_at(place).host, [], []
+
+    def watch(said):
+        rows.extend(branch for branch in said.branches if branch.hosts == [dead])
+        keys.extend(said.keys)
+        return said
+
+    street.silence(dead, lambda said: isinstance(said, kind))
+    street.alter("host", m.HandIn, watch)
+    street.alter(dead, m.HandIn, lambda said: rows.extend(filter(None, [said.row])) or said)
+    assert bool(street.outcome(dead).left_out) == bool(keys)
+    assert not (rows and keys)
+
+
+def test_a_cell_that_never_gives_its_total_does_not_use_up_a_short_deadline():
+    def withhold(said):
+        cells = said.cells.items()
+        return replace(
+            said, cells={c: replace(at, reply=None) if type(at.reply) is m.Summed else at for c, at in cells}
+        )
+
+    street = Street("cells", deadline_s=30.0)
+    street.alter(Peer("concentrator", 1), m.CellStates, withhold)
+    assert street.outcomes == [("fresh", {*range(GENERATORS + 1, GENERATORS + HOMES, 2)})]
