@@ -39,7 +39,7 @@ def ammunition(kind: str) -> bytes:
     if kind == "tiny":
         return framed(m.encode(m.Ping())) * 10_000
     if kind == "huge":
-        return framed(m.encode(m.Shares(0, 0, memoryview(b""), memoryview(bytes(60 << 20)))))
+        return framed(m.encode(m.Branch(0, [0], bytes(60 << 20))))
     if kind == "rubbish":
         return framed(b"\xc1 not a message") * 10_000
     if kind == "costly":  # a signature has to be checked before each can be refused

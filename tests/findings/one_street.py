@@ -64,9 +64,9 @@ class Street:
                 self.before_acting()
             act(equipment, setpoints)
 
-        def host(world, number, *rest):
+        def host(world, number, *rest, **more):
             last_told = LastTold(note, lambda: self.ask_the_equipment(), self.asks_the_devices)
-            return Host(world, number, *rest, last_told=None if number else last_told)
+            return Host(world, number, *rest, last_told=None if number else last_told, **more)
 
         monkeypatch.setattr(injection, "Host", host)
         monkeypatch.setattr(VirtualEquipment, "bids", bids)

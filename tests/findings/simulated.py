@@ -56,3 +56,8 @@ def clearing_s(cluster: Cluster) -> list[float]:
 
 def health(cluster: Cluster):
     return cluster.network.processes[LEADER].node.node.health()
+
+
+def named(cluster: Cluster) -> dict[int, str]:
+    """Returns the leader's complaints, by host."""
+    return {host.host: host.complaint for host in health(cluster).hosts if host.complaint}

@@ -15,7 +15,7 @@ def test_a_home_that_floods_on_200_connections_is_cut_off_and_named_with_no_rest
 
 
 def test_a_liar_in_every_cell_costs_no_pass_and_no_honest_home_its_place(tmp_path: Path) -> None:
-    misdeeds = "spoils_every_edge", "false_answer", "false_repair"
+    misdeeds = "false_edge", "false_key", "false_sum"
     seen = lies(tmp_path, homes=60, cell_hosts=15, emulators=1, misdeeds=misdeeds)
     assert (seen["status"], seen["passes"], seen["check"]) == (["fresh"] * 4, [1] * 4, 0)
     assert not any(seen["honest_left_out_by_cell"])

@@ -17,7 +17,7 @@ STATE = m.CellState(False, None, [bytes(256)] * m.HEADS_LISTED, None, None, Fals
     "message",
     [
         m.CellStates(0, 0, 0.0, 0, 0, dict.fromkeys(range(1000), STATE)),
-        m.Announce(0, 1, 0, 1, 0.0, [0] * (1 << 20), False, [1.0], 0, 1.0),
+        m.Ask(0, 0, keys=[0] * (1 << 20)),
         m.Countersignature(0, bytes(1 << 20)),
     ],
     ids=lambda message: type(message).__name__,

@@ -1,6 +1,6 @@
 """N213 and N214. Cell 0 has an aggregator, a farm with a generator and a few homes, and many more generators.
 
-Generators are no cover, so the farm's homes have none once the aggregator is down.
+Generators are no cover, so a farm's only home has none once the aggregator is down.
 The authority now moves such a farm to another cell.
 """
 
@@ -24,10 +24,10 @@ AGGREGATOR, FARM = 0, 1
 GENERATORS = 60
 
 
-def without_the_aggregator(farm_homes, intervals, host_cell=(0, 0, 0, 1, 1, 1, 1, 1)):
-    """Cell 1 has 600 homes on five hosts. So three homes are 0.5% of the healthy."""
+def without_the_aggregator(farm_homes, intervals, host_cell=(0, 0, 0, 1, 1, 1, 1, 1), homes_each=120):
+    """Cell 1 has five hosts, each with so many homes."""
     generator_host = [FARM] + [2] * (GENERATORS - 1)
-    home_host = np.repeat([AGGREGATOR, FARM, 3, 4, 5, 6, 7], [200, farm_homes, *[120] * 5])
+    home_host = np.repeat([AGGREGATOR, FARM, 3, 4, 5, 6, 7], [100, farm_homes, *[homes_each] * 5])
     rows = [Row(agent, "unit", 0.0, -50.0, 20.0, 120.0) for agent in range(GENERATORS)]
     rows += [Row(GENERATORS + home, "base", 1.0, 1.0, 0.0, 0.0) for home in range(len(home_host))]
     cluster = cluster_for(
@@ -54,14 +54,14 @@ def cells_by_the_authority(farm_homes):
 
 
 def test_the_market_clears_without_as_many_of_them_as_the_promise_allows():
-    cluster = without_the_aggregator(farm_homes=3, intervals=1)
+    cluster = without_the_aggregator(farm_homes=1, intervals=1, homes_each=40)
     assert outcomes(cluster) == [("fresh", {AGGREGATOR, FARM})]
-    assert cluster.ledger.records[0].homes == 600
+    assert cluster.ledger.records[0].homes == 200
 
 
 def test_but_not_without_more():
-    (record,) = without_the_aggregator(farm_homes=4, intervals=1).ledger.records
-    assert record.status == "stale" or record.homes >= 0.995 * 604
+    (record,) = without_the_aggregator(farm_homes=1, intervals=1, homes_each=39).ledger.records
+    assert record.status == "stale" or record.homes >= 0.995 * 196
 
 
 @pytest.mark.parametrize("farm_homes", [1, 4])

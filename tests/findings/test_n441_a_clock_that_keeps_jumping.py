@@ -19,13 +19,13 @@ from tests.findings.wrong_clocks import Clocks, gate_s
 @pytest.mark.parametrize("role", ["coordinator", "concentrator"])
 def test_a_clock_that_is_set_to_and_fro_costs_nobody_an_interval(monkeypatch, role, by_s):
     clocks = Clocks(monkeypatch, 2, **({"coordinators": 2} if role == "coordinator" else in_cells()))
-    roll_calls_at, struck = set(), []
+    passes_at, struck = set(), []
 
     def in_each_pass(peer, moment):
-        if (peer.role, moment) == (role, "sending RollCall") and struck in ([], [peer]):
+        if (peer.role, moment) == (role, "sending Proofs") and struck in ([], [peer]):
             struck[:] = [peer]
-            roll_calls_at.add(clocks.network.now)
-            clocks.step([peer], by_s * (len(roll_calls_at) % 2))
+            passes_at.add(clocks.network.now)
+            clocks.step([peer], by_s * (len(passes_at) % 2))
             clocks.network.processes[peer].pause(0.1)  # so that it looks at its clock
 
     clocks.play_to(gate_s(0.9))
@@ -46,7 +46,7 @@ def test_nor_does_one_that_never_rests(monkeypatch, who, every_s):
     assert outcomes(machines.cluster) == [EVERYONE] * 3
 
 
-@pytest.mark.parametrize("moment", ["sending RollCall", "sending Commit", 0.9])
+@pytest.mark.parametrize("moment", ["sending Proofs", "sending Commit", 0.9])
 @pytest.mark.parametrize(
     "who", ["the leader", "the servers and a host", "concentrators", "a concentrator and a host", "all"]
 )

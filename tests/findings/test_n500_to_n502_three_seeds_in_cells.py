@@ -17,7 +17,7 @@ def two_concentrators(monkeypatch, **setup):
 
 def in_its_second_pass(machines, strike):
     def watch(peer, moment):
-        if (peer, moment, machines.cluster.interval) == (CONCENTRATOR, "sending Announce", 1):
+        if (peer, moment, machines.cluster.interval) == (CONCENTRATOR, "sending Begin", 1):
             machines.cluster.on_moment = lambda *_: None
             machines.network.after(0, strike)
 

@@ -17,8 +17,8 @@ ROWS = [Row(agent, "unit", 0.0, -50.0, 40.0, 80.0) for agent in range(3)]
 ROWS += [Row(agent, "base", 1.0, 1.0, 0.0, 0.0) for agent in range(3, 63)]
 MARKET = Market(("generator",) * 3 + ("home",) * 60, [ROWS] * 2)
 MOMENTS = (
-    "AskStanding", "Announce", "AskCanarySeals", "Present", "RollCall", "Report", "RecoveryRequest",
-    "AskOpening", "Opening", "AskGeneratorSeals", "AskCountersignature", "Countersignature",
+    "Prepare", "AskStanding", "Begin", "AskCellSums", "HandIn", "Proofs", "Seals",
+    "AskOpening", "Opening", "AskSealsShown", "AskCountersignature", "Countersignature",
 )  # fmt: skip
 
 

@@ -15,7 +15,6 @@ from tests.findings.enrolled import COORDINATOR, Enrolled
 from tests.records import with_lists
 
 RECORD = Record(interval=0, status="stale", gate_closed_at=1.0, committed_at=2.0, prev_hash=None)
-EMPTY = memoryview(b"")
 
 
 @pytest.fixture
@@ -55,16 +54,15 @@ def test_a_signed_record_may_name_newcomers_but_not_millions(enrolled: Enrolled,
         open_records(naming(4_000_000), leader)
 
 
-def test_shares_cannot_carry_bytes_that_are_not_counted() -> None:
+def test_a_neighbours_message_cannot_carry_bytes_that_are_not_counted() -> None:
     with pytest.raises(m.Malformed):
-        m.decode(m.encode(m.Shares(0, 0, EMPTY, EMPTY, digest=bytes(1000))))
-    version, fields = msgspec.msgpack.decode(m.encode(m.Shares(0, 0, EMPTY, EMPTY)))
+        m.decode(m.encode(m.Seed(0, bytes(1000))))
+    version, fields = msgspec.msgpack.decode(m.encode(m.Seed(0, b"")))
     with pytest.raises(m.Malformed):
         m.decode(msgspec.msgpack.encode([version, [*fields, bytes(1000)]]))
 
 
 def unbounded(kind: inspect.Type, name: str) -> Iterator[str]:
-    """Arrays are not listed, since `view` checks their exact size."""
     sized = inspect.BytesType | inspect.StrType | inspect.CollectionType | inspect.DictType
     if isinstance(kind, sized) and kind.max_length is None:
         yield name

@@ -3,10 +3,9 @@
 import numpy as np
 import pytest
 
-from hushgrid.consensus.inputs import responses
-from hushgrid.market.bids import Bids, Row
+from hushgrid.market.bids import Row
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW, balance_tolerance_kw, dither_kw
+from hushgrid.market.units import MAX_AGENT_KW, most_rounding_kw
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.markets import Market
@@ -69,24 +68,11 @@ def test_homes_that_balance_only_among_themselves_are_cleared(load_kw):
     assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
 
 
-@pytest.mark.parametrize("every", [1, 2, 3, 8, 89])
-@pytest.mark.parametrize("load_kw", [1 / 3, 0.25, 0.49e-7, 0.5e-7, 0.51e-7, 0.99e-7])
-def test_the_rounding_of_a_whole_fleet_that_bids_alike_is_within_half_the_least_margin(load_kw, every):
-    agents = np.arange(0, 400_000, every, dtype=np.int32)
-    bids = Bids(("base",), agents, 0 * agents, *np.full((4, len(agents)), load_kw))
-    probes = np.array([50.0])
-    units = responses(bids, agents, probes, LIMITS, 1)
-    assert np.array_equal(units, bids.responses(agents, probes, LIMITS))
-    assert abs(units.sum() / UNITS_PER_KW - len(agents) * load_kw) < balance_tolerance_kw(0.0) / 2
-
-
-def test_bids_that_are_chosen_to_round_the_furthest_show_no_imbalance():
-    """Each home is just over half a unit up. Only those take part whose own fractions add to that."""
-    homes = np.arange(1, 12_001)
-    homes = homes[dither_kw(homes) >= 0]
-    loads_kw = 0.25 + 0.5001 / UNITS_PER_KW - dither_kw(homes)
-    rows = [Row(home, "base", kw, kw, 0.0, 0.0) for home, kw in zip(homes.tolist(), loads_kw, strict=True)]
-    market = Market(("generator",) + ("home",) * 12_000, [[*rows, must_run(loads_kw.sum())]], *LIMITS)
-    cluster = cluster_for(market, fleet={"active": np.isin(np.arange(12_001), [0, *homes])})
-    cluster.run()
-    assert (cluster.ledger.records[0].status, audit(cluster)) == ("fresh", [])
+@pytest.mark.parametrize("rating_kw", [10.0, 127.9, MAX_AGENT_KW])
+@pytest.mark.parametrize("load_kw", [1 / 3, 0.25, 0.5e-7])
+def test_homes_that_each_round_their_own_bid_alike_show_no_imbalance(load_kw, rating_kw):
+    fleet = {"rating_kw": np.full(25, rating_kw)}
+    cluster = played(24, load_kw, must_run(24 * load_kw), hosts=25, fleet=fleet)
+    (record,) = cluster.ledger.records
+    assert (record.status, audit(cluster)) == ("fresh", [])
+    assert abs(record.total_lo_kw) <= most_rounding_kw(25)

@@ -9,12 +9,9 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from hushgrid.consensus import rows as loops
-from hushgrid.consensus.inputs import responses
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.rewriting import clipped, with_fee
-from hushgrid.market.units import UNITS_PER_KW
 from hushgrid_testbed.check.central import Curves, solve
 from hushgrid_testbed.check.envelopes import Envelopes, clip
 from hushgrid_testbed.scenario.markets import Market
@@ -30,12 +27,6 @@ ROWS = [
 BIDS = Bids.from_rows(ROWS)
 WIDE = Row(1, "ev", 60.0, 0.0, -1e308, 1e308)
 SUPPLY = Row(0, "unit", 0.0, -100.0, 40.0, 60.0)
-
-
-@pytest.fixture(params=["compiled", "NumPy"])
-def either_loops(request, monkeypatch):
-    if request.param == "NumPy":
-        monkeypatch.setattr(loops, "native", None)
 
 
 def exact_kw(price: float) -> list[float]:
@@ -56,10 +47,11 @@ def loads(homes: int) -> list[Row]:
 
 
 @pytest.mark.parametrize("floor", [0.0, -1e-310, 1e-310, -1000.0])
-def test_inputs_setpoints_and_the_judge_all_agree_with_exact_fractions(floor, either_loops):
+def test_inputs_setpoints_and_the_judge_all_agree_with_exact_fractions(floor):
     limits = floor, 300.0
     probes = price_grid(limits)[:-1:100].copy()
-    inputs_kw = responses(BIDS, BIDS.agent, probes, limits, len(probes)) / UNITS_PER_KW
+    inputs_kw = np.array([Bids.from_rows([row]).net_kw(probes, limits) for row in ROWS])
+    assert BIDS.net_kw(probes, limits) == pytest.approx(inputs_kw.sum(axis=0), abs=1e-7)
     for probe, input_kw in zip(probes.tolist(), inputs_kw.T, strict=True):
         true_kw = pytest.approx(exact_kw(max(probe, floor)), abs=1e-7)
         assert input_kw.tolist() == true_kw
@@ -67,7 +59,7 @@ def test_inputs_setpoints_and_the_judge_all_agree_with_exact_fractions(floor, ei
         assert curves_of(BIDS).most_kw(max(probe, floor)).tolist() == true_kw
 
 
-def test_a_step_just_below_a_floor_of_zero_is_off_in_the_totals_and_in_its_setpoint(either_loops):
+def test_a_step_just_below_a_floor_of_zero_is_off_in_the_totals_and_in_its_setpoint():
     rows = [*loads(40), Row(0, "unit", 0.0, -100.0, 0.0, 0.0), Row(1, "ev", 7.0, 0.0, -1e-310, -1e-310)]
     cluster = cluster_for(Market(("generator",) + ("home",) * 40, [rows], 0.0), hosts=3)
     cluster.run()
@@ -76,7 +68,7 @@ def test_a_step_just_below_a_floor_of_zero_is_off_in_the_totals_and_in_its_setpo
     assert audit(cluster) == []
 
 
-def test_a_ramp_whose_width_overflows_is_half_way_down(either_loops):
+def test_a_ramp_whose_width_overflows_is_half_way_down():
     cluster = cluster_for(Market(("generator",) + ("home",) * 3, [[*loads(3), SUPPLY, WIDE]]))
     cluster.run()
     assert cluster.ledger.records[0].price == pytest.approx(46.6, rel=0.005)

@@ -20,7 +20,8 @@ def test_a_dispatch_that_is_out_of_balance_shows_in_the_ledger(monkeypatch):
         return found and replace(found, fill=float(found.fill < 0.5))
 
     monkeypatch.setattr(Crossing, "finding", with_a_wrong_fill)
-    monkeypatch.setattr("hushgrid.protocol.coordinator.clearing.contradiction", lambda *_: None)
+    for checker in ("coordinator.clearing", "auditor.auditor"):
+        monkeypatch.setattr(f"hushgrid.protocol.{checker}.contradiction", lambda *_: None)
     cluster = cluster_for(steady(40, 1))
     cluster.run()
     (record,) = cluster.ledger.records

@@ -67,7 +67,7 @@ def test_bids_that_went_into_a_pass_before_their_gate_are_neither_used_again_nor
     cluster, homes = clocks.cluster, clocks.cluster.hosts
     clocks.play_to(gate_s(0.1))
     clocks.restart(cluster.nodes, ahead_s=0.7 * PERIOD_S)
-    once_at(cluster, "sending RollCall", 1, lambda: clocks.restart(cluster.nodes))
+    once_at(cluster, "sending AskSeals", 1, lambda: clocks.restart(cluster.nodes))
     clocks.play_to(gate_s(0.9))
     used = [cluster.disks[host].entries["bids", 1] for host in homes]
     assert clocks.finish() == []

@@ -20,7 +20,7 @@ from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import clearing_s, health, outcomes, play_until
+from tests.findings.simulated import clearing_s, health, named, outcomes, play_until
 
 GENERATORS, HOMES, PRICE = 2, 30, 65.0
 RATING_KW = 10.0
@@ -71,7 +71,7 @@ class Street:
         self._changes, self._delays, self._free_at = [], [], defaultdict(float)
         self._job_s = {}
         self._inner = setup.pop("wrap", lambda _, world, build: build(world))
-        timetable = Timetable(max(60.0, deadline_s + 1), EPOCH + first_gate_s, deadline_s, intervals)
+        timetable = Timetable(deadline_s + 1, EPOCH + first_gate_s, deadline_s, intervals)
         tuning = Tuning("gossip" if form == "gossip" else "tree")
         self.cluster = Cluster(
             Setup(self.fleet, lambda _: bids, timetable, tuning=tuning, wrap=self._wrap, **setup), 0
@@ -120,15 +120,17 @@ class Street:
 
     def outcome(self, *at_fault: int) -> Outcome:
         """Returns that of the last interval. Each must be fresh and right, after one pass."""
+        assert not (findings := self.findings(*at_fault)), findings
+        return Outcome(self.outcomes[-1][1], self.named)
+
+    def findings(self, *at_fault: int) -> list[str]:
         cluster = self.play().cluster
         agents = np.flatnonzero(np.isin(self.fleet.host, at_fault)).tolist()
         cluster.notes.append(
             {"interval": 0, "until": cluster.interval, "kind": "misbehaving", "agents": agents}
         )
         ends = {(each.reason or each.status, each.passes) for each in cluster.ledger.records}
-        assert ends == {("fresh", 1)}, ends
-        assert not (findings := audit(cluster)), findings
-        return Outcome(self.outcomes[-1][1], self.named)
+        return [f"{why} after {passes} passes" for why, passes in ends - {("fresh", 1)}] + audit(cluster)
 
     @property
     def outcomes(self):
@@ -144,7 +146,7 @@ class Street:
 
     @property
     def named(self) -> dict[int, str]:
-        return {each.host: each.complaint for each in health(self.play().cluster).hosts if each.complaint}
+        return named(self.play().cluster)
 
     @property
     def problem(self) -> str | None:

@@ -83,6 +83,15 @@ def test_a_branch_that_its_parent_cannot_use_costs_nobody_a_place(change, place)
     assert street.struck and street.record.consensus == "tree"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="S16: no cell sees what passes between neighbours"
+)
+def test_a_home_that_holds_up_only_its_neighbours_is_named():
+    street, host = Street(), home_at("relay").host
+    street.alter(host, m.Branch, lambda _: None)
+    assert [*street.named] == [host]
+
+
 @in_both_layouts
 def test_hosts_that_pass_on_a_false_ratio_keep_no_device_from_the_right_price(form):
     street = Street(form)

@@ -52,29 +52,45 @@ def test_homes_that_lack_cover_in_many_cells_cost_no_pass():
     assert [(record.status, record.passes) for record in cluster.ledger.records[1:]] == [("fresh", 1)] * 2
 
 
-@pytest.mark.parametrize("killed_later", [0, 1])
-def test_a_fresh_interval_of_two_openings_lacks_no_more_homes_than_the_promise_allows(killed_later):
-    """A farm's neighbours are down. After the first opening, another home loses its only neighbour."""
-    home_host = np.repeat(range(len(HOMES_BY_HOST)), HOMES_BY_HOST)
+def of_two_openings(homes_by_host, cells, down, killed_later):
+    home_host = np.repeat(range(len(homes_by_host)), homes_by_host)
     rows = [Row(agent, "unit", 0.0, -100.0, 20.0, 120.0) for agent in range(GENERATORS)]
     for home in range(len(home_host)):
         rows.append(Row(GENERATORS + home, "base", 1.0, 1.0, 0.0, 0.0))
         rows.append(Row(GENERATORS + home, "battery", 1.0, -1.0, 30 + home / 100, 30.01 + home / 100))
-    cells = np.repeat([0, 1, 2], [3, 5, 2]).astype(np.int32)
     cluster = cluster_for(
         Market(("generator",) * GENERATORS + ("home",) * len(home_host), [rows]),
         host=np.concatenate([[1] + [2] * (GENERATORS - 1), home_host]),
-        fleet={"host_cell": cells, "cell_versions": (1, 1, 1), "min_share": 0.5},
+        fleet={
+            "host_cell": np.array(cells, np.int32),
+            "cell_versions": (1,) * (1 + max(cells)),
+            "min_share": 0.5,
+        },
         timetable=Timetable(300.0, EPOCH + 15, 240.0, 1),
     )
     if killed_later:
-        once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[9], down_s=1e6))
+        once_at(cluster, "sending AskOpening", 0, lambda: cluster.kill(cluster.hosts[-1], down_s=1e6))
     play_until(cluster, 13)
-    cluster.kill(cluster.hosts[0], down_s=1e6)
+    for host in down:
+        cluster.kill(Peer("host", host), down_s=1e6)
     cluster.network.run_until(lambda: len(cluster.ledger.records) == 1, 400)
-    (record,) = cluster.ledger.records
+    return cluster.ledger.records[0]
+
+
+@pytest.mark.parametrize("killed_later", [0, 1])
+def test_a_fresh_interval_of_two_openings_lacks_no_more_homes_than_the_promise_allows(killed_later):
+    """A farm's neighbours are down. After the first opening, another home loses its only neighbour."""
+    record = of_two_openings(HOMES_BY_HOST, np.repeat([0, 1, 2], [3, 5, 2]), [0], killed_later)
     assert record.status == "fresh"
     assert record.homes >= 0.995 * (sum(HOMES_BY_HOST[1:]) - killed_later)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N292: each pass has its own allowance")
+def test_nor_if_those_homes_each_have_a_host_of_their_own():
+    """Each of 16 cells has two homes. In 15, one is down. In the last, one dies at the first opening."""
+    homes_by_host, cells = [0, 0, 0, *[600] * 5, *[1] * 32], [0] * 3 + [1] * 5 + [*np.arange(4, 36) // 2]
+    record = of_two_openings(homes_by_host, cells, down=range(8, 38, 2), killed_later=1)
+    assert record.status == "stale" or record.homes >= 0.995 * 3016
 
 
 def test_a_slow_liar_beside_a_generator_costs_the_other_homes_of_its_cell_nothing():

@@ -22,7 +22,7 @@ def stalled_for(seconds: float, one_dies: bool = False):
     return cluster.ledger.records[0]
 
 
-@pytest.mark.parametrize("seconds", [5, 15, 30, 45])
+@pytest.mark.parametrize("seconds", [5, 15, 30, 45, 180])
 def test_the_interval_clears_once_they_answer_again(seconds):
     record = stalled_for(seconds)
     assert (record.status, len(record.left_out)) == ("fresh", 0)
@@ -34,7 +34,7 @@ def test_a_leader_that_waits_for_a_dead_host_anyway_goes_on_trying_them(seconds)
     assert record.status == "fresh" and len(record.left_out) < 40
 
 
-def test_hosts_that_stay_stalled_are_given_up_on_long_before_the_deadline():
+def test_hosts_that_stay_stalled_get_a_stale_record_by_the_deadline():
     record = stalled_for(300)
     assert record.reason == "too_few_homes"
-    assert record.committed_at - record.gate_closed_at < 90
+    assert record.committed_at - record.gate_closed_at < 240

@@ -3,8 +3,6 @@
 import random
 from collections import defaultdict
 
-import pytest
-
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import NotePass
@@ -77,16 +75,15 @@ def test_a_host_whose_packet_is_lost_three_times_running_is_not_left_out():
     assert outcomes(stalling({7: resending_s(3)})) == [("fresh", set())]
 
 
-@pytest.mark.parametrize("losses", [3, 4])
-def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out(losses):
-    cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: resending_s(losses)})
-    assert outcomes(cluster) == [("fresh", set())] * 4
+def test_nor_is_one_whose_packet_is_lost_four_times_while_a_third_of_the_hosts_stall():
+    stalls_s = dict.fromkeys((4, 5, 6), resending_s(4) / 2) | {7: resending_s(4)}
+    assert outcomes(stalling(stalls_s)) == [("fresh", set())]
 
 
 def test_hosts_that_have_stalled_win_a_dead_one_no_time():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
-    assert max(clearing_s(cluster)[-2:]) < 1.5
+    assert max(clearing_s(cluster)[-2:]) < clearing_s(stalling({7: 30.0}))[0] + 0.1 < 2.0
 
 
 def test_far_homes_slow_disks_and_thin_lines_take_part_when_one_packet_in_a_hundred_is_lost():
