@@ -86,6 +86,21 @@ def with_cover(edges: Edges, present: Flags, homes: Ints, cover: Cover) -> Flags
         present = present & ~is_bare
 
 
+def cut_off(drawn: Edges, agreed: Edges, present: Flags) -> Flags:
+    """Returns the hosts that are to blame for the failure of over half of their drawn edges.
+
+    An edge between present hosts has failed if they don't agree on it. The end with more failures is blamed.
+    """
+    hosts = len(present)
+    numbers = (each.src.astype(np.int64) * hosts + each.dst for each in (drawn, agreed))
+    failed = drawn.take(present[drawn.src] & present[drawn.dst] & ~np.isin(next(numbers), next(numbers)))
+    failures, edges = (
+        np.bincount(np.append(each.src, each.dst), minlength=hosts) for each in (failed, drawn)
+    )
+    more = failures[failed.src] - failures[failed.dst]
+    return 2 * np.bincount(np.append(failed.src[more > 0], failed.dst[more < 0]), minlength=hosts) > edges
+
+
 def _on_the_mainland(edges: Edges, weights: Flags) -> Flags:
     """Returns the hosts of the heaviest group that edges join, in either direction."""
     group = np.arange(len(weights))

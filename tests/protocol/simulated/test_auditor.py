@@ -113,12 +113,11 @@ def test_a_record_that_was_signed_long_ago_moves_no_device_though_its_leader_los
     assert cluster.acts and all(act.setpoints.stale_for.all() for act in cluster.acts)
 
 
-KINDS = [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values()]
+KINDS = [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values(), m.Proofs, m.AskSeals, m.Seals]
 AFTER_A_LOSS = m.AskRecords, m.KeptRecords, m.AskHead, m.SignedHead
-AFTER_A_LIE = m.AskFalseReceipts, m.FalseReceipts  # N110's tests lose those
 
 
-@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LIE + AFTER_A_LOSS])
+@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LOSS])
 def test_a_lost_message_to_or_from_the_auditor_is_made_good(kind):
     lost = []
 
@@ -219,12 +218,12 @@ def test_a_generator_that_dies_once_the_openings_have_begun_stays_in_the_record(
     assert (0 in cluster.ledger.records[0].generators, cluster.ledger.records[0].passes) == (True, 1)
 
 
-@pytest.mark.parametrize("misdeed", ["never_reports", "false_masked_input", "short_arrays"])
-def test_a_generator_that_never_gives_its_row_costs_one_more_pass(misdeed):
+@pytest.mark.parametrize("misdeed", ["withholds_its_bid", "false_generator_row", "short_arrays"])
+def test_a_generator_that_never_gives_its_row_is_left_out_of_the_same_pass(misdeed):
     cluster = cluster_for(steady(40, 1), hosts=43, wrap=misbehaving(Peer("host", 1), misdeed))
     play_until(cluster, 30)
     (record,) = cluster.ledger.records
-    assert (record.status, record.passes, record.left_out.tolist()) == ("fresh", 2, [1])
+    assert (record.status, record.passes, record.left_out.tolist()) == ("fresh", 1, [1])
 
 
 def test_a_later_set_lacks_only_those_that_dropped_out():

@@ -15,7 +15,6 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.agent_lists import LEAF_AGENTS
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.auditor.warnings import Lookout
-from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misbehaving
@@ -88,25 +87,6 @@ def test_every_home_reaches_the_fleets_price_by_itself(concentrators):
     assert prices.tolist() == pytest.approx([price] * cluster.setup.fleet.agents, abs=price_tolerance(price))
 
 
-@pytest.mark.parametrize("concentrators", [0, 2])
-def test_cells_begin_one_after_another_and_the_last_is_waited_for(concentrators):
-    began_at = {}
-
-    def note(peer, message):
-        if isinstance(message, m.Announce) and peer.role == "host":
-            began_at.setdefault(cluster.setup.fleet.cell_of(peer.number), worlds[LEADER].wall())
-        return message
-
-    def wrap(peer, world, build):
-        return altering(note)(peer, worlds.setdefault(peer, world), build)
-
-    worlds = {}
-    cluster = cluster_of(1, concentrators=concentrators, tuning=Tuning(spread_s=8.0), wrap=wrap)
-    play_until(cluster, PERIOD_S)
-    assert (outcomes(cluster), audit(cluster)) == ([FRESH], [])
-    assert [began_at[cell] - began_at[0] for cell in (1, 2, 3)] == pytest.approx([0, 4, 8], abs=0.5)
-
-
 def test_a_back_to_back_gate_closes_when_the_last_cell_is_ready():
     cluster = cluster_of(1, timetable=Timetable(None, intervals=1))
     cluster.kill(Peer("host", 1), down_s=40.0)
@@ -117,7 +97,10 @@ def test_a_back_to_back_gate_closes_when_the_last_cell_is_ready():
 
 def test_each_cell_has_one_excerpt():
     sent, wrap = watch_commits()
-    cluster = cluster_of(1, homes=240, wrap=wrap, faults=Faults(1, agent_churn=0.05))
+    cluster = cluster_of(1, homes=240, wrap=wrap)
+    crashed = cluster.setup.fleet.agents_of(5)[:2]
+    cluster.network.processes[Peer("host", 5)].node.device.lose(crashed)
+    cluster.notes.append({"interval": 0, "kind": "agent_crash", "agents": crashed.tolist()})
     play_until(cluster, PERIOD_S)
     assert audit(cluster) == [] and len(cluster.ledger.records[0].left_out)
     leaves = [sent[host].excerpt and sent[host].excerpt.leaf for host in range(1 + HOSTS)]
@@ -202,13 +185,11 @@ def test_homes_that_are_kept_on_their_cells_old_directory_are_never_opened(monke
         return FixedMembership(dataclasses.replace(fleet, version=0) if is_kept else fleet, number, **named)
 
     def deceive(peer, message):
-        if isinstance(message, m.Hurry):
-            return replace(message, request=deceive(peer, message.request))
-        if isinstance(message, m.Announce) and peer.number in kept:
-            return replace(message, cell_version=0)
+        if isinstance(message, m.Prepare) and peer.number in kept:
+            return replace(message, version=0)
         if isinstance(message, m.Hello):
             return replace(message, standing=replace(message.standing, version=1))
-        if isinstance(message, m.Shares) and peer.number in kept:
+        if isinstance(message, m.Begin) and peer.number in kept:
             joined.add(peer.number)
         return message
 
@@ -371,10 +352,12 @@ def test_nor_does_one_host_that_is_down_in_a_cell_that_moves(period_s, deadline_
     assert outcomes(cluster) == [("fresh", {1})] * 6
 
 
-def with_a_cell_cut_off(is_cut=lambda announce: announce.number == 1):
+def with_a_cell_cut_off(for_s: float):
+    first_at = []
+
     def lose(peer, message):
-        request = message.request if isinstance(message, m.Hurry) else message
-        is_lost = isinstance(request, m.Announce) and is_cut(request) and peer.role == "host"
+        is_lost = isinstance(message, m.Begin) and cluster.network.now < min(first_at, default=1e9) + for_s
+        first_at.extend([cluster.network.now] * is_lost)
         return m.Ping() if is_lost and cluster.setup.fleet.cell_of(peer.number) == 2 else message
 
     cluster = cluster_of(1, homes=3000, timetable=Timetable(None, intervals=1), wrap=altering(lose))
@@ -382,33 +365,23 @@ def with_a_cell_cut_off(is_cut=lambda announce: announce.number == 1):
     return cluster
 
 
-def test_a_cell_that_is_cut_off_for_one_pass_invites_its_hosts_to_the_next():
-    """N181. The pass without it is not opened, since sets only shrink."""
-    cluster = with_a_cell_cut_off()
-    assert cluster.ledger.records[0].passes <= 3
-    assert outcomes(cluster) == [FRESH]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N181: the pass without it can't find the price"
-)
-def test_that_costs_no_further_pass():
-    cluster = with_a_cell_cut_off()
+def test_a_cell_that_is_cut_off_for_a_while_costs_no_home_and_no_further_pass():
+    cluster = with_a_cell_cut_off(10.0)
     assert cluster.ledger.records[0].passes == 2
     assert outcomes(cluster) == [FRESH]
 
 
-def test_a_cell_that_stays_cut_off_is_given_one_more_pass_and_no_more():
-    cluster = with_a_cell_cut_off(lambda _: True)
-    assert cluster.ledger.records[0].passes == 3
+def test_a_cell_that_stays_cut_off_is_left_out():
+    cluster = with_a_cell_cut_off(1000.0)
+    assert cluster.ledger.records[0].passes == 2
     assert outcomes(cluster) == [("fresh", {*range(2, HOSTS, 3)})]
 
 
 @pytest.mark.parametrize(
-    ("fault", "lost", "passes"),
-    [("missed_the_gate", 11, 2), ("missed_the_gate", 13, 2), ("stalled", 11, 4)],
+    ("fault", "lost"),
+    [("missed_the_gate", 11), ("missed_the_gate", 13), ("stalled", 11)],
 )
-def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fault, lost, passes):
+def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fault, lost):
     """N84. Three cells of 15 homes."""
     market = steady(45, 1)
     cluster = cluster_for(
@@ -432,7 +405,7 @@ def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fa
         cluster.kill(LEADER, down_s=6)  # so that they are back before the first pass
     cluster.network.run_until(lambda: cluster.ledger.records, 90)
     assert outcomes(cluster) == [("fresh", {*range(1, 1 + lost)})]
-    assert cluster.ledger.records[0].passes <= passes
+    assert cluster.ledger.records[0].passes == 1
 
 
 def test_an_empty_cell_is_no_reason_to_go_on_from_a_restored_ledger():

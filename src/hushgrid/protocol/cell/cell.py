@@ -96,7 +96,7 @@ class Cell:
             self._tended_at = self._context.now()
             self._tend()
         if self._summing:
-            self._summing.tick()
+            self._summing.planner.tick()
         if self._work is None or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
@@ -312,7 +312,9 @@ class Cell:
         self._gate_at = self._context.now()
         self.delivery.spread_directory()
         if self._settings.period_s is None:
-            yield from self._summing_of(self.delivery.orders.next_interval, self._fleets[-1]).prepare()
+            yield from self._summing_of(
+                self.delivery.orders.next_interval, self._fleets[-1]
+            ).planner.prepare()
         hellos = {host: standing.hello for host, standing in self.delivery.hosts.items() if inherited}
         inheritance = Inheritance(hellos, self.delivery.orders.next_interval)
         closed_at = inheritance.gate_closed_at(self.delivery.time(), len(self._carrying))

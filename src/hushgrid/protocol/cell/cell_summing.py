@@ -1,4 +1,4 @@
-"""One cell's part in one interval, under one directory: it prepares, plans, and runs each pass.
+"""One cell's part in one interval, under one directory: it runs each pass until its total will do.
 
 Whatever one host does is dealt with inside a pass. The one fallback is to run the pass again, with the same
 bids and seals and a new plan. That is for a crowd that was cut off, for homes that lost their cover, for a
@@ -6,22 +6,18 @@ generator that has come back, for a total that fails by no host's fault, and for
 """
 
 import math
-from collections.abc import Callable, Set
+from collections.abc import Callable
 
 import numpy as np
 
-from hushgrid.consensus.cover import cover_in
-from hushgrid.consensus.plan import make_plan, with_cover
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import Edges
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import Flags, Ints
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_gossip import CellGossip
-from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal, Setting
+from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
 from hushgrid.protocol.cell.debtors import Pace, is_a_crowd
-from hushgrid.protocol.cell.preparation import Preparation
+from hushgrid.protocol.cell.planner import Planner
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
@@ -42,7 +38,6 @@ class CellSumming:
         settings: m.CellSettings,
         is_up_to_date: Callable[[int], bool],
     ) -> None:
-        """`is_up_to_date` says whether a host is connected, and has the records and the directory."""
         self.fleet = fleet
         self.interval = interval
         self.roster = Roster(fleet)
@@ -50,32 +45,20 @@ class CellSumming:
         self._context = context
         self._membership = membership
         self._settings = settings
-        self._is_up_to_date = is_up_to_date
-        self._pace = Pace(
-            settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
-        )
-        self._preparation = Preparation(context, fleet, self._pace)
+        pace = Pace(settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s))
+        self.planner = Planner(context, self.roster, pace, is_up_to_date)
         self._gossip: CellGossip | None = None
-        self._expected: set[int] = set()
-        """The hosts that have been invited, and have not been waited for in vain since."""
         self._faltered: set[int] = set()
         """Those that have been lost since the gate. The fleet does not wait for them to have cover."""
         self._announce: m.Announce | None = None
         self._result: m.CellTotal | NoTotal | None = None
         self._again = Resend()
-        self._ticked_at = -math.inf
-
-    def tick(self, at_once: bool = False) -> None:
-        if at_once or self._context.now() >= self._ticked_at + timeouts.REVIEW_EVERY_S:
-            self._ticked_at = self._context.now()
-            newcomers = {*filter(self._is_up_to_date, self.fleet.carrying - self._preparation.invited)}
-            self._expected |= newcomers
-            self._preparation.invite(newcomers)
-            self._preparation.tick()
+        self._best: tuple[CellPass, m.CellTotal] | None = None
+        """The plan of this pass that has had the most agents."""
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
         if isinstance(message, m.Ready | m.Echo):
-            self._preparation.hear(host, message)
+            self.planner.preparation.hear(host, message)
         if self.current and isinstance(message, m.HandIn | m.Refusal | m.Echo):
             self.current.hear(host, message)
         if self._gossip and isinstance(message, m.Estimate | m.Echo):
@@ -87,29 +70,25 @@ class CellSumming:
 
     def forget(self, host: int) -> None:
         """It has gone, or restarted. A pass goes on asking it, since only its link may have been reset."""
-        self._preparation.forget(host)
+        self.planner.preparation.forget(host)
         if self._announce:
             self._faltered.add(host)
-
-    def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
-        """Returns once each of these hosts that is here now is ready or absent. By default that is all."""
-        self.tick(at_once=True)
-        awaited = self.fleet.carrying if hosts is None else hosts
-        while awaited := awaited & self._preparation.awaited:
-            yield
 
     def sum(self, request: m.Sum, hurry_at: float) -> Work[m.Summed]:
         began_at = self._context.now()
         self.roster.obey(request)
-        yield from self.prepare()
+        yield from self.planner.prepare()
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
-            self.current = self._result = None
+            self.current = self._result = self._best = None
         if self._is_worth_a_run(request):
             if is_asked_again:  # after an outage hosts come back one by one
-                yield from self._await(self.roster.hosts() - self._ready(), 0, hurry_at)
+                yield from self._await(self.roster.hosts() - self.planner.ready(), 0, hurry_at)
             yield from self._run_until_good(request, hurry_at)
             self._again.sent(self._context.now())
+            if self._best and self._best[0] is not self.current:
+                self.current = self._best[0]
+                self._result = yield from self.current.add_up(-math.inf)
         elif self.current and isinstance(self._result, m.CellTotal):
             self._result = yield from self.current.add_up(-math.inf)
         return self._summed(self._context.now() - began_at)
@@ -126,7 +105,7 @@ class CellSumming:
     # Running a pass.
 
     def _is_worth_a_run(self, request: m.Sum) -> bool:
-        ready = self._ready()
+        ready = self.planner.ready()
         if self._homes_on(ready) < request.homes_needed:
             return False
         if self.current is None:
@@ -137,36 +116,40 @@ class CellSumming:
     def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
-            setting = yield from self._plan(request)
+            setting = yield from self.planner.plan(request)
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(self._context, self._membership, self.roster, setting)
             self._result = yield from played.run(hurry_at if runs_left else -math.inf)
+            if isinstance(self._result, m.CellTotal) and not (
+                self._best and self._best[1].agents > self._result.agents
+            ):
+                self._best = played, self._result
             self._faltered |= played.lost
             for host in played.lost:
                 is_silent = self.roster.complaints[host] == "silent"
-                (self._preparation.doubt if is_silent else self._preparation.forget)(host)
-            yield from self.prepare(self._with_generators())
+                (self.planner.preparation.doubt if is_silent else self.planner.preparation.forget)(host)
+            yield from self.planner.prepare(self.roster.hosts_with_generators())
             if self._context.now() >= hurry_at or not self._could_be_better(played, request):
                 return
 
     def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
-        generator_is_back = bool(self._with_generators() & self._ready() - played.present)
-        could_have_enough = self._homes_on(self._expected) >= request.homes_needed
+        generator_is_back = bool(self.roster.hosts_with_generators() & self.planner.ready() - played.present)
+        could_have_enough = self._homes_on(self.planner.expected) >= request.homes_needed
         return could_have_enough and (
             isinstance(self._result, NoTotal) or bool(played.bare) or generator_is_back
         )
 
     def _await_a_crowd(self, hurry_at: float) -> Work[None]:
         """If a crowd has gone, a broker or a line has probably failed, and they are dialling another."""
-        expected = self._expected & self.roster.hosts()
-        if is_a_crowd(len(gone := expected - self._ready()), len(expected)):
+        expected = self.planner.expected & self.roster.hosts()
+        if is_a_crowd(len(gone := expected - self.planner.ready()), len(expected)):
             yield from self._await(gone, len(gone) / 2, hurry_at)
-            self._expected = self._ready()
+            self.planner.expected = self.planner.ready()
 
     def _await(self, hosts: set[int], enough: float, hurry_at: float) -> Work[None]:
         """Returns once all are ready, or enough are and no more have followed for a while."""
         most, quiet_at = -1, math.inf
-        while (back := len(hosts & self._preparation.ready.keys())) < len(hosts):
+        while (back := len(hosts & self.planner.preparation.ready.keys())) < len(hosts):
             now = self._context.now()
             if back > most:
                 most, quiet_at = back, now + self._settings.takeover_s
@@ -174,63 +157,8 @@ class CellSumming:
                 return
             yield from sleep(self._context, timeouts.REVIEW_EVERY_S)
 
-    # Planning it.
-
-    def _plan(self, request: m.Sum) -> Work[Setting]:
-        """If the absent leave a home without cover, all prepare again, with backup neighbours for them."""
-        absent = sorted(self.fleet.carrying - (self._ready() - self.roster.barred))
-        if absent != self._preparation.stepped_over and self._bare(self._preparation.edges).any():
-            self._preparation = Preparation(self._context, self.fleet, self._pace, absent)
-            self.tick(at_once=True)
-            for host in absent:
-                self._preparation.doubt(host)
-            yield from self.prepare()
-        preparation = self._preparation
-        seeds_due_at = preparation.changed_at + self._pace.silence_s
-        while (
-            bare := self._bare((agreed := preparation.agreed())[0])
-        ).any() and self._context.now() < seeds_due_at:
-            yield from sleep(self._context, timeouts.ASK_EVERY_S)
-        extra_trips_s, is_prompt = preparation.extra_trips_s(), np.zeros(self.fleet.hosts, np.bool_)
-        for host, ready in preparation.ready.items() if request.announce.consensus == "tree" else ():
-            is_prompt[host] = extra_trips_s[host] < timeouts.PROMPT_S and not ready.has_a_slow_disk
-        plan = make_plan(agreed[0], self._with_rows(), self._homes(), is_prompt, cover_in(self.fleet))
-        for host in np.flatnonzero(bare).tolist():
-            self.roster.note(host, "isolated")
-        hosts = self._ready() & self._with_generators() | plan.roles.keys()
-        return Setting(
-            request.announce,
-            dict(preparation.ready),
-            hosts,
-            plan,
-            agreed[1],
-            extra_trips_s,
-            self._pace,
-            self._homes(),
-            request.homes_needed,
-        )
-
-    def _ready(self) -> set[int]:
-        return {*filter(self._is_up_to_date, self._preparation.ready.keys() & self.roster.hosts())}
-
-    def _with_generators(self) -> set[int]:
-        return {*self.fleet.host[self.roster.eligible & self.fleet.generator].tolist()}
-
-    def _with_rows(self) -> Flags:
-        hosts = np.zeros(self.fleet.hosts, np.bool_)
-        hosts[[*(self._ready() - self.roster.barred)]] = True
-        return hosts
-
-    def _homes(self) -> Ints:
-        return self.roster.by_host(self.roster.eligible & self.fleet.homes)
-
     def _homes_on(self, hosts: set[int]) -> int:
-        return int(self._homes()[[*hosts]].sum())
-
-    def _bare(self, edges: Edges) -> Flags:
-        """Returns the hosts that are ready, and would sit out if only these edges counted."""
-        present = self._with_rows()
-        return present & ~with_cover(edges, present, self._homes(), cover_in(self.fleet))
+        return int(self.roster.homes()[[*hosts]].sum())
 
     # Its outcome.
 
@@ -238,16 +166,16 @@ class CellSumming:
         """Returns the hosts with an agent that is eligible, and had no place in the last plan to its end."""
         if self.current is None:
             return self.roster.hosts()
-        with_homes = {*np.flatnonzero(self._homes()).tolist()}
+        with_homes = {*np.flatnonzero(self.roster.homes()).tolist()}
         return (self.roster.hosts() - self.current.present) | (with_homes - self.current.tally.inside)
 
     def _summed(self, took_s: float) -> m.Summed:
         sizes, complaints = self.fleet.host_sizes, self.roster.complaints
         return m.Summed(
             total=self._result if isinstance(self._result, m.CellTotal) else None,
-            homes_at_most=int(self._homes().sum()) if self._missing() else None,
+            homes_at_most=int(self.roster.homes().sum()) if self._missing() else None,
             has_failed=self._result is NoTotal.FAILED,
-            without_cover=len({*np.flatnonzero(self._bare(self._preparation.edges))} - self._faltered),
+            without_cover=len(self.planner.without_cover - self._faltered),
             with_another_token=int(
                 sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
             ),

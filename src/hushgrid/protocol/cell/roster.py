@@ -26,12 +26,19 @@ class Roster:
     def eligible(self) -> Flags:
         return self._allowed & ~self._excluded
 
-    def by_host(self, agents: Flags) -> Ints:
+    def _by_host(self, agents: Flags) -> Ints:
         return np.bincount(self.fleet.host[agents], minlength=self.fleet.hosts)
 
     def hosts(self) -> set[int]:
         """Returns those that have an eligible agent."""
-        return {*np.flatnonzero(self.by_host(self.eligible)).tolist()}
+        return {*np.flatnonzero(self._by_host(self.eligible)).tolist()}
+
+    def homes(self) -> Ints:
+        """Returns, by host, how many are eligible."""
+        return self._by_host(self.eligible & self.fleet.homes)
+
+    def hosts_with_generators(self) -> set[int]:
+        return {*self.fleet.host[self.eligible & self.fleet.generator].tolist()}
 
     def withouts(self) -> dict[int, bytes]:
         """Returns, by host, a bitmap of its agents that are not eligible. A host with none is not listed."""

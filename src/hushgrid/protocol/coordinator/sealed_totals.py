@@ -88,10 +88,11 @@ class SealedTotals(msgspec.Struct, frozen=True):
 
     def masses(self, record: Record, cells: list[m.CellTotal]) -> m.Masses | None:
         """Returns what devices add up, if the record is of this pass. With no cells, it gives their sum."""
-        if record.bracket is None or record.pass_id != self.announce.pass_id:
+        is_on_the_ladder = {record.price_lo, record.price_hi} <= {*self.announce.probes}
+        if record.bracket is None or not is_on_the_ladder or record.pass_id != self.announce.pass_id:
             return None
         columns = self.columns(record.bracket.price_lo, record.bracket.price_hi)
-        parts = [(each.rows, int.from_bytes(each.participants).bit_count()) for each in cells]
+        parts = [(each.rows, each.agents) for each in cells]
         masses = (
             Mass.sum([Mass(0, 0, weight), *(Mass.of(Row(row), columns, 0) for row in rows)])
             for rows, weight in parts or [(self.rows, record.homes + len(record.generators))]

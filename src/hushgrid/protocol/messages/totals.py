@@ -50,6 +50,10 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
     """How many of the hosts' rows came in a tree."""
     hosts: Count
 
+    @property
+    def agents(self) -> int:
+        return int.from_bytes(self.participants).bit_count()
+
 
 class Summed(BaseMessage, frozen=True, tag="Summed"):
     total: CellTotal | None

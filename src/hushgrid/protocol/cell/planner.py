@@ -1,0 +1,122 @@
+"""Which of a cell's hosts are ready, and the plan that they allow.
+
+If a home would have no cover, all prepare again, with backup neighbours for the hosts that are absent or cut
+off from their neighbours.
+"""
+
+import math
+from collections.abc import Callable, Set
+
+import numpy as np
+
+from hushgrid.consensus.cover import cover_in
+from hushgrid.consensus.plan import cut_off, make_plan, with_cover
+from hushgrid.fleet.graph import Edges
+from hushgrid.market.units import Flags
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.cell_pass import Setting
+from hushgrid.protocol.cell.debtors import Pace
+from hushgrid.protocol.cell.preparation import Preparation
+from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, sleep
+
+_PREPARATIONS = 3
+"""For one plan. A host may show itself to be cut off only once the absent have been stepped over."""
+
+
+class Planner:
+    def __init__(
+        self, context: Context, roster: Roster, pace: Pace, is_up_to_date: Callable[[int], bool]
+    ) -> None:
+        """`is_up_to_date` says whether a host is connected, and has the records and the directory."""
+        self.preparation = Preparation(context, roster.fleet, pace)
+        self.expected: set[int] = set()
+        """The hosts that have been invited, and have not been waited for in vain since."""
+        self.without_cover: set[int] = set()
+        """Those that the last plan lacks through no fault of their own."""
+        self._context = context
+        self._roster = roster
+        self._fleet = roster.fleet
+        self._pace = pace
+        self._is_up_to_date = is_up_to_date
+        self._ticked_at = -math.inf
+
+    def tick(self, at_once: bool = False) -> None:
+        if at_once or self._context.now() >= self._ticked_at + timeouts.REVIEW_EVERY_S:
+            self._ticked_at = self._context.now()
+            newcomers = {*filter(self._is_up_to_date, self._fleet.carrying - self.preparation.invited)}
+            self.expected |= newcomers
+            self.preparation.invite(newcomers)
+            self.preparation.tick()
+
+    def ready(self) -> set[int]:
+        return {*filter(self._is_up_to_date, self.preparation.ready.keys() & self._roster.hosts())}
+
+    def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
+        """Returns once each of these hosts that is here now is ready or absent. By default that is all."""
+        self.tick(at_once=True)
+        awaited = self._fleet.carrying if hosts is None else hosts
+        while awaited := awaited & self.preparation.awaited:
+            yield
+
+    def plan(self, request: m.Sum) -> Work[Setting]:
+        fleet, roster = self._fleet, self._roster
+        is_cut_off = np.zeros(fleet.hosts, np.bool_)
+        for preparations_left in reversed(range(_PREPARATIONS)):
+            present, edges, seed_hashes, is_bare = yield from self._await_the_seeds()
+            is_cut_off |= cut_off(self.preparation.edges, edges, present)
+            self.without_cover = _among(is_bare & ~is_cut_off)
+            stepped_over = sorted(fleet.carrying - _among(present & ~is_cut_off))
+            if (
+                not (preparations_left and self.without_cover)
+                or stepped_over == self.preparation.stepped_over
+            ):
+                break
+            yield from self._prepare_again(stepped_over)
+        for host in _among(is_bare):
+            roster.note(host, "isolated")
+        ready, extra_trips_s = dict(self.preparation.ready), self.preparation.extra_trips_s()
+        is_prompt = np.zeros(fleet.hosts, np.bool_)
+        for host in ready if request.announce.consensus == "tree" else ():
+            is_prompt[host] = extra_trips_s[host] < timeouts.PROMPT_S and not ready[host].has_a_slow_disk
+        plan = make_plan(edges, present & ~is_bare, roster.homes(), is_prompt, cover_in(fleet))
+        return Setting(
+            announce=request.announce,
+            ready=ready,
+            hosts=self.ready() & roster.hosts_with_generators() | plan.roles.keys(),
+            plan=plan,
+            seed_hashes=seed_hashes,
+            extra_trips_s=extra_trips_s,
+            pace=self._pace,
+            homes=roster.homes(),
+            homes_needed=request.homes_needed,
+        )
+
+    def _await_the_seeds(self) -> Work[tuple[Flags, Edges, dict[int, bytes], Flags]]:
+        """Returns the hosts that could have a row, their agreed edges and hashes, and those with no cover.
+
+        While any has none, seeds that were lost get a moment to be sent again.
+        """
+        due_at = self.preparation.changed_at + self._pace.silence_s
+        while True:
+            present = np.zeros(self._fleet.hosts, np.bool_)
+            present[[*(self.ready() - self._roster.barred)]] = True
+            edges, seed_hashes = self.preparation.agreed()
+            is_bare = present & ~with_cover(edges, present, self._roster.homes(), cover_in(self._fleet))
+            if not is_bare.any() or self._context.now() >= due_at:
+                return present, edges, seed_hashes, is_bare
+            yield from sleep(self._context, timeouts.ASK_EVERY_S)
+
+    def _prepare_again(self, stepped_over: list[int]) -> Work[None]:
+        were_ready = self.ready()
+        self.preparation = Preparation(self._context, self._fleet, self._pace, stepped_over)
+        self.tick(at_once=True)
+        for host in self.preparation.invited - were_ready:
+            self.preparation.doubt(host)
+        yield from self.prepare()
+
+
+def _among(hosts: Flags) -> set[int]:
+    return {*np.flatnonzero(hosts).tolist()}
