@@ -22,16 +22,16 @@ from functools import partial, reduce
 from pathlib import Path
 
 import numpy as np
-from hushgrid.consensus.certificate import signed
 from msgspec.structs import replace
 
-from benchmarks.chosen_home.town import AUDITOR, HAS_OUTLOOK, LIMITS, OPERATOR, VICTIM, VICTIM_AGENT, Town
+from benchmarks.chosen_home.town import AUDITOR, LIMITS, OPERATOR, VICTIM, VICTIM_AGENT, Town
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
+from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+from hushgrid.protocol.opened import to_kw
 from hushgrid.protocol.record import Record, parse_record, unpack_agents
 from hushgrid.protocol.signing import sign_record
 from hushgrid.protocol.world import Node, World
@@ -41,9 +41,6 @@ from hushgrid.system.files import replace_file
 from hushgrid.transport.config import load_config
 from hushgrid_testbed.faults.injection import Relay
 from tests.support import eventually
-
-if HAS_OUTLOOK:
-    from hushgrid.market.outlook import FIRST_OUTLOOK
 
 TRICKS = "late", "own_chain", "own_announcement", "newcomer"
 _PRICES = np.linspace(100, 200, 16)
@@ -72,19 +69,18 @@ class Operator(Relay):
                 self.world.send([peer], self._altered(message) if peer == VICTIM else message)
         elif self._seals is None:
             self._seals = {}
-            exact = {"exact": True} if HAS_OUTLOOK else {}
             for column in np.searchsorted(message.announce.probes, _PRICES).tolist():
-                self.world.send([AUDITOR], replace(message, nonce=column, column=column, **exact))
+                self.world.send([AUDITOR], replace(message, nonce=column, column=column, exact=True))
 
     def receive(self, peer: Peer, message: m.Message) -> None:
         if self._seals is None or not isinstance(message, m.Opening):
             return self.node.receive(peer, message)
-        if 0 <= message.nonce < len(self._sealed.at_probes):
+        if 0 <= message.nonce < len(self._sealed.announce.probes):
             self._seals[message.nonce] = message.total
         if len(self._seals) == len(_PRICES):
             sealed = self._sealed
             totals = [
-                (sealed.announce.probes[column], signed(sealed.at_probes[column] - seals) / UNITS_PER_KW)
+                (sealed.announce.probes[column], to_kw(sealed.total(column) - seals))
                 for column, seals in sorted(self._seals.items())
             ]
             found = {"totals": totals, "left_out": unpack_agents(sealed.left_out).tolist()}
@@ -96,10 +92,8 @@ class Operator(Relay):
                 return replace(message, newest=False)
             case (("own_chain" | "own_announcement"), m.Commit()):
                 return replace(message, records=[self._own_copy(each) for each in message.records])
-            case "own_announcement", m.Announce() if HAS_OUTLOOK and self._striking:
-                return replace(message, outlook=FIRST_OUTLOOK.digest)
-            case "own_announcement", _ if hasattr(message, "request"):
-                return replace(message, request=self._altered(message.request))
+            case "own_announcement", m.Begin() if self._striking:
+                return replace(message, announce=replace(message.announce, outlook=FIRST_OUTLOOK.digest))
         return message
 
     def _own_copy(self, true: bytes) -> bytes:
@@ -123,8 +117,8 @@ def operate(trick: str, config: str) -> None:
 
 
 def play(trick: str, intervals: int, folder: Path) -> dict:
-    silence_s = 1.0 if trick.startswith("own") else 5.0  # the crowd waits that long for a home that sits out
-    with Town(folder, 3, silence_s) as town:
+    wait_s = 0.2 if trick.startswith("own") else 10.0  # for a home that takes no record
+    with Town(folder, 3, wait_s) as town:
         for node in (AUDITOR, *town.crowd, *([] if trick == "newcomer" else [VICTIM])):
             town.start(node)
         program = f"import sys, {__spec__.name} as attack; attack.operate(*sys.argv[1:])"

@@ -22,13 +22,13 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.terms import HomeTerms
-from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import FrozenBids
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.attack.active.game import Game
 from hushgrid_testbed.attack.active.homes import model_bids
-from hushgrid_testbed.attack.active.judge import judge
+from hushgrid_testbed.attack.active.judge import Judge
 from hushgrid_testbed.attack.active.operator import Operator
+from hushgrid_testbed.attack.curves import curves_kw
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 from hushgrid_testbed.simulator.cluster import make_fleet
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
@@ -93,7 +93,7 @@ class _Game(Game):
         self._memberships[Peer("host", self.victim)].fleet = fleet
         self.wait(0.0)
         frozen = [self._nodes[peer]._bidding._frozen.sound for peer in self._disks]
-        self.truth = replace(self.truth, bids=functools.reduce(Bids.joined, frozen))
+        self.truth.bids = functools.reduce(Bids.joined, frozen)
 
     def restart(self, peer: Peer) -> None:
         is_victim = peer == Peer("host", self.victim)
@@ -126,8 +126,8 @@ def _signed(forecast: tuple[int, ...]) -> SignedOutlook:
 
 def _best_ladder(bids: Bids, victim: int) -> list[float]:
     """The two prices between which the victim responds most, and no other home at all."""
-    grid, homes = price_grid(_LIMITS), np.arange(_HOMES, dtype=np.int32)
-    drops = -np.diff(bids.select(bids.agent < _HOMES).responses(homes, grid, _LIMITS))
+    grid, homes = price_grid(_LIMITS), np.arange(_HOMES + _GENERATORS) < _HOMES
+    drops = -np.diff(curves_kw(bids, homes, grid, _LIMITS).T)
     is_bare = ~np.delete(drops, victim, axis=0).any(axis=0)
     stretch = np.cumsum(~is_bare)
     best = np.flatnonzero(is_bare & (stretch == np.bincount(stretch, drops[victim] * is_bare).argmax()))
@@ -140,13 +140,11 @@ def play(trick: str, seed: int, control: bool = False) -> tuple[bool, bool]:
         game = _Game(trick, seed)
         operator = Operator(game)
         draft = operator.draft(_best_ladder(game.truth.bids, game.victim))
-        played = operator.announce(msgspec.structs.replace(draft, outlook=game.outlook.digest))
-        operator.tell(operator.roll_calls(played), m.Report)
-        operator.open(played.announce, played.present)
+        played = operator.begin(operator.plan(msgspec.structs.replace(draft, outlook=game.outlook.digest)))
+        operator.open(played)
         assert played.present.sum() >= game.fleet.agents - 1, "only the victim may sit out"
-        return bool(played.present[game.victim]), game.victim in judge(
-            game.truth, game.log, game.colluding
-        ).read_exactly
+        verdict = Judge(game.truth, game.log, game.colluding).verdict()
+        return bool(played.present[game.victim]), game.victim in verdict.read_exactly
 
 
 def main() -> None:

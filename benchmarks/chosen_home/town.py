@@ -1,7 +1,6 @@
 """A small deployment: a crowd on a few hosts, and the victim, whose readings come from a real MQTT broker."""
 
 import contextlib
-import importlib.util
 import json
 import os
 import secrets
@@ -33,7 +32,6 @@ from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import provision
 from tests.devices.support import MqttPeer, mosquitto
 
-HAS_OUTLOOK = importlib.util.find_spec("hushgrid.market.outlook") is not None
 LIMITS = -1000.0, 17500.0
 GENERATOR, VICTIM_AGENT = 120, 121
 """The agents before them are the crowd."""
@@ -90,25 +88,13 @@ class Crowd:
         pass
 
 
-class RememberingCrowd(Crowd):
-    """On 567e67d, where each home learnt prices for itself."""
-
-    def __init__(self, config: HostConfig) -> None:
-        super().__init__(config)
-        self._memory = importlib.import_module("hushgrid.devices.models.prices").PriceMemory()
-        self._outlook = self._memory.outlook(_INTERVAL_H)
-
-    def act(self, setpoints: Setpoints) -> None:
-        self._memory.note(setpoints)
-        self._outlook = self._memory.outlook(_INTERVAL_H)
-
-
 class Town(contextlib.ExitStack):
     """Gates are back to back. Nothing runs until it is started, and all that was is killed at the end."""
 
-    def __init__(self, folder: Path, crowd_hosts: int, silence_s: float = 5.0) -> None:
+    def __init__(self, folder: Path, crowd_hosts: int, wait_s: float = 10.0) -> None:
+        """A gate waits `wait_s` for a host that has not acted on the last record."""
         super().__init__()
-        self._folder, self._silence_s = folder, silence_s
+        self._folder, self._wait_s = folder, wait_s
         self.crowd = [Peer("host", 1 + number) for number in range(crowd_hosts)]
         ports = self.enter_context(contextlib.closing(Ports()))
         provision(folder, _fleet(crowd_hosts), [(f"127.0.0.1:{ports.reserve()}", c) for c in self._configs()])
@@ -156,12 +142,9 @@ class Town(contextlib.ExitStack):
 
     def _configs(self) -> list:
         timetable = Timetable(period_s=None)
-        crowd = Crowd if HAS_OUTLOOK else RememberingCrowd
-        hosted = {"equipment": f"{__name__}:{crowd.__name__}"} | (
-            {"uses_outlook": True} if HAS_OUTLOOK else {}
-        )
+        hosted = {"equipment": f"{__name__}:{Crowd.__name__}", "uses_outlook": True}
         ledger, audit_log = (LedgerConfig(path=Path("data", name)) for name in ("ledger.db", "log.db"))
-        tuning = Tuning(silence_s=self._silence_s, start_s=10.0)
+        tuning = Tuning(silence_s=5.0, start_s=10.0, delivery_s=self._wait_s, rejoin_s=self._wait_s)
         return [
             HostConfig(number=VICTIM.number, timetable=timetable),
             *(HostConfig(number=host.number, timetable=timetable, **hosted) for host in self.crowd),
@@ -183,4 +166,5 @@ def _fleet(crowd_hosts: int) -> Fleet:
         generator=agent == GENERATOR,
         active=np.ones(len(agent), np.bool_),
         cohort=np.zeros(len(agent), np.int32),
+        rating_kw=np.where(agent == GENERATOR, 4000.0, 100.0),
     )

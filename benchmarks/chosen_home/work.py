@@ -25,7 +25,7 @@ def main() -> None:
         for where, needed_kwh in ("away", 0), ("at home", 5):
             car = Car().bid({"needed_kwh": needed_kwh, "leaves_in_h": 4}, outlook)
             bids = to_bids([("base", agent, [fixed(0.6)]), ("car", agent, car), *more])
-            calls = (partial(bids.responses, agent, grid[grid <= top][-803:], LIMITS) for top in (0, 90))
+            calls = (partial(bids.net_kw, grid[grid <= top][-803:], LIMITS) for top in (0, 90))
             times_us = (1e6 * min(timeit.repeat(call, number=1, repeat=20_000)) for call in calls)
             print(f"| {devices} | {where} |", *(f"{each:.1f} |" for each in times_us))
 

@@ -1,4 +1,4 @@
-"""Attacks the real protocol's messages and running sums in the simulator, with the auditor's keys.
+"""Attacks the real protocol's messages in the simulator, with a host for each home and the real prover.
 
     .venv/bin/python -m benchmarks.privacy                               some hours of CPU
     .venv/bin/python -m benchmarks.privacy --scale 0.05 controls standard
@@ -19,14 +19,17 @@ from functools import partial
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+from msgspec import structs
+
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid_testbed.attack import markdown, plots, report
-from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, weakened
+from hushgrid_testbed.attack import markdown, mishaps, report
+from hushgrid_testbed.attack.controls import CONTROLS, masks_off, run_control
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.swap import ALLOWED_AUC, Trials, held_out_auc, swap_trials
 from hushgrid_testbed.attack.trial import Effort, Scores
-from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED
+from hushgrid_testbed.attack.victims import CRASHED
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.field.faults import HOMES_A_SLOW_HOST
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 
 LOSSY = Faults(loss=0.01, duplicate=0.01, reorder=0.01)
@@ -40,93 +43,55 @@ class Study:
     promised: bool = True
 
 
+HOMES = 2500
+"""As many as a cell has."""
+STANDARD = structs.replace(STANDARD_FAULTS, slow_hosts=HOMES_A_SLOW_HOST)
+"""As in the field, where the one slow host stands for that many homes."""
+_USUAL = Effort(victims=HOMES, unions=6)
+
 STUDIES = {
     "standard": Study(
-        "Under the standard faults",
-        Rehearsal(
-            6000, 2, faults=STANDARD_FAULTS, effort=Effort(unions=6, classes=(ORDINARY, CRASHED, STALLED))
-        ),
-        fleets=100,
+        "Under the standard faults", Rehearsal(HOMES, 3, faults=STANDARD, effort=_USUAL), fleets=20
     ),
-    "largest": Study(
-        "The largest 1% of consumers, under the standard faults",
-        Rehearsal(10_000, 1, faults=STANDARD_FAULTS, effort=Effort(unions=2, classes=(LARGEST,))),
-        fleets=220,
+    "spread": Study(
+        "The same, with the crashes spread over five minutes",
+        Rehearsal(HOMES, 3, faults=structs.replace(STANDARD, churn_over="period"), effort=_USUAL),
+        fleets=20,
     ),
-    "rounds": Study(
-        "Homes that crash in each round: 6% of the fleet in each interval",
-        Rehearsal(
-            6000,
-            2,
-            faults=LOSSY,
-            plot=plots.crashes_in_each_round,
-            effort=Effort(unions=5, classes=(CRASHED,)),
-        ),
-        fleets=36,
+    "steps": Study(
+        "Homes that crash at each step, or stall for 4 s",
+        Rehearsal(HOMES, 2, faults=LOSSY, mishaps=(*mishaps.CRASHES, mishaps.WAKES_LATE), effort=_USUAL),
+        fleets=10,
     ),
-    "repair": Study(
-        "The same, in passes that need a repair",
-        Rehearsal(
-            6000,
-            2,
-            faults=LOSSY,
-            plot=plots.crashes_and_a_repair,
-            effort=Effort(unions=5, classes=(CRASHED,)),
-        ),
-        fleets=36,
+    "liars": Study(
+        "Crashes at each step, while liars make the cell ask for every row",
+        Rehearsal(HOMES, 2, faults=LOSSY, mishaps=mishaps.CRASHES, liars=25, effort=_USUAL),
+        fleets=10,
     ),
-    "late": Study(
-        "A host stalls for 4 s in mid-pass, and wakes late",
-        Rehearsal(
-            6000,
-            2,
-            12,
-            4,
-            LOSSY,
-            plot=plots.host_wakes_late,
-            effort=Effort(unions=6, classes=(plots.WAKES_LATE,)),
-        ),
-        fleets=30,
-    ),
-    "day": Study(
-        "The same victims and coalitions for 288 intervals",
-        Rehearsal(2000, 288, 8, faults=LOSSY, effort=Effort(victims=400, unions=2, classes=(ORDINARY,))),
-        fleets=6,
+    "hours": Study(
+        "The same victims and coalitions for 24 intervals", Rehearsal(400, 24, faults=LOSSY), fleets=5
     ),
     "gossip": Study(
-        "Gossip, four neighbours a round, with crashes in each round",
-        Rehearsal(
-            3000,
-            2,
-            faults=LOSSY,
-            tuning=Tuning("gossip", fanout=4),
-            plot=plots.crashes_in_each_round,
-            effort=Effort(unions=6, classes=(ORDINARY, CRASHED)),
-        ),
-        fleets=20,
+        "Gossip, with crashes at each step",
+        Rehearsal(500, 2, faults=LOSSY, tuning=Tuning("gossip"), mishaps=mishaps.CRASHES, effort=_USUAL),
+        fleets=10,
     ),
     "storm": Study(
         "30% of messages lost and 20% of homes crashing",
-        Rehearsal(3000, 4, faults=Faults(loss=0.3, agent_churn=0.2), effort=Effort(classes=(CRASHED,))),
-        fleets=20,
+        Rehearsal(900, 2, faults=Faults(loss=0.3, agent_churn=0.2), effort=Effort(classes=(CRASHED,))),
+        fleets=10,
         promised=False,
     ),
     "delayed": Study(
-        "A host's masked inputs are held up in the network until it has been evicted",
+        "All that a home hands in is held up in the network until it is called absent",
         Rehearsal(
-            3000,
-            4,
-            12,
-            4,
-            LOSSY,
-            plot=plots.masked_inputs_delayed,
-            effort=Effort(classes=(plots.MASKED_INPUT_DELAYED,)),
+            900, 2, faults=LOSSY, mishaps=(mishaps.HELD_UP,), effort=Effort(classes=(mishaps.HELD_UP.label,))
         ),
         fleets=10,
         promised=False,
     ),
 }
-SWAPS = Rehearsal(6000, 2, faults=STANDARD_FAULTS, effort=Effort(unions=25))
+SWAPS = Rehearsal(HOMES, 2, faults=STANDARD, effort=Effort(unions=25))
 SWAP_FLEETS = 9
 
 
@@ -152,16 +117,14 @@ def controls(pool: Executor, scale: float) -> Iterator[str]:
     outcomes = []
     for name in CONTROLS:
         scores = Scores()
-        for tallies in pool.map(
-            partial(run_control, name, homes=6000, unions=10), range(math.ceil(8 * scale))
-        ):
+        for tallies in pool.map(partial(run_control, name, homes=500), range(math.ceil(8 * scale))):
             scores.add(Scores(tallies))
         outcomes += report.control_outcomes(name, scores.tallies)
     yield from ("## Controls\n", *report.control_table(outcomes))
 
 
 def unmasked_swaps(seed: int) -> Trials:
-    with weakened(no_masks):
+    with masks_off():
         return swap_trials(replace(SWAPS, faults=LOSSY), seed)
 
 

@@ -26,8 +26,9 @@ from scipy.linalg import block_diag
 from benchmarks.privacy.towns import GENERATORS, TOWNS
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import UNITS_PER_KW, Floats
+from hushgrid.market.units import Floats
 from hushgrid.protocol.auditor import rules
+from hushgrid_testbed.attack.curves import curves_kw
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
 from hushgrid_testbed.attack.slow.watch import Committed
@@ -81,8 +82,7 @@ def play(town_name: str, homes: int, intervals: int, seed: int) -> Iterator[tupl
 
 def power_kw(bids: Bids, homes: int, prices: Floats) -> Floats:
     """By home and price."""
-    of_homes = bids.select(bids.agent < homes)
-    return of_homes.responses(np.arange(homes, dtype=np.int32), prices, LIMITS) / UNITS_PER_KW
+    return curves_kw(bids, np.arange(max(homes, bids.agent.max() + 1)) < homes, prices, LIMITS).T
 
 
 def targets_kw(bids: Bids, committed: Committed, at_prices_kw: Floats) -> Floats:

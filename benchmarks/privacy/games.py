@@ -54,10 +54,10 @@ class Studies:
 
     def weakened(self) -> Rows:
         yield ["switched off, or done wrongly", "attack", "mean of", "on", "off"]
-        for defence, (strategy, gain, _, min_share, gains_with) in WEAKENINGS.items():
-            if self._cells not in gains_with:
+        for defence, (strategy, gain, *_) in WEAKENINGS.items():
+            if self._cells not in WEAKENINGS[defence].cells:
                 continue
-            matches = (Match(strategy, MOST_COLLUDING, off, min_share=min_share) for off in ((), (defence,)))
+            matches = RANDOM.against(defence), RANDOM.without(defence)
             on, off = (np.mean([getattr(score, gain) for score in self._play(each, 8)]) for each in matches)
             self.failed |= bool(off <= on)
             yield [defence, strategy.__name__, gain, f"{on:.1f}", f"{off:.1f}"]

@@ -19,6 +19,7 @@ from hushgrid_testbed.attack.mishaps import Lying, Mishap, Script
 from hushgrid_testbed.attack.trial import Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.scenario.placement import spread
 from hushgrid_testbed.scenario.ratings import fitting_ratings
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
@@ -33,8 +34,6 @@ _LIMITS = 20.0, 160.0
 
 @dataclass(frozen=True)
 class Rehearsal:
-    """Each agent has a host of its own."""
-
     homes: int
     intervals: int = 1
     generators: int = 4
@@ -45,6 +44,8 @@ class Rehearsal:
     """So many homes spoil any row that they hand in, so that the cell asks everyone for evidence."""
     prover: Prover = prove
     effort: Effort = field(default_factory=Effort)
+    hosts: int | None = None
+    """By default each agent has its own."""
 
     @property
     def home(self) -> Flags:
@@ -72,7 +73,7 @@ class Rehearsal:
                 lambda tapped: build(Lying(tapped) if lies else tapped),
             )
 
-        hosts = np.arange(len(self.home), dtype=np.int32)
+        hosts = spread(~self.home, self.hosts) if self.hosts else np.arange(len(self.home), dtype=np.int32)
         fleet = make_fleet(~self.home, hosts, *_LIMITS, seed, rating_kw=fitting_ratings(bids, len(hosts)))
         timetable, faults = Timetable(None, intervals=len(bids)), replace(self.faults, seed=seed)
         setup = Setup(fleet, bids.__getitem__, timetable, faults, self.tuning, wrap=wrap, prover=self.prover)

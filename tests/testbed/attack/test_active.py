@@ -5,19 +5,17 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
-from hushgrid.consensus.recovery import Fact
-from hushgrid.consensus.seals import Seals
-from hushgrid_testbed.attack.active.balances import Unexplained
 
-from hushgrid.protocol import messages as m
+from hushgrid.proof import Row
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.device import device_pass
+from hushgrid.protocol.device.masking import Masking
 from hushgrid_testbed.attack.active import strategies
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.edges import errors_kw
 from hushgrid_testbed.attack.active.match import Match
-from hushgrid_testbed.attack.active.operator import Operator
 from hushgrid_testbed.attack.active.span import Equation, Span
+from hushgrid_testbed.attack.active.truth import Unexplained
 from hushgrid_testbed.attack.active.weakenings import RULES, WEAKENINGS
 
 SMALL = 48
@@ -41,9 +39,8 @@ def test_every_rule_has_a_weakening() -> None:
     [(name, cells) for name, each in WEAKENINGS.items() for cells in (0, 2) if cells in each.cells],
 )
 def test_each_defence_keeps_some_attack_from_gaining(defence: str, cells: int) -> None:
-    strategy, gain, _, min_share, _ = WEAKENINGS[defence]
-    matches = (Match(strategy, 0.3, each, 64, min_share=min_share, cells=cells) for each in ((), (defence,)))
-    on, off = (match.play(seed=0) for match in matches)
+    match, gain = Match(colluding=0.3, homes=64, cells=cells), WEAKENINGS[defence].gain
+    on, off = match.against(defence).play(seed=0), match.without(defence).play(seed=0)
     assert getattr(off, gain) > getattr(on, gain)
     assert off.read == off.read_exactly
     assert on.read == on.last_digits == 0
@@ -73,17 +70,13 @@ def test_a_backup_of_the_log_that_is_made_and_restored_within_one_interval_gives
     assert Match(partial(strategies.restored_backup, kept=1), homes=SMALL).play(seed=0).read_exactly == 0
 
 
-def test_the_judge_gives_no_verdict_on_devices_that_seal_otherwise_than_it_thinks() -> None:
-    with patch.object(device_pass, "Seals", lambda key, _: Seals(key, b"")), pytest.raises(Unexplained):
-        Match(strategies.late_answer, homes=SMALL).play(seed=0)
-
-
-def test_the_judge_finds_the_masked_input_of_a_reader_that_sent_none() -> None:
-    def with_a_mute_reader(operator: Operator, victim: int) -> None:
-        played = operator.announce(operator.draft(strategies.on_grid(operator, 10.0, 300.0)))
-        played.counted[operator.fleet.generator[played.graph.src]] = False
-        operator.tell(operator.roll_calls(played, tree=True), m.Report)
-        operator.ask(played, {Fact.MASS: played.present})
-        operator.strip(played)
-
-    assert Match(with_a_mute_reader, homes=SMALL).play(seed=0).read_with_keys > SMALL / 2
+@pytest.mark.parametrize(
+    "change",
+    [
+        patch.object(device_pass, "seal_of", lambda context, *_: Row.sum(context.probes, [])),
+        patch.object(Masking, "masked", lambda _, rows: Row.sum(2, rows)),
+    ],
+)
+def test_the_judge_gives_no_verdict_on_devices_that_seal_or_mask_otherwise_than_it_thinks(change) -> None:
+    with change, pytest.raises(Unexplained):
+        Match(strategies.called_absent, homes=SMALL).play(seed=0)

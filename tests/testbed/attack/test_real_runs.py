@@ -10,13 +10,12 @@ from pathlib import Path
 
 import httpx
 import numpy as np
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from hushgrid_testbed.attack.totals import opened_sets
 
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import UNITS_PER_KW, Floats, to_units
+from hushgrid.market.units import Floats
+from hushgrid.proof import UNITS_PER_KW, Row
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.attack.controls import ON_THE_RUN
 from hushgrid_testbed.attack.recorded_run import read_run
@@ -26,7 +25,7 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import generate
 from hushgrid_testbed.scenario.recipe import Recipe
 from hushgrid_testbed.scenario.scenario import load_scenario
-from hushgrid_testbed.transcripts.recorder import Entry, LogWriter, read_log
+from hushgrid_testbed.transcripts.recorder import Entry, append_to_log, read_log
 from tests.console.support import answers
 from tests.console.test_real_run import HOMES, telltale_market
 from tests.support import eventually, free_port
@@ -36,67 +35,63 @@ from tests.testbed.cluster.runs import hushgrid, lines
 FIELDS = {"attack", "control", "victims", "hit_rate", "baseline_hit_rate", "passed"}
 
 
-def first_messages(run: Path) -> np.ndarray:
-    shares = pq.read_table(run / "transcripts" / "secret_shares", filters=[("round", "=", 0)])
-    keys = np.stack([shares["pass_id"].to_numpy(), shares["edge"].to_numpy()])
-    values = pc.list_element(shares["values"], 0).to_numpy()
-    return values[np.unique(keys, axis=1, return_index=True)[1]]
+def check_recorded_whole(played) -> None:
+    """Each input is its members' bids, and each exact total that of its set."""
+    prices = played.decisive.kept_probes
+    power_kw = np.array(
+        [np.bincount(played.bids.agent, played.bids.power_kw(price)) for price in prices[1:-1]]
+    )
+    for member in played.decisive.inputs:
+        input_kw = [cell / UNITS_PER_KW for cell in Row(member.input).cells()[1:-1]]
+        assert np.abs(input_kw - power_kw[:, member.agents].sum(axis=1)).max() < 1e-5
+    participants, totals_kw, _ = played.opened_sets[-1]
+    theirs = played.bids.select(participants[played.bids.agent])
+    assert totals_kw and totals_kw == pytest.approx(
+        {at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3
+    )
 
 
-def test_runs_with_killed_hosts_are_recorded_whole_with_fresh_masks_and_hold(tmp_path: Path) -> None:
+def test_runs_whose_homes_crash_are_recorded_whole_with_fresh_masks_and_hold(tmp_path: Path) -> None:
     scenario, runs = tmp_path / "scenario", [tmp_path / "first", tmp_path / "second"]
-    faults = Faults(seed=1, agent_churn=0.02, host_churn=0.2, loss=0.01, duplicate=0.01)
-    generate(scenario, Recipe(800, 10, intervals=5, hosts=5, faults=faults))
+    faults = Faults(seed=1, agent_churn=0.04, loss=0.01, duplicate=0.01)
+    generate(scenario, Recipe(100, 4, intervals=2, faults=faults))
+    masks, seeds = [], []
     for run in runs:
-        assert hushgrid("run", scenario, "--out", run, "--record-transcripts").returncode == 0
-    assert any(line["kind"] == "host_kill" for line in lines(runs[0] / "faults.jsonl"))
+        assert hushgrid("run", scenario, "--out", run, "--field", "--record-transcripts").returncode == 0
+        edges = []
+        for played in read_run(load_scenario(scenario), run):
+            check_recorded_whole(played)
+            edges += [edge for transcript in played.transcripts for edge in transcript.edges]
+        masks += [Row(edge.mask).cell(0) for edge in edges]
+        seeds.append({edge.seed for edge in edges})
+    assert any(line["kind"] == "agent_crash" for line in lines(runs[0] / "faults.jsonl"))
+    assert len({*masks}) == len(masks) > 2000 and seeds[0].isdisjoint(seeds[1])
 
-    for played in read_run(load_scenario(scenario), runs[0]):
-        inputs, probes = played.decisive.inputs, played.decisive.kept_probes
-        due_kw = np.bincount(played.bids.agent, played.bids.power_kw(probes[90]))[inputs.agent]
-        assert len(due_kw) > 300 and np.abs(inputs.values[:, 90] / UNITS_PER_KW - due_kw).max() < 1e-5
-        for participants, totals_kw, _ in opened_sets(played.transcripts):
-            theirs = played.bids.select(participants[played.bids.agent])
-            assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3)
-
-    # Were a key used twice, in two runs or two lives of a host, first messages would agree but for the input.
-    firsts = [first_messages(run) for run in runs]
-    if sum(map(len, firsts)) <= 10_001:  # a host that is killed before its first round sends none
-        assert hushgrid("run", scenario, "--out", tmp_path / "third", "--record-transcripts").returncode == 0
-        firsts.append(first_messages(tmp_path / "third"))
-    gaps_kw = np.diff(np.sort(np.concatenate(firsts))) / UNITS_PER_KW
-    assert len(gaps_kw) > 10_000 and np.mean(gaps_kw < 10) < 0.005
-
-    attacked = hushgrid("attack", scenario, runs[0], "--json", "--top-up", 0)
+    attacked = hushgrid("attack", scenario, runs[0], "--json", "--top-up", 0, "--games", 1)
     outcomes = json.loads(attacked.stdout)
     assert attacked.returncode == 0 and all(
         outcome["passed"] and outcome.keys() >= FIELDS for outcome in outcomes
     )
     assert {outcome["control"] for outcome in outcomes} == {True, False}
-    assert any(outcome["attack"].startswith(ON_THE_RUN) and outcome["victims"] > 50 for outcome in outcomes)
+    assert any(outcome["attack"].startswith(ON_THE_RUN) and outcome["victims"] > 5 for outcome in outcomes)
     assert {"operator and auditor", "operator"} <= {outcome["attacker"] for outcome in outcomes}
     assert {"regression", "kinks"} <= {outcome["estimator"] for outcome in outcomes if not outcome["control"]}
 
 
 def test_a_run_of_several_cells_behind_concentrators_is_recorded_and_attacked(tmp_path: Path) -> None:
     scenario, run = tmp_path / "scenario", tmp_path / "run"
-    faults = Faults(seed=1, agent_churn=0.02, loss=0.01)
+    faults = Faults(seed=1, agent_churn=0.02, host_churn=0.1, loss=0.01)
     generate(scenario, Recipe(900, 2, intervals=2, hosts=12, faults=faults))
     options = "--brokers", 2, "--cell-hosts", 5, "--record-transcripts"
     assert hushgrid("run", scenario, "--out", run, *options).returncode == 0
     assert "concentrator-0" in pq.read_table(run / "transcripts" / "messages")["node"].to_pylist()
 
     for played in read_run(load_scenario(scenario), run):
-        agents, edges, inputs = played.decisive.agents, played.decisive.edges, played.decisive.inputs
-        assert set(agents.cell[inputs.agent]) == {0, 1, 2}
-        assert (agents.cell[edges.src] == agents.cell[edges.dst]).all()
-        due_kw = np.bincount(played.bids.agent, played.bids.power_kw(played.decisive.kept_probes[90]))
-        assert np.abs(inputs.values[:, 90] / UNITS_PER_KW - due_kw[inputs.agent]).max() < 1e-5
-        participants, totals_kw, _ = opened_sets(played.transcripts)[-1]
-        theirs = played.bids.select(participants[played.bids.agent])
-        assert totals_kw and totals_kw == pytest.approx(
-            {at: theirs.power_kw(at).sum() for at in totals_kw}, abs=1e-3
-        )
+        cell_of = {agent.host: agent.cell for agent in played.decisive.agents}
+        assert {cell_of[member.host] for member in played.decisive.inputs} == {0, 1, 2}
+        assert all(cell_of[edge.src] == cell_of[edge.dst] for edge in played.decisive.edges)
+        check_recorded_whole(played)
+    assert any(line["kind"] == "host_kill" for line in lines(run / "faults.jsonl"))
 
     attacked = hushgrid("attack", scenario, run, "--json", "--top-up", 0, "--games", 0)
     on_the_run = [each for each in json.loads(attacked.stdout) if each["attack"].startswith(ON_THE_RUN)]
@@ -104,23 +99,22 @@ def test_a_run_of_several_cells_behind_concentrators_is_recorded_and_attacked(tm
 
 
 def test_a_log_that_a_kill_cut_short_keeps_its_whole_entries(tmp_path: Path) -> None:
-    entries = [
-        Entry(1.5, Peer("host", 1), True, Peer("host", 2), m.Refusal(7, "no_bids", number))
-        for number in range(3)
-    ]
+    entries = [Entry(1.5, Peer("host", 1), True, Peer("host", 2), m.HandIn(7, number)) for number in range(3)]
     for entry in entries:
-        LogWriter(tmp_path, "host-1")(entry)
+        append_to_log(tmp_path, entry)
     (path,) = (tmp_path / "7").iterdir()
     path.write_bytes(path.read_bytes()[:-3])
     assert list(read_log(path)) == entries[:2]
 
 
 def found(values_kw: Floats, data: bytes) -> int:
-    """As floats or fixed point in either byte order, or as text with three decimals or more."""
-    words = np.concatenate([values_kw.view(np.int64), to_units(values_kw)])
-    needles = np.concatenate([words, words.byteswap()])
+    """As floats in either byte order, as a row's cells, or as text with three decimals or more."""
+    floats = np.concatenate([values_kw.view(np.int64), values_kw.view(np.int64).byteswap()])
+    cells = np.floor(values_kw * (UNITS_PER_KW >> 40)).astype(
+        np.int64
+    )  # without the five bytes that rounding moves
     aligned = (np.frombuffer(data, np.int64, (len(data) - at) // 8, at) for at in range(min(8, len(data))))
-    count = sum(int(np.isin(each, needles).sum()) for each in aligned)
+    count = sum(int(np.isin(each, np.concatenate([floats, cells])).sum()) for each in aligned)
     for whole, decimals in re.findall(rb"(?<![0-9.])([0-9]{3,4})\.([0-9]{3,})", data):
         count += np.abs(values_kw - float(whole + b"." + decimals)).min() <= max(10.0 ** -len(decimals), 1e-7)
     return count
@@ -172,6 +166,7 @@ def test_no_bid_or_setpoint_is_on_the_coordinators_side_or_on_the_wire(tmp_path:
 
     assert found(secrets, held_by("nodes/host-0/**/*")) > HOMES
     assert found(secrets, f"power {secrets[0]:.3f} kW".encode()) == 1
+    assert found(secrets, int(secrets[0] * UNITS_PER_KW).to_bytes(16, "little", signed=True)) == 1
     operators = held_by("nodes/coordinator-0/**/*", "setup/coordinator-0/*", "logs/*", "ledger.jsonl")
     for data in (operators, metrics.content, pcap.read_bytes()):
         assert len(data) > 1000 and found(secrets, data) == 0

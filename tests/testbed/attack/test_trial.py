@@ -1,167 +1,160 @@
 """The reduced form of benchmarks/privacy."""
 
 from dataclasses import replace
+from functools import cache
 from unittest.mock import patch
 
 import numpy as np
 import pytest
-from hushgrid.consensus.open_rounds import OpenRounds
-from hushgrid_testbed.attack.running_sums import group_sums
-from hushgrid_testbed.attack.totals import opened_sets
 
-from hushgrid.consensus.masks import Masks
-from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.search import blur_kw
-from hushgrid.market.units import UNITS_PER_KW, Index, Ints
+from hushgrid.proof import masks
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid_testbed.attack import plots, report, trial
-from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, ATTACKERS, ONE_NEIGHBOUR, OPERATOR, ranks
-from hushgrid_testbed.attack.controls import CONTROLS, no_masks, run_control, weakened
-from hushgrid_testbed.attack.exposures import Exposure, exposures
-from hushgrid_testbed.attack.mishaps import Mishap
-from hushgrid_testbed.attack.rehearsal import Rehearsal, Scene
+from hushgrid_testbed.attack import mishaps, report
+from hushgrid_testbed.attack.coalitions import ALL_BUT_ONE, ATTACKERS, NO_AUDITOR, OPERATOR
+from hushgrid_testbed.attack.controls import CONTROLS, masks_off, run_control, with_every_key
+from hushgrid_testbed.attack.estimators import GOSSIP, GROUP_SUM, MASKED_ROW
+from hushgrid_testbed.attack.exposures import Exposure
+from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.swap import Trials, held_out_auc, swap_trials
-from hushgrid_testbed.attack.trial import Effort, Row, Scores
-from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED, true_targets
-from hushgrid_testbed.attack.view import everyones_view, target_prices
+from hushgrid_testbed.attack.trial import AVERAGE, TOGETHER, Case, Effort, Interval, Scores
+from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED
+from hushgrid_testbed.attack.view import Coalition
+from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 
+VICTIM = 7
 
-def failures(scores: Scores) -> list[str]:
+
+def failures(scores):
     return [outcome.attack for outcome in report.attack_outcomes(scores, Scores()) if not outcome.passed]
 
 
+def exposed(scores, attacker, victims):
+    return {kind for *case, kind in scores.exposures if kind and case == [attacker, victims]}
+
+
+@cache
+def quiet_interval():
+    rehearsal = Rehearsal(60)
+    return next(rehearsal.play(rehearsal.bids(1), 1)), rehearsal.home
+
+
 @pytest.mark.parametrize("name", CONTROLS)
-def test_every_control_wins(name: str) -> None:
+def test_every_control_wins(name):
     outcomes = list(report.control_outcomes(name, run_control(name, seed=1)))
-    assert len(outcomes) == 4
+    winners = {
+        (attacker, each) for attacker, estimators in CONTROLS[name].winners.items() for each in estimators
+    }
+    assert {(outcome.attacker, outcome.estimator) for outcome in outcomes} == winners
     assert all(outcome.passed and outcome.baseline_hit_rate < 0.7 for outcome in outcomes)
 
 
-def test_nobody_gains_under_the_standard_faults() -> None:
-    scores = Rehearsal(3000, 2, faults=STANDARD_FAULTS, plot=plots.crashes_in_each_round).attack(seed=1)
-    assert not failures(scores)
-    for attacker in ATTACKERS:
-        assert {ORDINARY, LARGEST, CRASHED, STALLED} < {
-            row.victims for row in scores.tallies if row[0] == attacker
-        }
-    assert scores.tallies[Row("random 50%", ORDINARY, "consumption", trial.BEST_LINEAR)].verdict == "holds"
-
-
-@pytest.mark.parametrize("fanout", [None, 4])
-def test_nobody_gains_on_gossip(fanout: int | None) -> None:
-    rehearsal = Rehearsal(600, 1, 8, tuning=Tuning("gossip", fanout), plot=plots.crashes_in_each_round)
-    assert not failures(rehearsal.attack(seed=1))
-
-
-def test_a_coalition_sees_only_its_own_edges() -> None:
-    rehearsal = Rehearsal(300, 1, faults=Faults(loss=0.1))
-    fleet = rehearsal.fleet(1)
-    (played,) = rehearsal.play(fleet, rehearsal.bids(1), 1)
-    everything = everyones_view(played.decisive, fleet.homes, target_prices(50, played.decisive))
-    member = ranks(fleet.agents, 1) < 0.1
-    view = everything.narrowed_to(member)
-    for shares in (view.secret_shares, view.masked_inputs, view.open_shares):
-        assert len(shares.edge) and (member[shares.src] | member[shares.dst]).all()
-    assert (member | fleet.generator)[view.inputs.agent].all()
-
-
-def test_thin_masks_are_averaged_away() -> None:
-    def thin(masks: Masks, wiring: Wiring, round_number: int, columns: int) -> Ints:
-        noise = masks.for_round(round_number, len(wiring.out), columns)
-        return (noise / np.abs(noise[:, :-1]).max() * 0.5 * UNITS_PER_KW).astype(np.int64)
-
-    effort = Effort((ONE_NEIGHBOUR,), victims=300, unions=4, classes=(ORDINARY,))
-    with weakened(thin):
-        scores = Rehearsal(800, 8, 8, faults=Faults(delay_ms=20), effort=effort).attack(seed=1)
-    once, averaged = (
-        scores.tallies[Row(ONE_NEIGHBOUR, ORDINARY, "consumption", estimator)]
-        for estimator in (trial.FIRST_MESSAGE, trial.AVERAGE)
-    )
-    assert averaged.verdict == "gains" and averaged.gain > once.gain
-
-
-def read_in_a_storm() -> list[Exposure]:
-    """Single homes, by the operator. They crash once they have passed their mass on, and half is lost."""
-
-    def late_crashes(scene: Scene) -> list[Mishap]:
-        return [Mishap("crash", scene.draw.choice(1500, 75), "after its report", CRASHED)]
-
-    storm, evicted, read = Rehearsal(1500, 2, 8, faults=Faults(loss=0.5), plot=late_crashes), 0, []
-    fleet = storm.fleet(1)
-    for played in storm.play(fleet, storm.bids(1), 1):
-        for transcript in played.transcripts:
-            everything = everyones_view(transcript, fleet.homes, target_prices(50, played.decisive))
-            view = everything.narrowed_to(np.zeros_like(fleet.homes))
-            groups = group_sums(view)
-            read += exposures(view, groups)[(groups.homes == 1) & (groups.error_kw < 1)].tolist()
-            evicted += transcript.agents.evicted.sum()
-    assert evicted
-    return read
-
-
-def test_the_operator_reads_no_device_whose_masked_input_was_lost() -> None:
-    assert not read_in_a_storm()
-
-
-def test_the_attack_would_notice_a_device_that_took_an_open_sum_without_its_copy() -> None:
-    def hear(rounds: OpenRounds, round_number: int, edges: Index, totals: Ints) -> None:
-        rounds.heard.hear(round_number, edges, totals, rounds.mass)
-
-    with patch.object(OpenRounds, "hear", hear):
-        assert Exposure.UNEXPLAINED in read_in_a_storm()
-
-
-@pytest.mark.parametrize("tuning", [Tuning(), Tuning("gossip")])
-def test_a_repair_exposes_only_homes_that_it_evicts(tuning: Tuning) -> None:
-    effort = Effort((OPERATOR, "random 50%"), classes=(ORDINARY, CRASHED))
-    scores = Rehearsal(800, 2, 8, tuning=tuning, plot=plots.crashes_and_a_repair, effort=effort).attack(
+def test_nobody_gains_under_the_standard_faults():
+    scores = Rehearsal(500, faults=STANDARD_FAULTS, mishaps=(*mishaps.CRASHES, mishaps.WAKES_LATE)).attack(
         seed=1
     )
     assert not failures(scores)
-    assert scores.exposures["random 50%", CRASHED, Exposure.REPAIR]
-    assert {
-        kind for attacker, victims, kind in scores.exposures if (attacker, victims) == (OPERATOR, ORDINARY)
-    } == {Exposure.NONE}
+    for attacker in ATTACKERS:
+        assert {ORDINARY, LARGEST, CRASHED, STALLED} < {
+            each.victims for each in scores.tallies if each[0] == attacker
+        }
+    assert scores.tallies[Case(OPERATOR, ORDINARY, "consumption", TOGETHER)].verdict == "holds"
+    assert not exposed(scores, OPERATOR, ORDINARY)
+    assert {kind for attacker, _, kind in scores.exposures if attacker == NO_AUDITOR} == {Exposure.NONE}
 
 
-def test_a_stalled_host_keeps_its_masked_inputs_but_a_delayed_masked_input_is_a_known_exposure() -> None:
-    effort = Effort((OPERATOR, ONE_NEIGHBOUR), classes=(plots.WAKES_LATE, plots.MASKED_INPUT_DELAYED))
-    for plot, exposed in ((plots.host_wakes_late, False), (plots.masked_inputs_delayed, True)):
-        scores = Rehearsal(600, 4, 10, 1, plot=plot, effort=effort).attack(seed=1)
-        assert not failures(scores)
-        found = {(attacker, kind) for attacker, _, kind in scores.exposures if kind}
-        assert found == ({(ONE_NEIGHBOUR, Exposure.EVICTED)} if exposed else set())
+@pytest.mark.parametrize("fanout", [None, 4])
+def test_nobody_gains_on_gossip(fanout):
+    scores = Rehearsal(
+        80, faults=Faults(delay_ms=20), tuning=Tuning("gossip", fanout), mishaps=mishaps.CRASHES
+    ).attack(seed=1)
+    assert GOSSIP in {case.estimator for case in scores.tallies}
+    assert not failures(scores)
 
 
-def test_seals_hide_even_a_home_whose_neighbours_all_collude() -> None:
-    rehearsal = Rehearsal(300, 1)
-    fleet = rehearsal.fleet(1)
-    (played,) = rehearsal.play(fleet, rehearsal.bids(1), 1)
-    prices = target_prices(50, played.decisive)
-    view = everyones_view(played.decisive, fleet.homes, prices).narrowed_to(np.arange(fleet.agents) != 7)
-    truth_kw = true_targets(played.bids, prices, fleet.agents)[7]
-    assert group_sums(view).sum_kw[7] == pytest.approx(truth_kw, abs=0.01)
-    assert np.abs(group_sums(replace(view, seals_kw=0 * view.seals_kw)).sum_kw[7] - truth_kw).min() > 1000
+def test_a_coalition_takes_off_only_the_masks_of_its_own_edges():
+    played, home = quiet_interval()
+    interval, hosts = Interval(played, home), np.arange(len(home))
+    for edge in (edge for edge in played.decisive.edges if VICTIM in (edge.src, edge.dst)):
+        readings, _ = interval.read_by(Coalition((hosts != edge.src) & (hosts != edge.dst)))
+        if home[edge.src] and home[edge.dst]:
+            assert readings[GROUP_SUM].value_kw[VICTIM] == pytest.approx(
+                interval.truth_kw[[edge.src, edge.dst]].sum(axis=0), abs=0.01
+            )
 
 
-@pytest.mark.parametrize("tuning", [Tuning(), Tuning("gossip")])
-@pytest.mark.parametrize("repaired", [False, True])
-def test_the_opened_totals_follow_from_the_coordinators_transcript(tuning: Tuning, repaired: bool) -> None:
-    plot = plots.crashes_and_a_repair if repaired else plots.crashes_in_each_round
-    rehearsal = Rehearsal(300, 2, 8, faults=Faults(loss=0.05), tuning=tuning, plot=plot)
-    for played in rehearsal.play(rehearsal.fleet(1), rehearsal.bids(1), 1):
-        assert played.decisive.agents.restated.any() == repaired
-        ((participants, totals_kw, _),) = opened_sets(played.transcripts)
-        theirs = played.bids.select(participants[played.bids.agent])
-        assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=0.01)
+def test_seals_hide_even_a_home_whose_neighbours_all_collude():
+    played, home = quiet_interval()
+    interval, others = Interval(played, home), np.arange(len(home)) != VICTIM
+    unsealed, sealed = (
+        interval.read_by(Coalition(others, has_keys))[0][GROUP_SUM] for has_keys in (True, False)
+    )
+    assert unsealed.value_kw[VICTIM] == pytest.approx(interval.truth_kw[VICTIM], abs=0.01)
+    assert np.abs(sealed.value_kw[VICTIM] - interval.truth_kw[VICTIM]).min() > 1e6
 
 
-def test_a_transcript_tells_blurred_totals_from_the_one_exact_set() -> None:
-    rehearsal = Rehearsal(8000, 1, faults=STANDARD_FAULTS)
-    (played,) = rehearsal.play(rehearsal.fleet(1), rehearsal.bids(1), 1)
-    sets = opened_sets(played.transcripts)
+def test_the_attack_would_notice_a_cell_that_took_the_keys_of_homes_in_its_total():
+    played, home = quiet_interval()
+    edges = [edge._replace(key_shown=True) for edge in played.decisive.edges]
+    careless = replace(played, transcripts=[replace(played.decisive, edges=edges)])
+    nobody = Coalition(np.zeros_like(home))
+    assert not Interval(played, home).read_by(nobody)[1].any()
+    assert Exposure.UNEXPLAINED in Interval(careless, home).read_by(nobody)[1]
+
+
+def test_a_home_that_alone_is_missing_from_a_second_total_is_a_known_exposure():
+    played, home = quiet_interval()
+    rehearsal = Rehearsal(60, prover=prove_openly)
+    (again,) = rehearsal.play([rehearsal.bids(1)[0].refusing(np.array([VICTIM], np.int32))], seed=2)
+    both = replace(played, transcripts=[again.decisive, played.decisive])
+    _, exposures = Interval(both, home).read_by(Coalition(np.zeros_like(home)))
+    assert exposures[VICTIM] == exposures.sum() == Exposure.TWO_TOTALS
+
+
+def test_thin_masks_are_averaged_away():
+    effort = Effort((ALL_BUT_ONE,), unions=30, classes=(ORDINARY,), set_apart=False)
+    with patch.object(masks, "MASK_BITS", (58, 58, 58)):  # a few kW
+        scores = Rehearsal(60, 12, prover=prove_openly, effort=effort).attack(seed=1)
+    once, averaged = (
+        scores.tallies[Case(ALL_BUT_ONE, ORDINARY, "consumption", each)] for each in (MASKED_ROW, AVERAGE)
+    )
+    assert averaged.gain > max(0.2, once.gain)
+
+
+def test_a_liar_makes_every_row_reach_the_operator_but_exposes_no_home_that_stays_in():
+    rehearsal = Rehearsal(100, mishaps=mishaps.CRASHES, liars=15, prover=prove_openly)
+    (played,) = rehearsal.play(rehearsal.bids(1), 1)
+    _, exposures = Interval(played, rehearsal.home).read_by(Coalition(np.zeros_like(rehearsal.home)))
+    assert played.record["consensus"] == "sum" and Exposure.LATE in exposures
+    assert not exposures[played.opened_sets[-1].participants].any()
+
+
+def test_a_row_that_the_network_holds_up_is_a_known_exposure():
+    effort = Effort((OPERATOR, NO_AUDITOR), classes=(mishaps.HELD_UP.label, ORDINARY))
+    scores = Rehearsal(150, mishaps=(mishaps.HELD_UP,), effort=effort).attack(seed=1)
+    assert not failures(scores)
+    assert Exposure.LATE in exposed(scores, OPERATOR, mishaps.HELD_UP.label)
+    assert not exposed(scores, OPERATOR, ORDINARY) | exposed(scores, NO_AUDITOR, mishaps.HELD_UP.label)
+
+
+@pytest.mark.parametrize(("consensus", "liars"), [("tree", 0), ("tree", 8), ("gossip", 0), ("gossip", 2)])
+def test_the_opened_totals_and_every_sum_of_rows_follow_from_the_transcript(consensus, liars):
+    rehearsal = Rehearsal(
+        50, 1, 4, Faults(loss=0.05), Tuning(consensus), mishaps.CRASHES, liars, prove_openly
+    )
+    (played,) = rehearsal.play(rehearsal.bids(1), 1)
+    ((participants, totals_kw, _),) = played.opened_sets
+    theirs = played.bids.select(participants[played.bids.agent])
+    assert totals_kw == pytest.approx({at: theirs.power_kw(at).sum() for at in totals_kw}, abs=0.01)
+    assert [tally.hits == tally.victims > 0 for tally in with_every_key(played).values()] == [True, True]
+
+
+def test_a_transcript_tells_blurred_totals_from_the_one_exact_set():
+    rehearsal = Rehearsal(8000, faults=STANDARD_FAULTS, hosts=12)
+    (played,) = rehearsal.play(rehearsal.bids(1), 1)
+    sets = played.opened_sets
     assert [bool(each.totals_kw) for each in sets] == [False] * (len(sets) - 1) + [True]
     blurs_kw = [
         abs(total_kw - played.bids.power_kw(price)[each.participants[played.bids.agent]].sum())
@@ -171,14 +164,14 @@ def test_a_transcript_tells_blurred_totals_from_the_one_exact_set() -> None:
     assert 1 < max(blurs_kw) <= blur_kw(8000)
 
 
-def test_a_swap_shows_only_without_masks() -> None:
-    rehearsal = Rehearsal(3000, 1, faults=Faults(loss=0.01), effort=Effort((ALL_BUT_ONE,), unions=25))
+def test_a_swap_shows_only_without_masks():
+    rehearsal = Rehearsal(900, faults=Faults(loss=0.01), effort=Effort((ALL_BUT_ONE,), unions=200))
 
-    def auc() -> float:
+    def auc():
         trials = swap_trials(rehearsal, seed=1)
         assert len(trials.swapped) > 400
         return held_out_auc(*(Trials(trials.features[half::2], trials.swapped[half::2]) for half in (0, 1)))
 
     assert auc() < 0.62  # three standard errors, on so few trials
-    with weakened(no_masks):
+    with masks_off():
         assert auc() > 0.75

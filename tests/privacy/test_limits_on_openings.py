@@ -1,4 +1,4 @@
-"""N37: the auditor allowed 32 openings an interval where 24 were promised, and sets that grow."""
+"""The auditor allows 24 openings an interval, and no set that grows."""
 
 import numpy as np
 import pytest
@@ -47,7 +47,7 @@ def test_an_earlier_and_larger_set_gets_nothing_new(exact):
 
 
 def test_no_blurred_total_lacks_a_home_of_the_exact_set():
-    """P11. The record would not show that home's absence."""
+    """The record would not show that home's absence."""
     auditor = Replica(FLEET)
     assert not refused(auditor.open(auditor.announce(1), EVERYONE))
     assert refused(auditor.open(auditor.announce(2), LESS_VICTIM, exact=False))
@@ -71,7 +71,7 @@ def test_hosts_that_come_back_between_two_passes_cost_nobody_else_a_place(hosts_
     struck = []
 
     def moment(peer, name):
-        if name == "sending Announce" and not struck:
+        if name == "sending Begin" and not struck:
             struck.append(peer)
             for host in down:
                 cluster.kill(cluster.hosts[host], down_s=0.3)

@@ -3,44 +3,28 @@
 import numpy as np
 import pytest
 
-from hushgrid.consensus.certificate import signed
 from hushgrid.market.search import blur_kw
-from hushgrid.market.units import UNITS_PER_KW
 from hushgrid.protocol.auditor.rules import MAX_BLURRED
 from hushgrid.protocol.auditor.warnings import Lookout
-from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, refused, seals_of, without
-
-HOMES, VICTIM = 3000, 7
-FLEET = fleet_of(HOMES, min_share=0.75)
-EVERYONE = FLEET.active
-LESS_VICTIM = without(EVERYONE, VICTIM)
-POWER = np.random.default_rng(1).integers(0, 5 * UNITS_PER_KW, FLEET.agents)
-
-
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=HomeRead, reason=reason)
-
-
-class HomeRead(AssertionError):
-    """Only this is expected of an open hole, so that a broken attack still fails its test."""
-
-
-def check_not_read(guess_kw, power):
-    if abs(guess_kw / (power[VICTIM] / UNITS_PER_KW) - 1) <= 0.5:
-        raise HomeRead(f"the operator's guess of {guess_kw} kW is right")
-
-
-def total_kw(auditor, announce, participants, column=0, exact=True, power=POWER):
-    """What the operator makes of an opening."""
-    sealed = int(power[participants].sum()) + seals_of(FLEET, announce, participants).total(column)
-    return signed(sealed - auditor.open(announce, participants, column, exact).total) / UNITS_PER_KW
+from tests.privacy.support import (
+    EVERYONE,
+    FLEET,
+    HOMES,
+    LESS_VICTIM,
+    POWER,
+    VICTIM,
+    check_not_read,
+    still_open,
+    total_kw,
+)
+from tests.protocol.auditor.support import TIMETABLE, Replica, refused, without
 
 
 def codes(auditor, lookout=None):
     return [warning.code for warning in (lookout or Lookout()).see(auditor.log.newest().log)]
 
 
-def test_p9_half_of_the_fleet_is_refused_and_three_quarters_draw_a_warning():
+def test_half_of_the_fleet_is_refused_and_three_quarters_draw_a_warning():
     auditor, homes_so_far = Replica(FLEET), np.cumsum(FLEET.homes)
     assert refused(auditor.open(auditor.announce(), homes_so_far <= HOMES // 2)) == "too_few_homes"
     assert not refused(auditor.open(auditor.announce(), homes_so_far <= HOMES * 3 // 4))
@@ -48,24 +32,24 @@ def test_p9_half_of_the_fleet_is_refused_and_three_quarters_draw_a_warning():
 
 
 @pytest.mark.parametrize("strangers", [0, 20, 200])
-def test_p11_a_second_set_is_only_opened_blurred_whoever_leaves_with_the_victim(strangers):
+def test_a_second_set_is_only_opened_blurred_whoever_leaves_with_the_victim(strangers):
     auditor, fewer = Replica(FLEET), without(LESS_VICTIM, *range(100, 100 + strangers))
     first = auditor.announce(1)
     seen_kw = [total_kw(auditor, first, EVERYONE, column, exact=False) for column in range(MAX_BLURRED)]
     total_kw(auditor, auditor.announce(2), fewer)
     assert refused(auditor.open(first, EVERYONE)) == "second_exact_pass"
-    errors_kw = np.array(seen_kw) - POWER[EVERYONE].sum() / UNITS_PER_KW
+    errors_kw = np.array(seen_kw) - POWER[EVERYONE].sum()
     assert blur_kw(HOMES) / 10 < errors_kw.std() < blur_kw(HOMES)
     assert refused(auditor.open(first, EVERYONE, MAX_BLURRED, exact=False)) == "too_many_openings"
 
 
-@pytest.mark.parametrize(("attack", "intervals"), [("P11", 15), ("P13", 30)])
+@pytest.mark.parametrize(("attack", "intervals"), [("two sets", 15), ("every other interval", 30)])
 def test_in_a_quiet_fleet_the_victim_is_named_at_its_fifteenth_drop(attack, intervals):
     auditor, lookout, found = Replica(FLEET), Lookout(), []
     for interval in range(intervals):
-        if attack == "P11":
+        if attack == "two sets":
             auditor.open(auditor.announce(1, interval=interval), EVERYONE, exact=False)
-        exact_set = LESS_VICTIM if attack == "P11" or interval % 2 else EVERYONE
+        exact_set = LESS_VICTIM if attack == "two sets" or interval % 2 else EVERYONE
         auditor.open(auditor.announce(2, interval=interval), exact_set)
         found += lookout.see(auditor.log.newest().log)
         auditor.clock.time += TIMETABLE.period_s
@@ -75,7 +59,7 @@ def test_in_a_quiet_fleet_the_victim_is_named_at_its_fifteenth_drop(attack, inte
 
 
 @still_open("P9: a legal set can leave out all the other homes that respond between two prices")
-def test_p9_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device():
+def test_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device():
     auditor, owners = Replica(FLEET), FLEET.homes & (np.arange(FLEET.agents) % 5 == VICTIM % 5)
     chosen, announce, response = EVERYONE & ~without(owners, VICTIM), auditor.announce(), POWER * owners
     low_kw, high_kw = (
@@ -85,7 +69,7 @@ def test_p9_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device()
 
 
 @still_open("P13: exact totals of two intervals can differ by one home")
-def test_p13_a_home_is_not_read_by_leaving_it_out_of_the_next_interval_of_a_steady_fleet():
+def test_a_home_is_not_read_by_leaving_it_out_of_the_next_interval_of_a_steady_fleet():
     auditor = Replica(FLEET)
     with_victim_kw = total_kw(auditor, auditor.announce(), EVERYONE)
     auditor.clock.time += TIMETABLE.period_s

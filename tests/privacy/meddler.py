@@ -10,17 +10,16 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
+from hushgrid.consensus.plan import Role
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import pack_flags
 from hushgrid.protocol.world import Node, World
-from hushgrid_testbed.attack.active.strategies import alone
 from hushgrid_testbed.cluster import node
 from hushgrid_testbed.faults.injection import Relay
 
-HOMES, GENERATORS, HOSTS = 240, 2, 8
-VICTIM, NEIGHBOUR = Peer("host", 7), Peer("host", 6)
-"""Neither has a generator."""
+HOMES, GENERATORS = 40, 2
+VICTIM = Peer("host", 7)
 
 
 class Meddler(Relay):
@@ -31,8 +30,6 @@ class Meddler(Relay):
         self.disconnected = self.node.disconnected
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
-        if isinstance(message, m.Hurry) and isinstance(message.request, m.RollCall):
-            message = message.request  # so that it is meddled with too
         for peer in peers:
             self.forward(peer, message)
             if isinstance(message, m.AskOpening):
@@ -50,24 +47,26 @@ class Meddler(Relay):
 
 
 class LateAnswer(Meddler):
-    """The neighbour gets no roll call, and is evicted. What the victim then hands in is too late."""
+    """The victim is asked for its row too. All that it hands in is too late."""
 
     def forward(self, peer: Peer, message: m.Message) -> None:
-        if not (peer == NEIGHBOUR and isinstance(message, m.RollCall)):
+        if peer != VICTIM or not isinstance(message, m.Out):
             super().forward(peer, message)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if not (peer == VICTIM and isinstance(message, m.RecoveryReply)):
+        if peer != VICTIM or not isinstance(message, m.HandIn):
             super().receive(peer, message)
+        elif message.bid:
+            super().forward(VICTIM, m.Ask(message.plan, 0, row=True))
 
 
-class LateRollCall(Meddler):
-    """The victim gets its roll call once the price is found without it, and nothing else until it reports."""
+class LateBegin(LateAnswer):
+    """The victim gets its `Begin` once the price is found without it, and nothing else until its row is in."""
 
-    _held: m.RollCall | None = None
+    _held: m.Begin | None = None
 
     def forward(self, peer: Peer, message: m.Message) -> None:
-        if peer == VICTIM and isinstance(message, m.RollCall):
+        if peer == VICTIM and isinstance(message, m.Begin):
             self._held = message
         if self._held and isinstance(message, m.AskCountersignature):
             super().forward(VICTIM, self._held)
@@ -75,16 +74,16 @@ class LateRollCall(Meddler):
             super().forward(peer, message)
 
     def receive(self, peer: Peer, message: m.Message) -> None:
-        if peer == VICTIM and isinstance(message, m.Report):
+        if peer == VICTIM and isinstance(message, m.HandIn) and message.row:
             self._held = None
         super().receive(peer, message)
 
 
 class FleetOfOne(Meddler):
-    """Every roll call voids every edge."""
+    """No role counts any edge."""
 
     def forward(self, peer: Peer, message: m.Message) -> None:
-        super().forward(peer, alone(message) if isinstance(message, m.RollCall) else message)
+        super().forward(peer, replace(message, role=Role()) if isinstance(message, m.Begin) else message)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""N16: an operator that withheld the directory kept a host sealing for a stolen auditor's key, for ever."""
+"""An operator that withholds the directory can't keep a host sealing for a stolen auditor's key."""
 
 from unittest import mock
 

@@ -2,7 +2,6 @@
 
 import shutil
 
-import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -21,8 +20,8 @@ from tests.transport.support import HOST_0, HOST_1, provision_small
 HOST = Peer("host", 0)
 
 
-def first_secret_shares(salt: int) -> tuple[bytes, np.ndarray]:
-    """The announcement's digest, and what a host first sends. `salt` changes only that host's entropy."""
+def first_seed(salt: int) -> tuple[int, bytes]:
+    """Returns the preparation, and what a host first sends in it. `salt` changes only that host's entropy."""
     sent = []
 
     class Salted(Relay):
@@ -31,8 +30,8 @@ def first_secret_shares(salt: int) -> tuple[bytes, np.ndarray]:
             self.entropy = lambda size: bytes(byte ^ salt for byte in world.entropy(size))
 
         def send(self, peers, message):
-            if isinstance(message, m.Shares) and message.phase == "secret":
-                sent.append((message.digest, m.view(message.totals, np.int64).copy()))
+            if isinstance(message, m.Seed):
+                sent.append((message.preparation, message.seed))
             self.world.send(peers, message)
 
     def wrap(peer, world, build):
@@ -43,11 +42,10 @@ def first_secret_shares(salt: int) -> tuple[bytes, np.ndarray]:
 
 
 def test_masks_come_from_the_hosts_own_entropy_and_not_from_anything_public():
-    digest, shares = first_secret_shares(salt=0)
-    assert np.array_equal(first_secret_shares(salt=0)[1], shares)  # so nothing but the salt differs below
-    same_digest, other_shares = first_secret_shares(salt=0xA5)
-    assert digest and same_digest == digest
-    assert shares.size and (other_shares != shares).all()
+    preparation, seed = first_seed(salt=0)
+    assert first_seed(salt=0) == (preparation, seed)  # so nothing but the salt differs below
+    assert first_seed(salt=0xA5) == (preparation, bytes(byte ^ 0xA5 for byte in seed))
+    assert len(seed) == 32
 
 
 class PublicHalfOnly:

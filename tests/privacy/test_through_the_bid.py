@@ -1,6 +1,6 @@
-"""An operator read a home that it had taught other prices (P10), or whose host it timed (P12).
+"""An operator read a home that it had taught other prices, or whose host it timed.
 
-It still can read one that it keeps from its setpoints (P14). The full attacks are in benchmarks/chosen_home.
+It still can read one that it keeps from its setpoints. The full attacks are in benchmarks/chosen_home.
 """
 
 from unittest import mock
@@ -19,10 +19,9 @@ from hushgrid.devices.models.model import Outlook, to_bids
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import to_units
 from hushgrid.protocol.messages import MAX_PASSES_JOINED
 from hushgrid.protocol.record import parse_record
-from tests.findings.test_p9_p11_p13_a_chosen_home import (
+from tests.privacy.support import (
     EVERYONE,
     FLEET,
     VICTIM,
@@ -56,7 +55,7 @@ def test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices
 
     def power(outlook, price):
         bid = HeatPump(3).bid({"indoor_c": 19.6, "outdoor_c": 4}, Outlook.of(outlook, 4 * HOUR, 1 / HOUR))
-        return to_units(to_bids([("heat_pump", np.zeros(1, np.int32), bid)]).power_kw(price).sum())
+        return to_bids([("heat_pump", np.zeros(1, np.int32), bid)]).power_kw(price).sum()
 
     prices = [GRID[np.searchsorted(GRID, 250)], GRID[-2]]
     announce = replace(auditor.announce(1, prices, 4 * HOUR), outlook=outlook.digest)
@@ -83,7 +82,7 @@ def test_a_home_does_the_same_work_however_its_bid_meets_the_ladder():
         bids = to_bids([("battery", agent, battery), ("car", agent, car)])
         for first in range(0, len(grid) - 100, 100):
             with mock.patch.object(Bids, "_drop_kw", autospec=True, side_effect=Bids._drop_kw) as drop_kw:
-                bids.responses(agent, grid[first : first + 100], LIMITS)
+                bids.net_kw(grid[first : first + 100], LIMITS)
             work.add(tuple((len(call.args[1]), len(call.args[2])) for call in drop_kw.call_args_list))
     assert work == {((4, 100),)}
 

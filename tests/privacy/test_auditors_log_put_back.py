@@ -1,4 +1,4 @@
-"""H11: an auditor whose log was put back to a copy from the same interval opened a second exact set."""
+"""An auditor whose log is put back to a copy from the same interval opens no second exact set."""
 
 import os
 from pathlib import Path
@@ -139,7 +139,6 @@ def test_a_lone_auditors_reboot_costs_that_interval_at_most():
 
 
 def test_a_lone_auditors_power_cut_costs_nothing_if_no_host_has_used_its_token():
-    """N70."""
     cluster = small_fleet()
     once_at(
         cluster, "sending AuditStanding", 0, lambda: cluster.kill(cluster.auditors[0], 2, power_loss=True)
@@ -153,7 +152,7 @@ def test_hosts_refuse_the_new_token_of_a_lone_auditor_that_boots_on_a_copy_from_
     cluster = small_fleet(coordinators=3)
 
     def strike(peer, name):
-        if name == "sending AskGeneratorSeals":
+        if name == "sending AskSealsShown":
             cluster.on_moment = lambda *_: None
             del cluster.audit_log.entries[1:]
             cluster.notes.append({"interval": 0, "kind": "log_lost"})
@@ -167,7 +166,7 @@ def test_hosts_refuse_the_new_token_of_a_lone_auditor_that_boots_on_a_copy_from_
 
 
 def test_no_disk_can_tell_a_power_cut_before_the_exact_opening_from_a_restore_after_it():
-    """So a lone auditor that went on after the first would open two sets in the second: N70."""
+    """So a lone auditor that went on after the first would open two sets in the second."""
 
     def disks_and_whether_opened(moment):
         cluster, copy, left = small_fleet(), [], []
