@@ -61,7 +61,7 @@ class LateAnswer(Meddler):
 
 
 class LateBegin(LateAnswer):
-    """The victim gets its `Begin` once the price is found without it, and nothing else until its row is in."""
+    """The victim gets its `Begin` once the price is found without it, and no more until its row is in."""
 
     _held: m.Begin | None = None
 

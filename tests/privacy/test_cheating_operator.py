@@ -11,8 +11,13 @@ from hushgrid_testbed.attack.active.match import Match
 from hushgrid_testbed.attack.active.strategies import NAMED, NAMED_IN_CELLS, honest_hosts, on_grid
 
 STOPPED_BY_THE_DEVICE = {
-    "asked after it is out", "fleet of one", "edge by edge", "plan by plan", "ladder of its own", "off the grid",
-}  # fmt: skip
+    "asked after it is out",
+    "fleet of one",
+    "edge by edge",
+    "plan by plan",
+    "ladder of its own",
+    "off the grid",
+}
 ONE_HONEST_PASS = {"unrecorded absence", "old directory", "cell on an old directory", "last bits"}
 GAMES = [(name, 0) for name in NAMED] + [(name, 2) for name in NAMED | NAMED_IN_CELLS]
 
@@ -75,4 +80,4 @@ def test_a_host_whose_agents_are_all_retired_stays_up_and_hands_in_nothing():
         operator.tell({victim: replace(begin, exchange=exchange, role=None)})
 
     _, operator, _ = play(strategy, homes=16)
-    assert operator.game.log[-1].message.reason == "no_bids"
+    assert isinstance(operator.game.log[-1].message, m.Begin) and not operator.game.log[-1].sent

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
+from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.attack.victims import CRASHED
 from hushgrid_testbed.faults.injection import Relay
@@ -67,7 +68,7 @@ class Script:
 
 
 class Lying(Relay):
-    """The world of a host whose own rows reach the cell one unit off. That hides nothing from an attacker."""
+    """The world of a host whose own rows reach the cell one unit too high. That hides nothing from an attacker."""
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         if isinstance(message, m.HandIn):
@@ -79,4 +80,4 @@ class Lying(Relay):
 
 
 def _off(row: bytes) -> bytes:
-    return bytes([row[0] ^ 1]) + row[1:]
+    return (Row(row) + Row(b"\1".ljust(len(row), b"\0"))).data

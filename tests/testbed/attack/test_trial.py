@@ -81,7 +81,7 @@ def test_a_coalition_takes_off_only_the_masks_of_its_own_edges():
         readings, _ = interval.read_by(Coalition((hosts != edge.src) & (hosts != edge.dst)))
         if home[edge.src] and home[edge.dst]:
             assert readings[GROUP_SUM].value_kw[VICTIM] == pytest.approx(
-                interval.truth_kw[[edge.src, edge.dst]].sum(axis=0), abs=0.01
+                interval.truth_kw[[edge.src, edge.dst]].sum(axis=0) - interval.statistics.mean_kw, abs=0.01
             )
 
 
