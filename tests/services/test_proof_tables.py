@@ -5,7 +5,6 @@ import sys
 
 import pytest
 
-from hushgrid.market.units import Limits
 from hushgrid.proof import curve
 from hushgrid.services.proof_tables import make_proof_tables
 from tests.support import free_port
@@ -41,7 +40,7 @@ def test_a_node_without_the_native_module_says_how_to_get_it_and_does_not_start(
 
 def test_no_ladder_needs_a_table_that_was_not_made_at_the_start():
     curve.table.cache_clear()
-    make_proof_tables(Limits(-500.0, 17_500.0))
+    make_proof_tables((-500.0, 17_500.0))
     made = curve.table.cache_info().misses
     for probes, roots_per_probe in ((40, 1), (1900, 1), (1900, 2)):
         curve.shape(probes, roots_per_probe)

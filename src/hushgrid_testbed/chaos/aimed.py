@@ -10,6 +10,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from hushgrid_testbed.chaos.ambush import STEPS
+from hushgrid_testbed.chaos.conditions import Ambush
 from hushgrid_testbed.chaos.storms import (
     DISK_LOSSES,
     HARMLESS,
@@ -43,16 +45,19 @@ def with_aimed_blows(
     dealer = _Dealer(seed, names, home_hosts)
     cards = [card for card in dealer.cards() if card[0] in kinds]
     harmless = [card for card in cards if card[0] in HARMLESS]
+    harmless += dealer.ambushes() if "ambush" in kinds else []  # in a storm, its step might never come
     deck = dealer.shuffled(cards)
     harmless_deck = dealer.shuffled(harmless)
     for storm in storms:
         blows = list(storm)
         for _ in range(_BLOWS_A_STORM if cards else 0):
             blows += dealer.blows(next(deck), blows)
-        yield sorted(blows, key=lambda blow: blow.after_s)
+        if blows:
+            yield sorted(blows, key=lambda blow: blow.after_s)
         if harmless:
             [blow] = dealer.blows(next(harmless_deck), [])
-            yield [replace(blow, after_s=0.0, lasts_s=0.0, lasts_intervals=_INTERVALS_ALONE)]
+            intervals = blow.lasts_intervals if blow.kind == "ambush" else _INTERVALS_ALONE
+            yield [replace(blow, after_s=0.0, lasts_s=0.0, lasts_intervals=intervals)]
 
 
 class _Dealer:
@@ -60,6 +65,7 @@ class _Dealer:
         self._draw = random.Random(f"aimed {seed}")
         self._names = names
         self._liars = tuple(self._draw.sample(home_hosts, min(1, len(home_hosts))))
+        self._steps = {role: self.shuffled(steps) for role, steps in STEPS.items()}
         self._misdeeds = self.shuffled(MISDEEDS)
 
     def cards(self) -> list[_Card]:
@@ -75,6 +81,10 @@ class _Dealer:
         if self._liars:
             cards += [("misbehave", "host"), ("misbehave", "host")]
         return cards
+
+    def ambushes(self) -> list[_Card]:
+        roles = [role for role in (*STEPS, "broker") if of_role(self._names, role)]
+        return [("ambush", role) for role in roles if role != "host" or self._liars]
 
     def shuffled(self, cards: Sequence[T]) -> Iterator[T]:
         while True:
@@ -95,6 +105,19 @@ class _Dealer:
                 return [replace(blow, victims=draw.choice([among, fewer]), lasts_s=draw.choice(_OUTAGES_S))]
             case "damage":
                 return self._damage(replace(blow, seed=draw.getrandbits(32)), storm)
+            case "ambush":
+                return [self._ambush(role)]
+
+    def _ambush(self, role: str) -> Blow:
+        """A broker dies at one of the leader's steps. A node that has a spare may stay down a while."""
+        watched = "coordinator" if role == "broker" else role
+        nodes = self._liars if role == "host" else of_role(self._names, watched)
+        among = of_role(self._names, role)
+        victims = (self._draw.choice(among),) if role == "broker" else nodes
+        intervals = self._draw.randint(0, 1) if len(among) > 1 else 0
+        return Blow(
+            "ambush", victims, lasts_intervals=intervals, ambush=Ambush(nodes, next(self._steps[watched]))
+        )
 
     def _damage(self, blow: Blow, storm: Sequence[Blow]) -> list[Blow]:
         """A member's own copy is used only when all three restart, so they do."""

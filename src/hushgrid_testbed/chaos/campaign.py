@@ -102,11 +102,11 @@ class Campaign:
             self.await_recovery()
 
     def strike(self, blow: Blow) -> Struck:
-        """An outage first waits for a commit."""
+        """An outage first waits for a commit, and a blow with an ambush for its step."""
         self._end_calm()
         if blow.kind in DISK_LOSSES:
             self.launcher.copy_openings()
-        if blow.kind == "outage":
+        if blow.kind == "outage" or blow.ambush:
             self.injector.aim(blow)
             self.wait_until(
                 lambda: self.injector.caught or self.clients.newest + _LAST_CALM_INTERVALS >= self.intervals

@@ -1,7 +1,6 @@
 """The faults that a node has to put on itself. The injector writes them to a file that every node watches."""
 
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
@@ -9,7 +8,13 @@ from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.faults.misdeeds import Misdeed
 
-Moment = Literal["before_append", "after_append"]
+
+class Ambush(msgspec.Struct, frozen=True):
+    """The first of these nodes to reach this step waits there, until a blow has landed."""
+
+    nodes: tuple[str, ...]
+    step: str
+    """It is "before_append", "after_append", or the kind of a message that the node sends or is sent."""
 
 
 class Conditions(msgspec.Struct, frozen=True):
@@ -22,8 +27,7 @@ class Conditions(msgspec.Struct, frozen=True):
     full: frozenset[str] = frozenset()
     jumps_s: dict[str, float] = {}
     misdeeds: dict[str, Misdeed] = {}
-    ambush: Moment | None = None
-    """Where a leader must wait for an outage to land."""
+    ambush: Ambush | None = None
 
 
 def conditions_file(run: RunFolder) -> Path:

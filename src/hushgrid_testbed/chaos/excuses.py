@@ -3,7 +3,8 @@
 A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
 several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
 single path between two hosts, a wrong clock, and a blow to any other node excuse no host. But a jump of its
-clock excuses a host from the interval in which that comes.
+clock excuses a host from the interval in which that comes. A storm may take all of a cell's brokers or
+concentrators, so its blows to those excuse every host. An ambush takes one, and excuses none.
 
 Any blow may cost an interval, as far as `hushgrid check` goes, since a campaign's deadline may be very short:
 `ledger_rules` is stricter. Only a blow to a server excuses other hosts for hearing late.
@@ -16,12 +17,13 @@ from typing import Any
 
 from hushgrid_testbed.chaos.history import History
 from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
-from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow, of_role
+from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow, of_role, role_of
 
 REJOIN_S = 12.0
 _JUMP_IS_SEEN_WITHIN_S = 0.5
 _KIND_NAMES = {
     "kill": "host_kill",
+    "ambush": "host_kill",
     "wipe": "host_kill",
     "rollback": "host_kill",
     "damage": "host_kill",
@@ -39,6 +41,8 @@ def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -
     for struck in history.struck:
         blow = struck.blow
         hit = sorted(agent for host in excused_hosts(blow) for agent in agents[host])
+        if blow.kind != "ambush" and role_of(blow.victims[0]) in ("broker", "concentrator"):
+            hit = sorted(agent for own in agents.values() for agent in own)
         lines = [(_KIND_NAMES.get(blow.kind, blow.kind), struck.until + REJOIN_S)]
         lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
         for kind, until in lines if hit or blow.kind == "clock" else []:

@@ -21,7 +21,7 @@ from hushgrid.system.config import load_table
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.process import PROGRAM_VARIABLE, find_etcd
 from hushgrid_testbed.chaos.ambush import caught_file
-from hushgrid_testbed.chaos.conditions import Conditions, Moment, write_conditions
+from hushgrid_testbed.chaos.conditions import Ambush, Conditions, write_conditions
 from hushgrid_testbed.chaos.history import Struck
 from hushgrid_testbed.chaos.node import chaos_argv
 from hushgrid_testbed.chaos.rot import damage_disk
@@ -30,7 +30,7 @@ from hushgrid_testbed.chaos.storms import DISK_LOSSES, LEADER, Blow, of_role
 from hushgrid_testbed.chaos.witness import acts_folder, births, true_time
 from hushgrid_testbed.cluster.launcher import Launcher
 
-_KILLS = ("kill", *DISK_LOSSES)
+_KILLS = ("kill", "ambush", *DISK_LOSSES)
 _PAUSES = ("pause", "copy", "outage")
 _STOPS_WITHIN_S = 0.1
 
@@ -42,13 +42,14 @@ class Injector:
         self._launcher, self._run, self._nodes = launcher, launcher.run, launcher.nodes
         self._next_interval = next_interval
         self._rotation = Rotation(launcher.prepared.provisioned)
-        self._ambush: Moment | None = None
+        self._ambush: Ambush | None = None
         self._in_force: list[Struck] = []
         self._stopped: dict[str, str] = {}
         owners = {parse_address(address)[1]: peer_name(peer) for peer, address in launcher.addresses.items()}
         self._conditions = Conditions(owners, {})
         for name, program in launcher.programs.items():
-            program.argv = chaos_argv(self._run, name)
+            if program.role != "broker":
+                program.argv = chaos_argv(self._run, name)
         for role, etcd in launcher.etcds.items():
             for member_file in etcd.member_files:
                 self._add_member(role, member_file)
@@ -71,18 +72,22 @@ class Injector:
 
     @property
     def caught(self) -> bool:
-        """A leader is waiting where `aim` asked it to."""
-        return caught_file(self._run).exists()
+        """A node is waiting where `aim` asked it to."""
+        return caught_file(self._run).is_symlink()
 
-    def aim(self, outage: Blow) -> None:
-        """The ledger is to stop with the record on its way there, and a leader with it on its way out."""
+    def aim(self, blow: Blow) -> None:
+        """An outage stops the ledger with the record on its way there, or a leader with it on its way out."""
         caught_file(self._run).unlink(missing_ok=True)
-        self._ambush = "before_append" if of_role(outage.victims, "ledger") else "after_append"
+        step = "before_append" if of_role(blow.victims, "ledger") else "after_append"
+        self._ambush = blow.ambush or Ambush(of_role(self._nodes.names, "coordinator"), step)
         self._enforce()
 
     def strike(self, blow: Blow) -> Struck:
         if LEADER in blow.victims:
             blow = msgspec.structs.replace(blow, victims=(self.leader(),))
+        elif blow.ambush and blow.victims == blow.ambush.nodes:
+            caught = str(caught_file(self._run).readlink()) if self.caught else blow.victims[0]
+            blow = msgspec.structs.replace(blow, victims=(caught,))
         struck = Struck(blow, true_time(), math.inf, math.inf, self._next_interval())
         self.struck.append(struck)
         self._in_force.append(struck)

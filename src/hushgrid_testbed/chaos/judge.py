@@ -25,9 +25,9 @@ RULES = {
     "right_setpoints": "every setpoint was the committed one, held, or rightly expired",
     "stale_on_time": "devices with no record marked themselves stale on time",
     "fresh_once_calm": "once the faults stopped, intervals were fresh",
-    "fresh_if_harmless": "no misbehaving home, new key or lost replica of the auditor made an interval stale",
+    "fresh_if_harmless": "no misbehaving home, new key, ambush or lost replica made an interval stale",
     "damage_reported": "every node that started from a damaged file said so",
-    "no_false_alarm": "no device refused a record, disputed its totals, or worked out a wrong price",
+    "no_false_alarm": "no device refused a record, or worked out a wrong price",
     "no_failures": "no node crashed or logged an exception",
 }
 _MOST_KEPT = 20

@@ -70,7 +70,7 @@ def fresh_once_calm(history: History, intervals: int, feasible_but_stale: Collec
 
 
 def fresh_if_harmless(history: History, intervals: int, feasible_but_stale: Collection[int]) -> Iterator[str]:
-    """A misbehaving home, a new key or a lost replica costs no interval, if the deadline leaves time."""
+    """A harmless blow or a lost replica costs no interval, if the deadline leaves time."""
     if history.timetable.deadline_s < RECOVERY_S:
         return
     spans = history.spans(intervals)

@@ -3,7 +3,7 @@
 The node's code is unchanged, and nothing outside this process is touched:
 - its clock is `time.time` plus an offset;
 - its links are cut by `cuts`, and an etcd member's Raft traffic by `relay`;
-- a host's misdeeds alter what it sends, and a leader waits at the commit for an `ambush`;
+- a host's misdeeds alter what it sends, and a node waits at one step for an `ambush`;
 - a host's full disk fails every opening for writing under its folder with ENOSPC. SQLite and etcd keep
   their files open, so theirs is a file size limit of zero, under which every write fails.
 """
@@ -24,7 +24,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Message
 from hushgrid.protocol.world import World
 from hushgrid.system.files import Watch
-from hushgrid_testbed.chaos.ambush import lay_ambush
+from hushgrid_testbed.chaos.ambush import Trap
 from hushgrid_testbed.chaos.conditions import conditions_file, read_conditions
 from hushgrid_testbed.chaos.cuts import Cuts
 from hushgrid_testbed.chaos.relay import Relay
@@ -113,8 +113,10 @@ def main(root: str, name: str, *member_file: str) -> None:
     else:
         from hushgrid_testbed.cluster import node
 
+        trap = Trap(run, name, lambda: obedience.conditions)
+        trap.watch_messages()
         if role_of(name) == "coordinator":
-            lay_ambush(run, lambda: obedience.conditions)
+            trap.watch_the_ledger()
         misbehaving = partial(_MisbehavingOnCue, lambda: obedience.conditions.misdeeds.get(name))
         node.main(root, name, partial(Witness, acts_folder(run, name)), misbehaving)
 

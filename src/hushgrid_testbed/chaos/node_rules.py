@@ -7,7 +7,7 @@ from hushgrid_testbed.chaos.history import History
 
 _STARTS_WITHIN_S = 10.0
 _HIDES_DAMAGE = ("wipe", "rollback", "full")  # a coordinator's log is on its full disk
-_OBJECTION = re.compile(r"the (record|totals) of interval \d+ (is refused|are not)")
+_OBJECTION = re.compile(r"the record of interval \d+ is refused")
 
 
 def damage_reported(history: History) -> Iterator[str]:

@@ -3,6 +3,7 @@
 Blows are dealt from a shuffled deck of every kind for every role, so a short campaign misses little. A
 storm spoils at most one member's disk in each etcd, because a record is promised to be on only two. For the
 same reason it never spoils a SQLite ledger, which is on one. A lone auditor's log is fair game.
+Brokers and concentrators keep nothing, and are only killed or paused.
 """
 
 import random
@@ -11,16 +12,17 @@ from typing import Literal, get_args
 
 import msgspec
 
+from hushgrid_testbed.chaos.conditions import Ambush
 from hushgrid_testbed.cluster.roles import STORE_ROLES
 from hushgrid_testbed.faults.misdeeds import Misdeed
 
 Kind = Literal["kill", "pause", "cut", "wipe", "rollback", "full", "clock"]
 KINDS: tuple[Kind, ...] = get_args(Kind)
-AimedKind = Literal["damage", "outage", "misbehave", "rotate"]
+AimedKind = Literal["damage", "outage", "misbehave", "rotate", "ambush"]
 """Each needs a certain file, moment or node. `aimed` draws them."""
 AIMED_KINDS: tuple[AimedKind, ...] = get_args(AimedKind)
 DISK_LOSSES = ("wipe", "rollback", "damage")
-HARMLESS = ("misbehave", "rotate")
+HARMLESS = ("misbehave", "rotate", "ambush")
 """Alone, these may cost no interval."""
 LEADER = "leader"
 """Stands for whichever coordinator leads when the blow lands."""
@@ -55,6 +57,8 @@ class Blow(msgspec.Struct, frozen=True, omit_defaults=True):
     misdeed: Misdeed | None = None
     seed: int = 0
     """Chooses the files and bytes to damage."""
+    ambush: Ambush | None = None
+    """It waits for this. A blow of the kind "ambush" is a kill. If its victims are watched, only one dies."""
 
     def paths(self) -> set[tuple[str, str]]:
         """The senders and receivers that a cut parts."""
@@ -66,7 +70,8 @@ class Blow(msgspec.Struct, frozen=True, omit_defaults=True):
         other_side = f" {arrow} {_named(self.peers)}" if self.peers else ""
         jump = f" by {self.jump_s:+g} s" if self.jump_s else ""
         length = f"{self.lasts_intervals} intervals" if self.lasts_intervals else f"{self.lasts_s:.1f} s"
-        return f"{self.misdeed or self.kind} {_named(self.victims)}{other_side}{jump} for {length}"
+        step = f" at {self.ambush.step}" if self.ambush else ""
+        return f"{self.misdeed or self.kind} {_named(self.victims)}{other_side}{jump}{step} for {length}"
 
 
 def role_of(name: str) -> str:
@@ -91,6 +96,7 @@ def draw_storms(seed: int, names: Sequence[str], kinds: Sequence[Kind] = KINDS) 
 
 def _deck(draw: random.Random, names: Sequence[str], kinds: Sequence[Kind]) -> Iterator[tuple[Kind, str]]:
     cards = [(kind, role) for kind in kinds for role in sorted(set(map(role_of, names)))]
+    cards = [(kind, role) for kind, role in cards if role in _TALKS_TO or kind in ("kill", "pause")]
     cards += [card for card in cards if card[0] in ("kill", "cut")]
     if not of_role(names, "ledger") and len(of_role(names, "coordinator")) == 1:
         cards = [(kind, role) for kind, role in cards if role != "coordinator" or kind not in DISK_LOSSES]

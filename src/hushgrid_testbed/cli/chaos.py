@@ -10,7 +10,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
+from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.chaos.aimed import with_aimed_blows
 from hushgrid_testbed.chaos.campaign import Campaign
@@ -23,9 +25,11 @@ from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.progress import say
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe, generate
 from hushgrid_testbed.scenario.placement import spread_evenly, with_a_host_of_homes
-from hushgrid_testbed.scenario.scenario import load_scenario
+from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 
 _FINDINGS_SHOWN = 5
+_MOST_ALONE = 100  # each is a process, of 70 MB
+_GENERATORS_HOSTS = 4
 _ALL_KINDS = (*KINDS, *AIMED_KINDS)
 
 
@@ -36,9 +40,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, default=0, help="draws the faults; default %(default)s")
     add("--storms", type=int, metavar="N", help="by default, until the scenario ends")
     add("--kinds", nargs="+", choices=_ALL_KINDS, default=_ALL_KINDS, help="by default all")
-    add("--homes", type=int, default=2000, help="without a SCENARIO; default %(default)s")
+    add("--homes", type=int, default=40, help="without a SCENARIO; default %(default)s")
     add("--intervals", type=int, default=200, help="without a SCENARIO; default %(default)s")
-    add("--hosts", type=int, metavar="H", help="by default 12 to 32, to suit the fleet and the machine")
+    add("--hosts", type=int, metavar="H", help=f"by default one for each home, up to {_MOST_ALONE} homes")
+    add("--brokers", type=int, default=Options.brokers, metavar="B", help="NATS servers; 0 for direct links")
+    add("--concentrators", type=int, metavar="N", help="by default one for each cell, if there are brokers")
+    add("--cell-hosts", type=int, default=Options.cell_hosts, metavar="H", help="default %(default)s")
     add("--coordinators", type=int, default=3, metavar="C", help="default %(default)s")
     add("--auditors", type=int, default=3, metavar="A", help="default %(default)s")
     add("--ledger", choices=["sqlite", "etcd"], default="etcd", help="default %(default)s")
@@ -48,8 +55,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    keys = "hosts", "coordinators", "auditors", "ledger", "deadline_s", "period_s"
-    given = {key: vars(arguments)[key] for key in keys}
+    keys = {field.name for field in dataclasses.fields(Options)}
+    given = {key: value for key, value in vars(arguments).items() if key in keys}
     options, out = Options(**given, tuning=parse_tuning(arguments)), arguments.out
     if arguments.storms is not None and arguments.storms < 0:
         raise BadInput("--storms can't be negative")
@@ -59,9 +66,8 @@ def main(arguments: argparse.Namespace) -> int:
             raise BadInput(
                 "a campaign can't judge envelopes; take import_kw and export_kw out of the scenario"
             )
-        if "misbehave" in arguments.kinds and scenario.host is None:
-            host = with_a_host_of_homes(scenario.generator, spread_evenly(scenario, options.hosts))
-            scenario = dataclasses.replace(scenario, host=host)
+        if scenario.host is None:
+            scenario = dataclasses.replace(scenario, host=_placed(scenario, arguments))
         campaign = Campaign(scenario, out / "run", options, say)
     try:
         with campaign:
@@ -77,6 +83,16 @@ def main(arguments: argparse.Namespace) -> int:
     print("", *_rules(report), "", *_figures(report), sep="\n")
     print(f"\nSeed {arguments.seed} {'kept every promise' if report.ok else 'BROKE a promise'}. See {out}.")
     return 0 if report.ok else 1
+
+
+def _placed(scenario: Scenario, arguments: argparse.Namespace) -> Index:
+    """Returns each agent's host. A shared host is one member, so each home has its own if they are few."""
+    generator, homes = scenario.generator, int((~scenario.generator).sum())
+    if arguments.hosts is None and homes <= _MOST_ALONE:
+        of_generators = homes + (np.cumsum(generator) - 1) % _GENERATORS_HOSTS
+        return np.where(generator, of_generators, np.cumsum(~generator) - 1).astype(np.int32)
+    host = spread_evenly(scenario, arguments.hosts)
+    return with_a_host_of_homes(generator, host) if "misbehave" in arguments.kinds else host
 
 
 def _storms(arguments: argparse.Namespace, campaign: Campaign) -> Iterator[list[Blow]]:

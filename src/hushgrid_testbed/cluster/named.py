@@ -1,4 +1,4 @@
-"""Whom a run's servers named for claiming a false power, as its operator would read it in their logs."""
+"""Whom a run's servers named for a lie, as its operator would read it in their logs."""
 
 import re
 from bisect import bisect_right
@@ -11,12 +11,12 @@ from hushgrid.protocol.record import Record
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 
-_NAMING = re.compile(r"host (\d+) could not prove that it bid within its rating")
+_NAMING = re.compile(r"host (\d+) (could not prove that it bid within its rating|gave a false row)")
 _ROUNDING_S = 0.001
 
 
 def named_host(event: str) -> int | None:
-    """The host that this line of a log names for a false power, if it names one."""
+    """The host that this line of a log names for a lie, if it names one."""
     found = _NAMING.match(event)
     return int(found[1]) if found else None
 
