@@ -420,7 +420,7 @@ class FaultyHost:
             self._victims, self._moments = self._victims[:0], self._moments[:0]
         self._lengths_s.append(max(0.01, self._world.now() - self._opened_at))
         agents, meter = self.device.agents, self._meter
-        sent = np.full(self._fleet.homes[agents].sum(), meter.bytes / max(1, len(agents)))
+        sent = np.full((~self.device.wiring.generator).sum(), meter.bytes / max(1, len(agents)))
         traffic = {"homes": len(sent), "bytes": float(sent.sum()), "bytes_max": float(sent.max(initial=0))}
         self._stage.count({"interval": self._interval, **traffic})
         meter.bytes = 0  # what is sent from now on, such as the rest of the ratio, counts in the next

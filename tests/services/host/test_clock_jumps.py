@@ -24,11 +24,11 @@ def set_forward_at(machines, who, moment):
 @pytest.mark.parametrize(
     ("who", "moment"),
     [
-        *((who, "sending Announce") for who in ("a host", "hosts", "the leader and a host")),
+        *((who, "sending Begin") for who in ("a host", "hosts", "the leader and a host")),
         *(
             (who, f"sending {message}")
             for who in ("the leader", "concentrators")
-            for message in ("Announce", "RollCall", "Commit")
+            for message in ("Prepare", "Begin", "Branch", "AskSeals", "Commit")
         ),
     ],
 )
@@ -39,7 +39,7 @@ def test_a_servers_clock_or_one_that_is_set_before_its_host_joins_costs_no_setpo
     assert all(fresh_intervals(machines, host) == [0, 1, 2] for host in machines.cluster.hosts)
 
 
-@pytest.mark.parametrize("moment", ["sending RollCall", "sending Commit"])
+@pytest.mark.parametrize("moment", ["sending Branch", "sending Commit"])
 @pytest.mark.parametrize("who", ["a host", "hosts", "the leader and a host"])
 def test_a_hosts_clock_that_is_set_in_mid_clearing_costs_it_that_interval_alone(monkeypatch, who, moment):
     machines = Machines(monkeypatch, 3)
@@ -64,7 +64,7 @@ def test_a_host_that_sees_the_jump_in_time_leaves_the_pass_so_that_the_others_ba
         machines.step([HOST], 3600)
         machines.network.processes[HOST].pause(0.6)  # so that it looks at its clock
 
-    once_at(machines.cluster, "sending RollCall", 1, strike)
+    once_at(machines.cluster, "sending Branch", 1, strike)
     assert machines.finish() == []
     assert outcomes(machines.cluster) == [EVERYONE, ("fresh", {HOST.number}), EVERYONE]
 

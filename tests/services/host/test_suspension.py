@@ -22,7 +22,7 @@ from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells, play_a_
 from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, gate_s
 
 
-@pytest.mark.parametrize("moment", ["sending Announce", "sending RollCall", "sending Commit", 0.9])
+@pytest.mark.parametrize("moment", ["sending Begin", "sending Branch", "sending Commit", 0.9])
 @pytest.mark.parametrize(
     "who",
     ["a host", "hosts", "the leader", "auditors", "the leader and a host", "the servers and a host", "all"],
@@ -302,17 +302,17 @@ def test_a_slow_auditor_costs_a_concentrator_whose_clock_jumps_no_pass(monkeypat
             world.send([peer], message)
 
     machines = Machines(monkeypatch, 3, wrap=sending_through(Peer("auditor", 0), send), **in_cells())
-    concentrator, roll_calls_at = machines.cluster.concentrators[0], set()
+    concentrator, jumps_at = machines.cluster.concentrators[0], set()
 
     def in_each_pass(peer, moment):
-        if (peer, moment) == (concentrator, "sending RollCall"):
-            roll_calls_at.add(machines.network.now)
-            machines.step([peer], 30.0 * (len(roll_calls_at) % 2))
+        if (peer, moment) == (concentrator, "sending Proofs"):
+            jumps_at.add(machines.network.now)
+            machines.step([peer], 30.0 * (len(jumps_at) % 2))
             machines.network.processes[peer].pause(0.1)  # so that it looks at its clock
 
     machines.play_to(gate_s(0.9))
     machines.cluster.on_moment = in_each_pass
-    assert machines.finish() == []
+    assert machines.finish() == [] and len(jumps_at) >= 2
     assert outcomes(machines.cluster) == [EVERYONE] * 3
 
 
