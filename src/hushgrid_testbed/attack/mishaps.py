@@ -68,7 +68,7 @@ class Script:
 
 
 class Lying(Relay):
-    """The world of a host whose own rows reach the cell one unit too high. That hides nothing from an attacker."""
+    """The world of a host whose own rows reach the cell one unit too high."""
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         if isinstance(message, m.HandIn):
