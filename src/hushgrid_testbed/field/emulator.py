@@ -121,8 +121,8 @@ class Emulator:
     # The homes' side.
 
     def overhear(self, message: m.Message) -> None:
-        if isinstance(message, m.Announce) and message.interval > self._interval:
-            self._open(message)
+        if isinstance(message, m.Begin) and message.announce.interval > self._interval:
+            self._open(message.announce)
         elif isinstance(message, m.Commit) and self._opened_at is not None:
             for record in reaching(message, self._interval):
                 self._lengths_s.append(time.monotonic() - self._opened_at)

@@ -10,11 +10,9 @@ import contextvars
 import math
 import os
 import random
-import re
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import Future
-from functools import lru_cache
 from typing import Any, Protocol, TypeVar
 
 from greenlet import greenlet
@@ -37,9 +35,6 @@ T = TypeVar("T")
 
 _OVERTAKE_WITHIN_S = 0.2
 _THIN_LINE_BITS_S = 500_000
-_ANNOUNCEMENT = re.compile(rb".{3,16}\xa8Announce", re.DOTALL)
-_announcement = lru_cache(maxsize=512)(m.decode)
-"""A cell's is public, and with many homes off the roster it takes 100 kB."""
 
 
 class Street(Protocol):
@@ -97,7 +92,7 @@ class Home(NodeRuntime):
         self._is_slow = config.number in street.handicaps.stalling
         self._jobs: list[_Outcome[Any]] = []
         self._to_be_overtaken: dict[Peer, bytes] = {}
-        self._stalled_for: tuple[int, int] | None = None
+        self._stalled_for: int | None = None
         self._cleanup = contextlib.ExitStack()
 
     @property
@@ -126,12 +121,10 @@ class Home(NodeRuntime):
         self._cleanup.close()
         return left_open
 
-    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
-        if self._is_slow and isinstance(message, m.Shares):
-            if self._stalled_for != (message.pass_id, message.round):
-                self._line.stall(self._street.faults.slow_delay_ms / 1000)
-            self._stalled_for = message.pass_id, message.round
-        super().send(peers, message)
+    def _stall_once_a_plan(self, message: m.Message) -> None:
+        if self._is_slow and isinstance(message, m.Begin) and message.plan != self._stalled_for:
+            self._stalled_for = message.plan
+            self._line.stall(self._street.faults.slow_delay_ms / 1000)
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         if not self._jobs:
@@ -147,10 +140,6 @@ class Home(NodeRuntime):
             del self._jobs[0]
             self._wake()
         self._jobs.clear()
-
-    def _decode(self, peer: Peer, frame: bytes | memoryview) -> m.Message:
-        is_announcement = peer.runs_cells and _ANNOUNCEMENT.match(frame)
-        return _announcement(bytes(frame)) if is_announcement else super()._decode(peer, frame)
 
     def _stop(self) -> None:
         self._street.fail()
@@ -220,6 +209,7 @@ class _Overheard:
         if peer.role != "host":
             home._street.overhear(message)
         if home._node is not None:
+            home._stall_once_a_plan(message)
             home._host.receive(peer, message)
 
     def _poll_unless_stalled(self) -> float:
