@@ -171,11 +171,12 @@ class CellSumming:
 
     def _summed(self, took_s: float) -> m.Summed:
         sizes, complaints = self.fleet.host_sizes, self.roster.complaints
+        bare = self.planner.without_cover | (self.current.bare if self.current else set())
         return m.Summed(
             total=self._result if isinstance(self._result, m.CellTotal) else None,
             homes_at_most=int(self.roster.homes().sum()) if self._missing() else None,
             has_failed=self._result is NoTotal.FAILED,
-            without_cover=len(self.planner.without_cover - self._faltered),
+            without_cover=len(bare - self._faltered),
             with_another_token=int(
                 sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
             ),

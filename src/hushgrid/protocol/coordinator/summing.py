@@ -70,7 +70,7 @@ class Summing:
             self.reason = "no_certificate"
             return None
         announce, began_at = self._begin_a_pass(standing), self._context.now()
-        late_at = began_at + (1 + timeouts.LATE_CELL_SHARE) * self._hurry_s()
+        late_at = began_at + self._at_most(timeouts.LATE_CELL_S, timeouts.LATE_CELL_SHARE)
         self._ask(announce)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
         yield from self._await_cells(began_at, late_at)
@@ -155,8 +155,13 @@ class Summing:
 
     def _hurry_s(self) -> float:
         """Returns how long a cell may now spend on waiting for hosts that are not there."""
-        left_s = max(0.0, self._gate.deadline_at - self._context.now())
-        return min(timeouts.HURRY_AFTER_S * self._tuning.silence_s, timeouts.SPARE_SHARE * left_s)
+        return self._at_most(timeouts.HURRY_AFTER_S, timeouts.SPARE_SHARE)
+
+    def _at_most(self, seconds: float, share: float) -> float:
+        """Returns so many seconds, scaled by the tuning, or that share of the time left if it is less."""
+        return min(
+            seconds * self._tuning.silence_s, share * max(0.0, self._gate.deadline_at - self._context.now())
+        )
 
     def _await_cells(self, began_at: float, late_at: float) -> Work[None]:
         """Returns once all have replied, or the rest are late, or it is time to ask again.
