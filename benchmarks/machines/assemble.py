@@ -17,7 +17,8 @@ import numpy as np
 
 from benchmarks.machines.layout import AUTHORITY_KEY_FILE, Layout, read_layout
 from benchmarks.machines.parcel import SUFFIX, Parcel, unpack
-from hushgrid.fleet.directory import Directory, open_directory
+from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.identity import read_key
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.protocol.record import Record, parse_record
@@ -98,7 +99,7 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
 
 def _directory(prepared: RunFolder) -> Directory:
     authority = read_key(prepared.setup / AUTHORITY_KEY_FILE).public_key()
-    return open_directory((prepared.setup / DIRECTORY_FILE).read_bytes(), authority)
+    return read_directory(prepared.setup / DIRECTORY_FILE, authority)
 
 
 def _emulated_rows(parcels: Sequence[Parcel]) -> Callable[[RunFolder, int, list[int]], Groups]:

@@ -23,7 +23,7 @@ from benchmarks.machines.layout import AUTHORITY_KEY_FILE, FILE, STORE_PORTS, La
 from benchmarks.machines.logbook import Logbook, append, entries
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
-from hushgrid.fleet.directory import open_directory
+from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.identity import read_key
 from hushgrid.ledger.audit.location import open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
@@ -90,7 +90,7 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
 def _make_homes(run: RunFolder, layout: Layout, machine: Machine) -> None:
     plan, authority = run.read_plan(), Authority.of(read_key(run.setup / AUTHORITY_KEY_FILE))
     assert plan.field and plan.deadline_s
-    directory = open_directory((run.setup / DIRECTORY_FILE).read_bytes(), authority.key.public_key())
+    directory = read_directory(run.setup / DIRECTORY_FILE, authority.key.public_key())
     emulator = np.array(plan.field.emulator, np.int32)
     is_here = np.isin(emulator, machine.emulators)
     timetable = Timetable(None, deadline_s=plan.deadline_s, intervals=plan.intervals)

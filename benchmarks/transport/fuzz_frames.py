@@ -3,8 +3,8 @@
     python benchmarks/transport/fuzz_frames.py [--frames 1000000] [--seed 0]
 
 Each frame is a valid one, mutated as bytes or as MessagePack values, or plain noise. Every frame goes to
-every decoder, and a decoder may only return or raise its own refusal. The directory's decoder gets them
-without the signature check that shields it in the product. Exits 1 on a crash, and dies on a hang.
+every decoder, and a decoder may only return or raise its own refusal. The directory's decoders get them
+signed, which in the product only the authority can do. Exits 1 on a crash, and dies on a hang.
 """
 
 import argparse
@@ -14,17 +14,25 @@ import resource
 import time
 import typing
 from collections import Counter
+from functools import cache, partial
 
 import msgspec
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import inspect
 
-from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey, decode_directory, encode_directory
+from hushgrid.fleet.directory import BadDirectory, RecordKey, open_directory
+from hushgrid.fleet.directory.charter import open_charter
+from hushgrid.fleet.directory.flat import FlatDirectory
+from hushgrid.fleet.directory.index import open_index
+from hushgrid.fleet.directory.roll import open_roll
+from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.connection import Terms
 from hushgrid.protocol import messages
 from hushgrid.protocol.record import FIELDS, BadRecord, Record, pack_agents, parse_record
-from hushgrid.transport import framing
+from hushgrid.system.errors import Rejected
+from hushgrid.transport import fetching, framing
 from tests.records import with_lists
 
 HANG_S = 60
@@ -91,10 +99,22 @@ def valid_frames(rng):
     directories = []
     for links in (None, np.array([[0, 1], [1, 0]], np.int32)):
         fleet = Fleet(1, b"seed", -1.0, 9.0, 1, 2, agents % 2, agents > 37, agents != 3, agents // 9, links)
-        directories.append(
-            encode_directory(Directory(fleet, ("a:1", "b:2"), ("c:3",), ((RecordKey(bytes(32)),),)))
+        made = publish(
+            FlatDirectory(fleet, ("a:1", "b:2"), ("c:3",), ((RecordKey(bytes(32)),),)), _authority()
         )
+        answer = fetching.answer(fetching.Question([*made.parts], 0), made.parts.get)
+        directories += [signed[64:] for signed in (made.signed_index, *answer.pieces[:2])]
+        directories += map(msgspec.msgpack.encode, (made.bundle(), answer))
     return [sent, sent, records, directories]
+
+
+@cache
+def _authority():
+    return Ed25519PrivateKey.from_private_bytes(bytes(32))
+
+
+def _open_signed(kind, open_part, body):
+    return open_part(_authority().sign(b"hushgrid %b 1\0" % kind + body) + body, _authority().public_key())
 
 
 def mutate_bytes(frame, rng):
@@ -151,7 +171,14 @@ def fuzz(frames, seed):
         "framing": (through_framing, framing.Oversized),
         "message": (messages.decode, messages.Malformed),
         "record": (lambda frame: parse_record(frame).to_json(), BadRecord),
-        "directory": (lambda frame: decode_directory(frame).fleet.host_sizes, BadDirectory),
+        "bundle": (
+            lambda frame: open_directory(b"hushgrid bundle\n" + frame, _authority().public_key()),
+            BadDirectory,
+        ),
+        "charter": (partial(_open_signed, b"charter", open_charter), BadDirectory),
+        "roll": (partial(_open_signed, b"roll", open_roll), BadDirectory),
+        "index": (partial(_open_signed, b"index", open_index), BadDirectory),
+        "parts": (lambda frame: fetching.decode(b"hushgrid parts\n" + frame), Rejected),
     }
     for _ in range(frames):
         frame = hostile_frame(valid, rng)

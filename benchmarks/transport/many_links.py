@@ -79,6 +79,7 @@ class Echo:
     def __init__(self, loop, config, shared, listener):
         self.identity = Identity(config.keys, config.peer)
         self.directory, self.signed, self.fleet = shared.directory, shared.signed, shared.fleet
+        self.fetcher = shared.fetcher
         self.links = Links(loop, config, self, listener, self)
 
     def frame(self, peer, frame):

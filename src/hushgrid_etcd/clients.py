@@ -25,7 +25,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.fleet.authority import certificate_pem
-from hushgrid.fleet.directory import BadDirectory, NewerDirectory, open_directory
+from hushgrid.fleet.directory import BadDirectory, NewerDirectory
+from hushgrid.fleet.directory.opening import charter_in
 from hushgrid.fleet.identity import public_key, read_certificate
 from hushgrid.fleet.ledger_access import COORDINATORS_FILE, DIRECTORIES, revoked_in, serials_for
 from hushgrid.ledger.gateway import Gateway, encoded
@@ -143,13 +144,13 @@ class Clients:
         for found in posted:
             try:
                 signed = base64.b64decode(found.get("value", ""))
-                directory = open_directory(signed, public_key(self._coordinators))
+                charter = charter_in(signed, public_key(self._coordinators))
             except NewerDirectory as error:
                 log.error("can't tell which coordinators are revoked, from a directory: %s", error)
             except BadDirectory:
                 continue
             else:
-                self.learn(serials_for(directory.revoked_keys))
+                self.learn(serials_for(charter.revoked_keys))
 
 
 def _revocation_list(issuer: x509.Certificate, serials: Iterable[str]) -> bytes:

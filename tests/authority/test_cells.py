@@ -7,7 +7,7 @@ import pytest
 
 from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL, divide, overfull_pairs
 from hushgrid.fleet.authority import Authority
-from hushgrid.fleet.directory import Directory, open_directory, sign_cells, sign_directory
+from hushgrid.fleet.directory.flat import FlatDirectory, open_flat, sign_cells, sign_directory
 from hushgrid_testbed.simulator.cluster import make_fleet
 
 KEY = Authority.create().key
@@ -28,7 +28,7 @@ def town(homes, seed=0, pairs=3):
     """Host 0 has a generator, host 1 has 500 homes, and each of the rest has one."""
     host = np.concatenate([[0], np.ones(500, int), 2 + np.arange(homes)])
     fleet = make_fleet(host == 0, host, 0.0, 1.0)
-    directory = Directory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=USUAL)
+    directory = FlatDirectory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=USUAL)
     return published(directory, seed, brokers=pairs_of_brokers(pairs))
 
 
@@ -72,8 +72,8 @@ def test_cell_0_has_generators_and_large_hosts_and_the_rest_are_drawn_by_lot(see
 
 
 def test_the_cells_directories_share_out_the_fleet_and_name_only_their_own_brokers():
-    whole = open_directory(sign_directory(town(60), KEY), KEY.public_key())
-    cells = [open_directory(signed, KEY.public_key()) for signed in whole.signed_cells]
+    whole = open_flat(sign_directory(town(60), KEY), KEY.public_key())
+    cells = [open_flat(signed, KEY.public_key()) for signed in whole.signed_cells]
     assert sorted(agent for cell in cells for agent in cell.fleet.agent_numbers) == [*range(561)]
     for number, cell in enumerate(cells):
         fleet = cell.fleet
@@ -93,7 +93,7 @@ def test_revoking_a_host_changes_its_cells_directory_and_revoking_a_coordinator_
     assert not changed_cells(before, published(before))
     after = published(before, revoked=frozenset({77}), revoked_hosts={77: 30})
     assert changed_cells(before, after) == {cell := before.fleet.cell_of(30)}
-    assert open_directory(after.signed_cells[cell], KEY.public_key()).revoked == {77}
+    assert open_flat(after.signed_cells[cell], KEY.public_key()).revoked == {77}
     assert changed_cells(after, published(after, revoked=frozenset({77, 78}))) == {*before.fleet.cells}
 
 

@@ -110,15 +110,15 @@ def cells(hushgrid):
 def test_hosts_in_bulk_get_their_cells_directory_and_a_change_is_news_to_one_cell(cells, hushgrid, node):
     assert "now has 4 cells" in cells and "with no concentrator" in cells
     before, host = node("coordinator-0").directory, node("host-7")
-    assert host.signed == before.signed_cells[host.fleet.cell_number] and host.fleet.hosts == 40
+    assert host.signed == before.for_hosts(host.fleet.cell_number) and host.fleet.hosts == 40
     assert host.key_problem is None
     for line, number in (("revoke host-7", 7), ("host --homes 1", 121)):
         hushgrid(f"enroll grid {line}")
         after = node("coordinator-0").directory
-        changed = [cell for cell in range(4) if after.signed_cells[cell] != before.signed_cells[cell]]
+        changed = [cell for cell in range(4) if after.for_hosts(cell) != before.for_hosts(cell)]
         assert changed == [after.fleet.cell_of(number)]
         before = after
-    host.adopt(after.signed_cells[host.fleet.cell_number])
+    host.adopt(after.for_hosts(host.fleet.cell_number))
     assert "revoked" in host.key_problem
 
 
@@ -228,7 +228,7 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
     assert second.identity.credential.expires_at > first.identity.credential.expires_at
     assert second.fleet.version == first.fleet.version + 1
     assert second.directory.record_keys == first.directory.record_keys
-    assert second.directory.keys_expire_at == (second.identity.credential.expires_at,)
+    assert second.directory.index.keys_expire_at == (second.identity.credential.expires_at,)
     hushgrid("enroll grid renew auditor-0 --days 700")
     assert node("coordinator-0").fleet.version == second.fleet.version
     hushgrid("enroll grid revoke coordinator-0 --superseded")

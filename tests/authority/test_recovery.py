@@ -148,7 +148,7 @@ def test_certificates_issued_since_the_backup_are_asked_for_and_can_then_be_revo
     certificates = " ".join(str(enrolled.machine(name) / "node.crt") for name in ("host-1", "host-2"))
     enrolled.enroll(f"{recover} --certificate {certificates}")
     enrolled.enroll("renew host-0")
-    assert _newest(enrolled).exchange_keys == before.exchange_keys
+    assert _newest(enrolled).cells[0].keys.exchange_keys == before.cells[0].keys.exchange_keys
     enrolled.enroll("revoke host-2")
     assert _newest(enrolled).revoked == before.revoked | {_serial(enrolled, "host-2")}
 
@@ -173,7 +173,7 @@ def test_what_a_restored_authority_certified_for_a_revoked_key_or_a_taken_name_i
     enrolled.enroll(f"{recover} --certificate {certificates}")
     assert "host-3" not in enrolled.enroll("list")
     assert _newest(enrolled).revoked == before.revoked | mistaken
-    assert _newest(enrolled).exchange_keys == before.exchange_keys
+    assert _newest(enrolled).cells[0].keys.exchange_keys == before.cells[0].keys.exchange_keys
 
 
 def _auditors_key(enrolled):

@@ -157,7 +157,7 @@ def test_n242_each_version_of_the_directory_is_dated(enrolled):
     began_at = time.time()
     enrolled.enroll(f"revoke {COORDINATOR} --compromised-since 0")
     enrolled.copy("directory.signed")
-    assert began_at <= enrolled.membership(COORDINATOR).directory.signed_at <= time.time()
+    assert began_at <= enrolled.membership(COORDINATOR).directory.index.signed_at <= time.time()
 
 
 def test_n384_every_file_counts_when_an_option_is_given_twice(enrolled):

@@ -27,7 +27,9 @@ from hushgrid.console.board import Board
 from hushgrid.console.diagnosis import Report
 from hushgrid.console.settings import HttpConfig, Role, mint_token
 from hushgrid.fleet.authority import Authority
-from hushgrid.fleet.directory import AuditorListing, Directory, RecordKey, sign_directory
+from hushgrid.fleet.directory import AuditorListing, RecordKey
+from hushgrid.fleet.directory.flat import FlatDirectory
+from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer
@@ -92,8 +94,8 @@ def give_directory(folder: Path, *revoked: int) -> None:
     """It revokes the certificates with those serial numbers."""
     fleet = dataclasses.replace(_NO_FLEET, version=1 + len(revoked))
     keys, auditor = ((RecordKey(_KEY.public_key().public_bytes_raw()),),), AuditorListing().with_key(_KEY)
-    directory = Directory(fleet, (), ("",), keys, frozenset(revoked), auditor)
-    replace_file(folder / DIRECTORY_FILE, sign_directory(directory, AUTHORITY.key), durable=False)
+    directory = FlatDirectory(fleet, (), ("",), keys, frozenset(revoked), auditor)
+    replace_file(folder / DIRECTORY_FILE, publish(directory, AUTHORITY.key).announcement, durable=False)
 
 
 def signed(record: Record) -> Record:

@@ -13,7 +13,8 @@ import time
 from pathlib import Path
 
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE, subject
-from hushgrid.fleet.directory import decode_directory
+from hushgrid.fleet.directory.files import read_directory
+from hushgrid.fleet.identity import public_key, read_authority
 from hushgrid.fleet.names import peer_name
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
@@ -88,7 +89,9 @@ def hoard(
 
 def main(path: str, kind: str, connections: str, seconds: str, mbit_s: str = "inf") -> None:
     config = load_config(Path(path), HostConfig)
-    address = brokers_of(config, decode_directory(config.directory.read_bytes()[64:]), 0)[0]
+    address = brokers_of(
+        config, read_directory(config.directory, public_key(read_authority(config.keys))), 0
+    )[0]
     until = time.monotonic() + float(seconds)
     bytes_per_s = float(mbit_s) * 1e6 / 8 / int(connections)
     for seed in range(int(connections)):

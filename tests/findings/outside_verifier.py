@@ -47,6 +47,7 @@ ROWS = [
     ["coordinator", "signature"],
 ]
 _ROWS_OF_VERSION = {1: ROWS[1:13], 2: ROWS[:17], 3: ROWS[:18], 5: ROWS[:24], 6: ROWS}
+_BUNDLE = b"hushgrid bundle\n"
 _LISTS = ("left_out", "not_acted")
 _UNSIGNED = {0xCC: "B", 0xCD: "H", 0xCE: "I", 0xCF: "Q"}
 _SIGNED = {0xD0: "b", 0xD1: "h", 0xD2: "i", 0xD3: "q"}
@@ -175,12 +176,29 @@ def is_signed(key, signature, data):
     return True
 
 
+def opened(kind, signed, authority):
+    signature, body = signed[:64], signed[64:]
+    if not is_signed(authority, signature, b"hushgrid %b 1\0" % kind + body):
+        raise Altered("the authority did not sign this directory")
+    return decode(body)
+
+
+def charter_in(bundle, authority):
+    index, parts = decode(bundle.removeprefix(_BUNDLE))[:2]
+    index = opened(b"index", index, authority)
+    named = {index[2], *(each for row in index[6] for each in row[6:8])}
+    if any(hashlib.sha256(part).digest() not in named for part in parts):
+        raise Altered("this directory has a part that its index does not name")
+    return opened(b"charter", parts[0], authority)
+
+
 def auditor_keys(directory, authority_pem):
     authority = x509.load_pem_x509_certificate(authority_pem).public_key()
-    signature, body = directory[:64], directory[64:]
-    if not is_signed(authority, signature, b"hushgrid directory 1\0" + body):
-        raise Altered("the authority did not sign this directory")
-    return [(Ed25519PublicKey.from_public_bytes(key), last) for key, last in decode(body)[20][1]]
+    is_bundle = directory.startswith(_BUNDLE)
+    auditor = (
+        charter_in(directory, authority)[12] if is_bundle else opened(b"directory", directory, authority)[20]
+    )
+    return [(Ed25519PublicKey.from_public_bytes(key), last) for key, last in auditor[1]]
 
 
 def countersigners(record, keys):

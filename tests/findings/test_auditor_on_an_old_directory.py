@@ -6,7 +6,8 @@ The attack itself is the game `old_directory`, which gains if a pass is opened u
 import os
 import time
 
-from hushgrid.transport.membership import KEPT_FILE, OFFER_DUE_AFTER_S, OFFER_FILE
+from hushgrid.transport.membership import KEPT_FILE
+from hushgrid.transport.offer import OFFER_DUE_AFTER_S, OFFER_FILE
 from tests.findings.enrolled import AUDITOR, Enrolled
 from tests.support import eventually
 

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from hushgrid.authority.cells import divide
-from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.directory.flat import FlatDirectory
 from hushgrid.market.bids import Row
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.scenario.markets import Market
@@ -49,7 +49,7 @@ def cells_by_the_authority(farm_homes):
     host = np.repeat([FARM, 2, AGGREGATOR, FARM, 3, 4, 5, 6, 7], [1, 59, 500, farm_homes, *[120] * 5])
     fleet = make_fleet(np.arange(len(host)) < GENERATORS, host, 0.0, 1.0)
     fleet = replace(fleet, host_cell=np.repeat([0, 1], [3, 5]).astype(np.int32), cell_versions=(1, 1))
-    directory = Directory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=5, cell_pairs=(0, 0))
+    directory = FlatDirectory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=5, cell_pairs=(0, 0))
     return divide(directory, np.random.default_rng(0)).fleet.host_cell
 
 

@@ -61,13 +61,15 @@ def test_a_join_is_news_to_one_cell_and_the_others_stay_the_same_objects():
     assert after.fleet.cell(0).digest != before.fleet.cell(0).digest
 
 
-def test_a_concentrator_a_site_or_a_note_is_news_to_no_home():
+def test_a_further_concentrator_a_site_or_a_note_is_news_to_no_home():
     signer = Signer()
-    signer.head = DirectoryIndex(concentrators=("a:1",), sites=(("concentrator-0", "north"),))
+    signer.head = DirectoryIndex(concentrators=("a:1",) * 5)
+    signer.sign()
+    signer.head = DirectoryIndex(concentrators=("a:1",) * 6, sites=(("concentrator-0", "north"),))
     cell = signer.cells[1]
     signer.sign(cell._replace(keys=msgspec.structs.replace(cell.keys, notes=b"renewed"), concentrator=0))
     held = signer.opened()
-    assert (held.fleet.version, held.fleet.cell_versions) == (2, (1, 1, 1))
+    assert (held.fleet.version, held.fleet.cell_versions) == (3, (2, 2, 2))
     assert (held.cells[1].keys.notes, held.index.cells[1].concentrator) == (b"renewed", 0)
 
 
@@ -132,11 +134,13 @@ def test_an_undivided_fleet_has_one_version():
 
 def test_an_index_is_not_opened_with_other_parts_than_it_names():
     signer = Signer()
-    old = signer.opened().bundle().parts
+    old = signer.opened()
     news = signer.sign(cell_draft(2, [2, 5, 8, 11, 12]))
     with pytest.raises(LacksParts) as raised:
-        open_bundle(Bundle(news.index, old), signer.public)
+        open_bundle(Bundle(news.index), signer.public, old)
     assert raised.value.hashes == [*news.by_hash()]
+    with pytest.raises(BadDirectory, match="not signed"):
+        open_bundle(Bundle(news.index, old.bundle().parts), signer.public)
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -99,7 +99,8 @@ def test_a_real_ledger_is_accepted_where_hushgrid_cant_be_imported(ledger):
 
 
 def test_the_coordinators_signature_is_as_the_page_says(ledger):
-    keys = msgspec.msgpack.decode(ledger.files[1].read_bytes()[64:])[14]
+    charter = msgspec.msgpack.decode(ledger.files[1].read_bytes()[16:])[1][0]
+    keys = [[key for key, _ in own] for own in msgspec.msgpack.decode(charter[64:])[11]]
     for record in ledger.records:
         asked = record | {"signature": None, "countersignature": None, "ratio_terms": [], "outlooks": []}
         signed = b"hushgrid record 1\0hushgrid requested " + outside.hashed_bytes(asked)

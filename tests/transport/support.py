@@ -49,12 +49,12 @@ def small_fleet(hosts=3, agents=12):
     )
 
 
-def provision_small(folder, brokers=(), hosts=3, agents=12, coordinators=1):
+def provision_small(folder, brokers=(), hosts=3, agents=12, coordinators=1, **sizes):
     configs = [HostConfig(number=number) for number in range(hosts)]
     configs += [BareCoordinatorConfig(number=number) for number in range(coordinators)]
     configs += [BareAuditorConfig(number=0)]
     nodes = list(zip(free_addresses(len(configs)), configs, strict=True))
-    return provision(folder, small_fleet(hosts, agents), nodes, brokers)
+    return provision(folder, small_fleet(hosts, agents), nodes, brokers, **sizes)
 
 
 def config_of(made, peer, **changes):

@@ -1,17 +1,21 @@
 """The enrolment authority's questions to a running node."""
 
 import contextlib
+import gc
+import os
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from hushgrid.authority.certificates import Certificates
-from hushgrid.authority.enquiry import ask_for_directories
-from hushgrid.authority.register import Register
+from msgspec.structs import replace
+
+from hushgrid.authority.enquiry import Enquiry
 from hushgrid.fleet.authority import certificate_pem, key_pem
+from hushgrid.fleet.directory.drafts import sign_next
+from hushgrid.fleet.directory.splitting import draft_of
 from hushgrid.fleet.identity import tls_context
 from hushgrid.transport.framing import HEADER_BYTES
-from tests.transport.support import AUDITOR, Network
+from tests.transport.support import AUDITOR, Network, next_version
 
 
 def test_a_node_tells_the_time_behind_an_offer_that_fills_its_socket(tmp_path):
@@ -34,14 +38,47 @@ def test_a_node_tells_the_time_behind_an_offer_that_fills_its_socket(tmp_path):
     assert not auditor.dropped and abs(int.from_bytes(received[-8:]) - time.time()) < 600
 
 
+def calling(net, folder):
+    """Returns what makes one call to the auditor, from another thread, while the network runs."""
+    authority = net.made.authority
+    (folder / "authority.key").write_bytes(key_pem(authority.key))
+    (folder / "authority.crt").write_bytes(certificate_pem(authority.certificate))
+    enquiry = Enquiry(folder, authority.key.public_key(), {AUDITOR: net.made.directory.address(AUDITOR)})
+
+    def call(method, *arguments):
+        with ThreadPoolExecutor(1) as thread:
+            asking = thread.submit(method, enquiry, *arguments)
+            net.until(asking.done)
+        return asking.result()
+
+    return call
+
+
+def with_a_part_of(size, made):
+    draft = draft_of(next_version(made.directory))
+    first, *others = draft.cells
+    cells = [first._replace(keys=replace(first.keys, notes=os.urandom(size))), *others]
+    return sign_next(made.authority.key, draft._replace(cells=cells), 2)
+
+
 def test_the_authority_waits_longer_for_a_large_directory_than_for_a_small_one(tmp_path):
     net = Network(tmp_path / "fleet")
-    register = Register(net.made.authority, net.made.directory, Certificates())
-    register.save(tmp_path)
-    auditor = net.start(AUDITOR)
+    auditor, news = net.start(AUDITOR), with_a_part_of(32 << 20, net.made)
     auditor.membership.take_offer = lambda _: time.sleep(5.5)  # as on a slow line
-    with ThreadPoolExecutor(1) as thread:
-        asking = thread.submit(ask_for_directories, tmp_path, register, [AUDITOR], bytes(32 << 20))
-        net.until(asking.done)
+    answers = calling(net, tmp_path)(Enquiry.offer, news.index, news.by_hash().get)
     net.close()
-    assert AUDITOR in asking.result()
+    assert AUDITOR in answers
+
+
+def test_an_offer_is_on_disk_when_it_is_acknowledged_and_a_restored_authority_gets_it_back(tmp_path):
+    net = Network(tmp_path / "fleet", hosts=12, cell_hosts=4)
+    auditor, news, call = net.start(AUDITOR), with_a_part_of(3 << 20, net.made), calling(net, tmp_path)
+    assert call(Enquiry.offer, news.index, lambda _: None) == {}
+    assert call(Enquiry.offer, news.index, news.by_hash().get) == {AUDITOR: 1}
+    auditor.close()
+    del auditor.membership, auditor.links  # or the next would share its directories, and read no file
+    gc.collect()
+    assert net.start(AUDITOR).membership.fleet.version == 1
+    assert call(Enquiry.ask)[AUDITOR].signed_index == news.index
+    assert call(Enquiry.fetch)[AUDITOR].parts == news.by_hash()
+    net.close()

@@ -7,14 +7,9 @@ import numpy as np
 import pytest
 
 from hushgrid.fleet.authority import Authority
-from hushgrid.fleet.directory import (
-    FORMAT,
-    Directory,
-    RecordKey,
-    decode_directory,
-    encode_directory,
-    sign_directory,
-)
+from hushgrid.fleet.directory import FORMAT, RecordKey, open_directory
+from hushgrid.fleet.directory.flat import FlatDirectory
+from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.membership import FileMembership
@@ -34,6 +29,10 @@ def made(tmp_path):
     return provision_small(tmp_path)
 
 
+def sign_directory(directory, key):
+    return publish(directory, key).announcement
+
+
 def newer(made, **changes):
     return sign_directory(next_version(made.directory, **changes), made.authority.key)
 
@@ -46,15 +45,20 @@ def test_two_million_agents_on_ten_thousand_hosts_fit_a_small_directory():
     )
     fleet = dataclasses.replace(fleet, min_share=0.5, rating_kw=np.where(fleet.generator, np.inf, 100.0))
     addresses = tuple(f"10.0.{host // 256}.{host % 256}:7400" for host in range(10_000))
-    data = encode_directory(
-        Directory(fleet, addresses, ("grid.example:1",), ((RecordKey(bytes(32), 9),),), frozenset({2**62}))
+    key = Authority.create().key
+    data = sign_directory(
+        FlatDirectory(
+            fleet, addresses, ("grid.example:1",), ((RecordKey(bytes(32), 9),),), frozenset({2**62})
+        ),
+        key,
     )
-    assert len(data) < 500_000
-    back = decode_directory(data)
+    assert len(data) < 300_000 + 40 * fleet.hosts  # each has an exchange key, and its start
+    back = open_directory(data, key.public_key())
+    fleet = dataclasses.replace(fleet, signed_hashes=back.fleet.signed_hashes)
     for field in dataclasses.fields(Fleet):
         before, after = np.asarray(getattr(fleet, field.name)), np.asarray(getattr(back.fleet, field.name))
         assert np.array_equal(before, after) and before.dtype == after.dtype
-    assert (back.hosts, back.revoked) == (addresses, {2**62})
+    assert (back.cells[0].roll.addresses, back.revoked) == (addresses, {2**62})
     assert back.record_keys == ((RecordKey(bytes(32), 9),),)
 
 
@@ -135,7 +139,8 @@ def test_records_verify_under_old_keys_and_only_for_their_signer(made):
 
 def test_a_directory_from_a_later_release_is_not_taken_for_a_forgery(made, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr("hushgrid.fleet.directory.flat.FORMAT", FORMAT + 1)
+        for module in ("roll", "parts"):
+            patch.setattr(f"hushgrid.fleet.directory.{module}.FORMAT", FORMAT + 1)
         signed = newer(made)
     with pytest.raises(Rejected, match="newer_directory"):
         FileMembership(config_of(made, HOST_0)).adopt(signed)

@@ -110,6 +110,11 @@ def is_signed(keys, text, signature):
     return False
 
 
+def charter_in(directory):
+    signed = msgspec.msgpack.decode(directory.removeprefix(b"hushgrid bundle\n"))[1][0]
+    return msgspec.msgpack.decode(signed[64:])
+
+
 def is_countersigned(record, directory, is_newest=False):
     """By any key that the auditor has had, but the newest record by one that may sign its interval.
 
@@ -121,7 +126,7 @@ def is_countersigned(record, directory, is_newest=False):
     unsigned = hashed_bytes(
         record | {"countersignature": None} | ({"committed_at": 0.0} if is_earlier else {})
     )
-    listed = msgspec.msgpack.decode(directory[64:])[20][1]
+    listed = charter_in(directory)[12][1]
     keys = [key for key, last in listed if not is_newest or last is None or record["interval"] <= last]
     return is_signed(keys, b"hushgrid countersignature 1\0" + unsigned, record["countersignature"])
 
@@ -131,7 +136,7 @@ def is_requested(record, directory):
     if record["version"] < 6:
         return True
     request = record | {"countersignature": None, "signature": None, "ratio_terms": [], "outlooks": []}
-    keys = msgspec.msgpack.decode(directory[64:])[14][record["coordinator"]]
+    keys = [key for key, _ in charter_in(directory)[11][record["coordinator"]]]
     return is_signed(
         keys, b"hushgrid record 1\0hushgrid requested " + hashed_bytes(request), record["signature"]
     )

@@ -25,7 +25,6 @@ from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.invitations import withdrawn
 from hushgrid.fleet.authority import PublicKeys, certificate_pem, requested_keys
 from hushgrid.fleet.broker_access import BrokerAccess
-from hushgrid.fleet.directory import sign_directory
 from hushgrid.fleet.exchange import encrypt_to
 from hushgrid.fleet.invitations import (
     Credentials,
@@ -70,7 +69,7 @@ class _Books:
         self.deployment = deployment
         self.register = register = deployment.register
         self.access = BrokerAccess(register.authority)
-        self.signed = sign_directory(register.directory, register.authority.key)
+        self.signed = register.published.signed_index
         self._days = days
 
     def decide(self, applicant: _Applicant, withdrawn: set[int]) -> Issued | Refusal | None:
@@ -113,8 +112,7 @@ class _Books:
         certificate = authority.issue(
             peer, key, days, issued.serial, revoked_keys, issued.signed_at, issued.counter
         )
-        cells = directory.signed_cells
-        signed = cells[directory.fleet.cell_of(peer.number)] if cells else self.signed
+        signed = self.register.published.for_hosts(directory.fleet.cell_of(peer.number))
         return Credentials(
             host=peer.number,
             certificate=certificate_pem(certificate),

@@ -11,7 +11,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.directory.flat import FlatDirectory
 from hushgrid.market.units import Flags, Index, Ints
 
 CELLS_A_PAIR = 6
@@ -21,7 +21,7 @@ _LARGE_HOST_AGENTS = 500
 _HOMES_A_GENERATOR = 5  # then ten of a home's twelve neighbours are homes, even with no other host of them up
 
 
-def divide(directory: Directory, lot: np.random.Generator) -> Directory:
+def divide(directory: FlatDirectory, lot: np.random.Generator) -> FlatDirectory:
     """Gives new hosts a cell, splits cells that have grown too large, and relieves pairs that are full."""
     fleet = directory.fleet
     is_small = len(fleet.carrying) <= LARGEST_CELL * directory.cell_hosts
@@ -39,14 +39,14 @@ def divide(directory: Directory, lot: np.random.Generator) -> Directory:
     return replace(directory, fleet=fleet, cell_pairs=tuple(cells.pairs))
 
 
-def overfull_pairs(directory: Directory) -> list[int]:
+def overfull_pairs(directory: FlatDirectory) -> list[int]:
     """Those that have more hosts than they should, for want of another pair."""
     loads = _Cells(directory, np.random.default_rng()).loads()
     return np.flatnonzero(loads > CELLS_A_PAIR * directory.cell_hosts).tolist()
 
 
 class _Cells:
-    def __init__(self, directory: Directory, lot: np.random.Generator) -> None:
+    def __init__(self, directory: FlatDirectory, lot: np.random.Generator) -> None:
         fleet = directory.fleet
         self.of_host: Index = np.zeros(fleet.hosts, np.int32)
         if fleet.host_cell is not None:

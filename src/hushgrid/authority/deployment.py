@@ -21,7 +21,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from hushgrid.authority.enquiry import ask_for_clocks, ask_for_directories
+from hushgrid.authority.enquiry import Enquiry
 from hushgrid.authority.node_folders import NODES_FOLDER, NodeFolders
 from hushgrid.authority.older_formats import upgrade
 from hushgrid.authority.register import Register
@@ -37,7 +37,8 @@ from hushgrid.authority.unfinished import (
 from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.chain_listing import ChainListing
-from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, Directory, sign_directory
+from hushgrid.fleet.directory import NO_INTERVAL, Directory
+from hushgrid.fleet.directory.flat import FORMAT
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
@@ -85,7 +86,7 @@ class Deployment:
     def keep_directory(self, name: str) -> Path:
         """Have `save` keep the directory as it now is. Returns where."""
         path = self.folder / f"{name}.signed"
-        self._kept_directories[path] = sign_directory(self.register.directory, self.register.authority.key)
+        self._kept_directories[path] = self.register.published.bundle().encode()
         return path
 
     @property
@@ -109,21 +110,25 @@ class Deployment:
     def nodes(self, role: Role) -> list[Peer]:
         return self.register.nodes(role)
 
+    def enquiry(self, servers: list[Peer]) -> Enquiry:
+        addresses = {peer: self.register.directory.addresses(peer.role)[peer.number] for peer in servers}
+        return Enquiry(self.authority_folder, self.register.authority.key.public_key(), addresses)
+
     def ask_nodes(self) -> dict[Peer, Directory]:
         """The directories of those that answer. With a broker, only the auditor listens."""
         listening = self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
-        return ask_for_directories(self.authority_folder, self.register, listening)
+        return self.enquiry(listening).fetch(self.register.published.parts.get)
 
     def clock_problem(self) -> str | None:
         """Why this machine's clock can't be relied on. None if a replica of the auditor agrees with it."""
-        apart_s = ask_for_clocks(self.authority_folder, self.register, self.nodes("auditor"))
+        apart_s = self.enquiry(self.nodes("auditor")).clocks()
         if not apart_s:
             return "no auditor has confirmed it"
         return f"the auditor's differs by {min(apart_s):,.0f} s" if min(apart_s) > CLOCK_SLACK_S else None
 
     def check_against_nodes(self) -> bool:
         """An authority that was restored from a backup must sign nothing. Returns whether a node answered."""
-        own, answers = self.register.signed_last, self.ask_nodes()
+        own, answers = self.register.published, self.ask_nodes()
         for peer, held in answers.items():
             problem = own.conflict_with(held)
             if held.fleet.version > own.fleet.version:
@@ -140,8 +145,8 @@ class Deployment:
     def tell_auditor(self) -> list[Peer]:
         """Offers its replicas the directory that was saved last. Returns those that have not taken it."""
         replicas = self.nodes("auditor")
-        signed = sign_directory(self.register.signed_last, self.register.authority.key)
-        held = ask_for_directories(self.authority_folder, self.register, replicas, signed)
+        published = self.register.published
+        held = self.enquiry(replicas).offer(published.signed_index, published.parts.get)
         return [each for each in replicas if each not in held]
 
     def place_brokers(self, addresses: list[str], pair: int | None = None) -> int:
@@ -293,7 +298,7 @@ def opened(folder: Path) -> Iterator[Deployment]:
         raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
     with _writing(folder), locked(authority):
         register = Register.load(authority)
-        if register.directory.format < FORMAT:
+        if register.directory.format < FORMAT or register.is_of_an_older_release:
             upgrade(register, folder / NODES_FOLDER)
         yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
 

@@ -18,6 +18,8 @@ from hushgrid.authority.settings import SQLITE_LEDGER, SQLITE_LOG, Settings
 from hushgrid.authority.unfinished import Certified, Writes
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_configs, write_servers
+from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.directory.files import write_directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, public_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.ledger_access import (
@@ -64,7 +66,7 @@ class NodeFolders:
             revoked_keys = self.register.directory.revoked_keys
             write_coordinators_file(self.folder / COORDINATORS_FILE, self.register.authority, revoked_keys)
 
-    def write(self, changes: list[Writes], signed: bytes) -> None:
+    def write(self, changes: list[Writes], signed: Directory) -> None:
         """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
         address = self.register.directory.address  # `recover` may have dropped a node
         touched = {peer for change in changes for peer in change.touched if address(peer) is not None}
@@ -74,7 +76,7 @@ class NodeFolders:
                 certified[each.peer].append(each)
         for peer in touched.intersection(self.register.nodes("auditor")):
             write_auditor_key(self.of_node(peer), self.register.auditor_key)
-        replace_file(self.folder / DIRECTORY_FILE, signed)
+        write_directory(self.folder / DIRECTORY_FILE, signed.signed_index, signed.parts.get)
         self.write_for_members()
         revoked = self.register.revoked_before_expiry(time.time())
         access = BrokerAccess(self.register.authority, revoked)
@@ -94,19 +96,21 @@ class NodeFolders:
         if self.register.directory.brokers and any(change.first_tokens for change in changes):
             self._write_first_tokens(access)
 
-    def _write_directory(self, peer: Peer, signed: bytes, written: dict[bytes, Path], durable: bool) -> None:
+    def _write_directory(
+        self, peer: Peer, signed: Directory, written: dict[bytes, Path], durable: bool
+    ) -> None:
         """New hosts in bulk share their directory's file by hard links, as it is most of a folder."""
         folder, directory = self.of_node(peer), self.register.directory
         path, in_bulk = folder / DIRECTORY_FILE, not (durable or folder.exists())
         folder.mkdir(parents=True, exist_ok=True)
-        if peer.role == "host":
-            self._write_agents(peer, durable)
-            if directory.signed_cells:
-                signed = directory.signed_cells[directory.fleet.cell_of(peer.number)]
-        if in_bulk and written.setdefault(signed, path) != path:
-            path.hardlink_to(written[signed])
+        if peer.role != "host":
+            return write_directory(path, signed.signed_index, signed.parts.get, durable=durable)
+        self._write_agents(peer, durable)
+        bundle = signed.for_hosts(directory.fleet.cell_of(peer.number))
+        if in_bulk and written.setdefault(bundle, path) != path:
+            path.hardlink_to(written[bundle])
         else:
-            replace_file(path, signed, durable=durable)
+            replace_file(path, bundle, durable=durable)
 
     def _write_keys(self, certified: Certified, access: BrokerAccess, durable: bool) -> None:
         peer, folder = certified.peer, self.of_node(certified.peer)

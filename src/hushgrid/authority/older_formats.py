@@ -12,7 +12,8 @@ from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.authority.register import Register
 from hushgrid.authority.storage import REGISTER_FILE
 from hushgrid.fleet.authority import PublicKeys
-from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, RecordKey
+from hushgrid.fleet.directory import NO_INTERVAL, RecordKey
+from hushgrid.fleet.directory.flat import FORMAT
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key
 from hushgrid.fleet.names import Peer, peer_name

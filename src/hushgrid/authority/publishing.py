@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.authority.cells import divide
 from hushgrid.authority.certificates import Certificates
-from hushgrid.fleet.directory import Directory, OtherKey, sign_cells
+from hushgrid.fleet.directory.flat import FlatDirectory, OtherKey, sign_cells
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.fleet.names import parse_peer
@@ -27,7 +27,9 @@ SERIAL_TYPE = ">u8"
 """The directory's used invitations are an array of this type."""
 
 
-def next_version(directory: Directory, certificates: Certificates, key: Ed25519PrivateKey) -> Directory:
+def next_version(
+    directory: FlatDirectory, certificates: Certificates, key: Ed25519PrivateKey
+) -> FlatDirectory:
     directory = with_other_keys(with_expiry(directory, certificates), certificates)
     directory = dataclasses.replace(
         directory,
@@ -38,7 +40,7 @@ def next_version(directory: Directory, certificates: Certificates, key: Ed25519P
     return sign_cells(divide(directory, np.random.default_rng(secrets.randbits(256))), key)
 
 
-def with_exchange_keys(directory: Directory, certificates: Certificates) -> Directory:
+def with_exchange_keys(directory: FlatDirectory, certificates: Certificates) -> FlatDirectory:
     standing: dict[int, bytes] = {}
     for issued in certificates:
         peer = parse_peer(issued.node)
@@ -52,7 +54,7 @@ def with_exchange_keys(directory: Directory, certificates: Certificates) -> Dire
     return dataclasses.replace(directory, exchange_keys=listed)
 
 
-def with_other_keys(directory: Directory, certificates: Certificates) -> Directory:
+def with_other_keys(directory: FlatDirectory, certificates: Certificates) -> FlatDirectory:
     """Lists what no other field would tell a restored authority. A renewal of a key changes nothing."""
     others: dict[bytes, OtherKey] = {}
     standing = [issued for issued in certificates if issued.serial not in directory.revoked]
@@ -68,7 +70,7 @@ def with_other_keys(directory: Directory, certificates: Certificates) -> Directo
     return dataclasses.replace(directory, other_keys=keys, used_invitations=used)
 
 
-def with_expiry(directory: Directory, certificates: Certificates) -> Directory:
+def with_expiry(directory: FlatDirectory, certificates: Certificates) -> FlatDirectory:
     """Lists when each coordinator's newest key expires. One with no standing certificate has expired."""
     newest = [own[-1].public if own else None for own in directory.record_keys]
     ends = dict.fromkeys(newest, 0.0)
@@ -81,7 +83,7 @@ def with_expiry(directory: Directory, certificates: Certificates) -> Directory:
     return dataclasses.replace(directory, keys_expire_at=listed)
 
 
-def _revoked_hosts(directory: Directory, certificates: Certificates) -> dict[int, int]:
+def _revoked_hosts(directory: FlatDirectory, certificates: Certificates) -> dict[int, int]:
     revoked = (issued for issued in certificates if issued.serial in directory.revoked)
     holders = {issued.serial: parse_peer(issued.node) for issued in revoked}
     hosts = {serial: peer.number for serial, peer in holders.items() if peer.role == "host"}

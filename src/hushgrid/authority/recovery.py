@@ -17,7 +17,10 @@ from hushgrid.authority.publishing import SERIAL_TYPE
 from hushgrid.authority.register import Register
 from hushgrid.fleet.authority import counter_of
 from hushgrid.fleet.chain_listing import age_of
-from hushgrid.fleet.directory import BadDirectory, Directory, OtherKey, RecordKey, open_directory
+from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey
+from hushgrid.fleet.directory.bundle import is_bundle
+from hushgrid.fleet.directory.files import read_directory
+from hushgrid.fleet.directory.flat import FlatDirectory, OtherKey, decode_directory, open_flat
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name, peer_names
@@ -40,7 +43,10 @@ def recover(
 ) -> Recovered:
     """Uses these files, besides the nodes that answer and the certificates in the nodes' folders."""
     register = deployment.register
-    held = [*deployment.ask_nodes().values(), *(_read_directory(register, path) for path in directories)]
+    held = [
+        *map(_flat, deployment.ask_nodes().values()),
+        *(_read_directory(register, path) for path in directories),
+    ]
     if all(directory.fleet.part for directory in held):
         lacking = "a host holds only its own cell's directory" if held else "no node answered"
         raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
@@ -63,15 +69,31 @@ def recover(
     return Recovered(version, unlisted, has_new_auditor_key, _without_standing_certificate(register))
 
 
-def _read_directory(register: Register, path: Path) -> Directory:
+def _read_directory(register: Register, path: Path) -> FlatDirectory:
     try:
-        return open_directory(path.read_bytes(), register.authority.key.public_key())
+        signed, authority = path.read_bytes(), register.authority.key.public_key()
+        return _flat(read_directory(path, authority)) if is_bundle(signed) else open_flat(signed, authority)
     except (OSError, BadDirectory) as error:
         raise BadInput(f"{path}: can't use it as a directory: {error}") from error
 
 
+def _flat(held: Directory) -> FlatDirectory:
+    if held.index:
+        return decode_directory(held.index.notes)
+    return FlatDirectory(
+        held.fleet,
+        ("",) * held.fleet.hosts,
+        held.coordinators,
+        held.record_keys,
+        held.revoked,
+        held.auditor,
+        chain=held.chain,
+        revoked_before=held.revoked_before,
+    )
+
+
 def _catch_up(
-    register: Register, held: Sequence[Directory], found: Iterable[x509.Certificate], last_interval: int
+    register: Register, held: Sequence[FlatDirectory], found: Iterable[x509.Certificate], last_interval: int
 ) -> list[Peer]:
     """Go on from the newest directory that nodes hold, and learn of certificates issued since a backup.
 
@@ -125,7 +147,7 @@ def _without_certificate(register: Register) -> list[Peer]:
     return hosts + coordinators + others
 
 
-def _renewed_unseen(register: Register, held: Directory) -> list[Peer]:
+def _renewed_unseen(register: Register, held: FlatDirectory) -> list[Peer]:
     """Nodes whose key `held` uses, though it has revoked all of the key's certificates that are here."""
     standing = {issued.key for issued in register.issued if issued.serial not in held.revoked}
     in_use = {key.public for own in held.record_keys for key in own if key.last_interval is None}
@@ -206,7 +228,7 @@ def _learn(register: Register, found: Iterable[x509.Certificate]) -> None:
         register.issued.add(msgspec.structs.replace(new, exchange_key=exchange_key), before=later)
 
 
-def _newest_whole(held: Iterable[Directory]) -> Directory:
+def _newest_whole(held: Iterable[FlatDirectory]) -> FlatDirectory:
     wholes = (directory for directory in held if not directory.fleet.part)
     return max(wholes, key=lambda directory: (age_of(directory.chain), directory.fleet.version))
 

@@ -23,7 +23,9 @@ from hushgrid.authority import publishing, storage
 from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS, Authority, PublicKeys, certificate_pem
 from hushgrid.fleet.chain_listing import ChainListing
-from hushgrid.fleet.directory import CELL_HOSTS, MAX_AGENTS, NO_INTERVAL, Directory, RecordKey, sign_directory
+from hushgrid.fleet.directory import CELL_HOSTS, MAX_AGENTS, NO_INTERVAL, Directory, RecordKey
+from hushgrid.fleet.directory.flat import FlatDirectory, encode_directory, sign_directory
+from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.market.units import Floats, Index
@@ -38,11 +40,28 @@ certificate follows those that it has forgotten."""
 
 
 class Register:
-    def __init__(self, authority: Authority, directory: Directory, issued: Certificates) -> None:
+    def __init__(
+        self,
+        authority: Authority,
+        directory: FlatDirectory,
+        issued: Certificates,
+        published: Directory | None = None,
+    ) -> None:
         self.authority = authority
         self.directory = directory
         self.issued = issued
         self.signed_last = directory
+        self._published = published
+        self.is_of_an_older_release = published is None
+
+    @property
+    def published(self) -> Directory:
+        """Returns the directory that was saved last, in the parts that nodes get."""
+        last = self._published
+        if last is None or last.fleet.version != self.signed_last.fleet.version:
+            notes = encode_directory(dataclasses.replace(self.signed_last, signed_cells=()))
+            last = self._published = publish(self.signed_last, self.authority.key, last, notes)
+        return last
 
     @classmethod
     def create(
@@ -63,7 +82,7 @@ class Register:
         fleet = Fleet(0, secrets.token_bytes(32), *rules, 0, none, flags, flags, none, min_share=min_share)
         try:
             return cls(
-                Authority.create(), Directory(fleet, (), (), (), cell_hosts=cell_hosts), Certificates()
+                Authority.create(), FlatDirectory(fleet, (), (), (), cell_hosts=cell_hosts), Certificates()
             )
         except ValueError as error:
             raise BadInput(str(error)) from error
@@ -77,14 +96,14 @@ class Register:
         """Whether `save` will make a new version of the directory."""
         return self.directory is not self.signed_last
 
-    def save(self, folder: Path) -> bytes:
+    def save(self, folder: Path) -> Directory:
         """Returns the signed directory, which has a new version if it has changed."""
         if self.changed:
             self.directory = publishing.next_version(self.directory, self.issued, self.authority.key)
             self.signed_last = self.directory
         signed = sign_directory(self.directory, self.authority.key)
-        storage.save(folder, self.authority, signed, self.issued)
-        return signed
+        storage.save(folder, self.authority, signed, self.issued, self.published)
+        return self.published
 
     def change_fleet(self, **changes: Any) -> None:
         fleet = dataclasses.replace(self.directory.fleet, **changes)

@@ -12,6 +12,7 @@ import msgspec
 from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
 from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
+from hushgrid.fleet.directory.flat import FlatDirectory, open_flat
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_authority, read_key_of
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import Watch, replace_file, write_key
@@ -25,28 +26,37 @@ class _Saved(msgspec.Struct):
     directory: bytes
     sha256: str | None = None
     """Of `issued`. A register with a directory in format 1 has none."""
+    published: bytes = b""
+    """The directory's parts, as a bundle."""
 
 
-def load(folder: Path) -> tuple[Authority, Directory, Certificates]:
+def load(folder: Path) -> tuple[Authority, FlatDirectory, Certificates, Directory | None]:
     certificate = read_authority(folder)
     authority = Authority(read_key_of(certificate, folder / AUTHORITY_KEY_FILE), certificate)
     try:
         saved = msgspec.json.decode((folder / REGISTER_FILE).read_bytes(), type=_Saved)
-        directory = open_directory(saved.directory, authority.key.public_key())
+        directory = open_flat(saved.directory, authority.key.public_key())
+        published = open_directory(saved.published, authority.key.public_key()) if saved.published else None
         if directory.format > 1 and saved.sha256 != _checksum(saved.issued):
             raise ValueError("its list of certificates is damaged")
     except (OSError, ValueError, msgspec.DecodeError, BadDirectory) as error:
         raise BadInput(f"{folder / REGISTER_FILE}: {error}; restore it from a backup") from error
-    return authority, directory, Certificates(saved.issued)
+    return authority, directory, Certificates(saved.issued), published
 
 
-def save(folder: Path, authority: Authority, signed_directory: bytes, certificates: Certificates) -> None:
+def save(
+    folder: Path,
+    authority: Authority,
+    signed_directory: bytes,
+    certificates: Certificates,
+    published: Directory,
+) -> None:
     """Saves all of a change or none of it. The first also writes the authority's key."""
     if not (folder / REGISTER_FILE).exists():
         write_key(folder / AUTHORITY_KEY_FILE, key_pem(authority.key))
         replace_file(folder / AUTHORITY_FILE, certificate_pem(authority.certificate))
     issued = list(certificates)
-    saved = _Saved(issued, signed_directory, _checksum(issued))
+    saved = _Saved(issued, signed_directory, _checksum(issued), published.bundle().encode())
     replace_file(folder / REGISTER_FILE, msgspec.json.encode(saved))
 
 

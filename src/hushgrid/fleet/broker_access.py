@@ -170,7 +170,7 @@ class BrokerAccess:
     def enrolment_token(self) -> str:
         rights = {
             "pub": {"allow": [answer_subject("*"), subject(ENROLMENT, "*")]},
-            "sub": {"allow": [request_subject("*")]},
+            "sub": {"allow": [request_subject("*"), subject("*", ENROLMENT)]},
         }
         claims = {"sub": self._user(ENROLMENT), "name": ENROLMENT}
         return _jwt(_ACCOUNT, self._account, claims, _BEARER | rights)

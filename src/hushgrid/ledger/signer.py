@@ -7,7 +7,7 @@ signer's certificate, since a coordinator may get a new key before the others ge
 import hashlib
 from collections.abc import Callable
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Generic, Literal, Self, TypeVar
 
@@ -15,7 +15,8 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
+from hushgrid.fleet.directory import BadDirectory, Directory
+from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.identity import (
     CERTIFICATE_FILE,
     KEY_FILE,
@@ -74,8 +75,8 @@ class Signer:
         """For a process beside the coordinator. It writes nothing, and reads the key only to sign."""
         keys = config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE
         directories = config.data_dir / KEPT_FILE, config.directory
-        identity = _Followed(keys, lambda: _read_identity(config))
-        return cls(config, identity, _Followed(directories, lambda: _newest_directory(config, directories)))
+        identity = _Followed(keys, lambda _: _read_identity(config))
+        return cls(config, identity, _Followed(directories, partial(_newest_directory, config, directories)))
 
     def certificate(self) -> bytes | None:
         """The one that it signs under. None if it can't read its key."""
@@ -108,17 +109,17 @@ class Signer:
 class _Followed(Generic[T]):
     """A value that is read again when its files change. It stands while they can't be read."""
 
-    def __init__(self, paths: tuple[Path, ...], read: Callable[[], T]) -> None:
+    def __init__(self, paths: tuple[Path, ...], read: Callable[[T | None], T]) -> None:
         self._watches = [Watch(path) for path in paths]
         self._read = read
         self._value: T | None = None
 
     def __call__(self) -> T:
         if self._value is None:
-            self._value = self._read()
+            self._value = self._read(self._value)
         elif [watch for watch in self._watches if watch.changed()]:
             with suppress(BadInput):
-                self._value = self._read()
+                self._value = self._read(self._value)
         return self._value
 
 
@@ -146,11 +147,11 @@ def _read_identity(config: NodeConfig) -> Identity:
         return Identity(config.keys, config.peer, copy, direct=False)
 
 
-def _newest_directory(config: NodeConfig, paths: tuple[Path, ...]) -> Directory:
+def _newest_directory(config: NodeConfig, paths: tuple[Path, ...], held: Directory | None) -> Directory:
     authority, found = public_key(read_authority(config.keys)), []
     for path in paths:
         with suppress(OSError, BadDirectory):
-            found.append(open_directory(path.read_bytes(), authority))
+            found.append(read_directory(path, authority, held))
     if not found:
         raise BadInput(f"{config.directory}: can't use it as the directory; copy it again")
     return max(found, key=lambda directory: directory.fleet.version)

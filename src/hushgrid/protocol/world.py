@@ -79,10 +79,10 @@ class Membership(Verifier, Protocol):
 
     @property
     def signed(self) -> bytes:
-        """The directory with the authority's signature, for passing on."""
+        """What tells another node of the directory. A server fetches any parts that it then lacks."""
 
-    def signed_for(self, cell: int) -> bytes:
-        """Likewise, for the hosts of one cell."""
+    def signed_for(self, cell: int, held_version: int = -1) -> bytes:
+        """Returns what a host of one cell lacks, if it holds that version."""
 
     def adopt(self, signed: bytes) -> None:
         """Switch to this directory if it is newer, and keep it. Raises `Rejected` if it is not genuine."""

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,11 +18,13 @@ log = logging.getLogger(__name__)
 class KeptFile:
     """Neither a full disk nor a damaged copy stops the node. Both are reported."""
 
-    def __init__(self, path: Path, *, private: bool = False) -> None:
+    def __init__(
+        self, path: Path, *, private: bool = False, write: Callable[[Path, bytes], None] | None = None
+    ) -> None:
         self._path = path
         self.aside = path.with_name(f"{path.name}.damaged")
         self.was_damaged = False
-        self._private = private
+        self._write = write or partial(replace_file, private=private)
         self._unsaved: bytes | None = None
 
     def load(self, read: Callable[[Path], T]) -> T | None:
@@ -46,7 +49,7 @@ class KeptFile:
 
     def save(self, data: bytes) -> None:
         try:
-            replace_file(self._path, data, private=self._private)
+            self._write(self._path, data)
         except OSError as error:
             if self._unsaved is None:
                 fields = {"file": self._path, "error": str(error)}

@@ -9,12 +9,14 @@ It also keeps the last few directories, since a pass that has been opened exactl
 
 import contextlib
 import logging
+from functools import partial
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import key_pem
 from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.directory.files import write_bundle
 from hushgrid.fleet.exchange import ExchangeKey, derive_key
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, read_key
@@ -64,9 +66,7 @@ class FileAuditorKeys:
 
     def kept(self, version: int) -> tuple[Fleet, Secrets] | None:
         """None also if the auditor's key has changed since."""
-        directory = KeptFile(self._directory_path(version)).load(
-            lambda path: self._membership.open_genuine(path.read_bytes())[1]
-        )
+        directory = KeptFile(self._directory_path(version)).load(self._membership.read_genuine)
         if directory is None or directory.fleet.version != version:
             return None
         is_same_key = directory.auditor.exchange_key == self._exchange.public
@@ -76,7 +76,10 @@ class FileAuditorKeys:
         return self._data_dir / _DIRECTORY_FILE.format(version)
 
     def _keep_directory(self) -> None:
-        KeptFile(self._directory_path(self._membership.fleet.version)).save(self._membership.signed)
+        held = self._membership.directory
+        if held.parts:
+            write = partial(write_bundle, find=held.parts.get)
+            KeptFile(self._directory_path(held.fleet.version), write=write).save(held.announcement)
         paths = self._data_dir.glob(_DIRECTORY_FILE.format("*"))
         for path in sorted(paths, key=lambda path: (len(path.name), path.name))[: -1 - OLDER_DIRECTORIES]:
             with contextlib.suppress(OSError):

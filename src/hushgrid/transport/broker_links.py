@@ -35,12 +35,11 @@ from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTri
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.contact import Contact, RateLimit
-from hushgrid.transport.link import MOST_DIRECTORY_BYTES
+from hushgrid.transport.hand_over import HandOver
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.nats import NatsClient, NewClient, trusting
 from hushgrid.transport.outbox import Outbox
-from hushgrid.transport.parts import Parts
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S, REVIEW_EVERY_S, Events, may_be_enrolled, objection
 from hushgrid.transport.queue_group import QueueGroup
 from hushgrid.transport.session import Session
@@ -127,8 +126,9 @@ class BrokerLinks:
         self._byte_limit = ByteLimit(runs_cells=self.me.runs_cells)
         self._failures: dict[str, str] = {}
         self._group = QueueGroup(config.data_dir, is_host=self.me.role == "host")
-        self._new_directory = Parts(MOST_DIRECTORY_BYTES) if self.me.role == "coordinator" else None
-        """From the enrolment service."""
+        self._hand_over = None
+        if self.me.role == "coordinator":
+            self._hand_over = HandOver(membership, self._ask_enrolment, lambda why: events.drop(why, None))
         self._tended: set[Contact] = set()
         """Those for which a limit is running."""
         self._timer: asyncio.TimerHandle | None = None
@@ -288,9 +288,8 @@ class BrokerLinks:
         contact = self._by_subject.get(subject)
         if contact is None and subject.startswith(BEACONS):
             return self._hear_beacon(subject, payload)
-        if contact is None and self._new_directory and subject == self._subject_from(ENROLMENT):
-            self.membership.handed_over = self._new_directory.add(payload) or self.membership.handed_over
-            return None
+        if contact is None and self._hand_over and subject == self._subject_from(ENROLMENT):
+            return self._hand_over.hear(payload)
         if (contact := contact or self._sender(subject)) is None:
             if stranger := _sender_in(subject):
                 self._count(stranger, payload, SMALL_FIELDS_BYTES, 0)
@@ -401,6 +400,9 @@ class BrokerLinks:
                     contact.end(session)
         self._subscribe()
 
+    def _ask_enrolment(self, question: bytes) -> None:
+        self._client.publish(subject(peer_name(self.me), ENROLMENT).encode(), question)
+
     def _follow_directory(self) -> None:
         self._reviewed = directory = self.membership.directory
         self._review_at = -math.inf  # so that the next tick does the rest
@@ -442,7 +444,7 @@ class BrokerLinks:
         wanted = {*self._contacts, *self._possible_senders()} - needed - self._shut_out
         names = [*map(peer_name, [*needed, *sorted(wanted)])]
         if self.me.role != "host":
-            return [*names, ENROLMENT] if self._new_directory else names
+            return [*names, ENROLMENT] if self._hand_over else names
         most = MOST_SUBSCRIPTIONS
         with suppress(OSError):
             most = subscriptions_allowed(credentials(self.config.keys)[1])

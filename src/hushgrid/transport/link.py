@@ -22,10 +22,10 @@ from hushgrid.fleet.identity import is_the_authority, read_credential
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import framing
+from hushgrid.transport.fetching import MOST_FRAME_BYTES
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S
 
 BULK_CHUNK_BYTES = 1 << 18
-MOST_DIRECTORY_BYTES = 1 << 28
 _CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
 _TURN_S = 0.01
 _PIECE_OVERHEAD_BYTES = 256  # so that a queue of tiny frames is bounded too
@@ -40,11 +40,7 @@ class Owner(Protocol):
 
     def signed_directory(self) -> bytes: ...
 
-    def take_offer(self, signed: bytes) -> None:
-        """A directory from the authority itself. Raises `Rejected` or `OSError` unless it is kept."""
-
-    def waiting_offer(self) -> bytes:
-        """Empty if there is none."""
+    def authority_frame(self, link: "Link", frame: bytes) -> None: ...
 
     def link_up(self, link: "Link") -> None: ...
 
@@ -185,7 +181,7 @@ class Link:
         try:
             if self.dialled is None and is_the_authority(certificate):
                 self._may_write = True
-                self.deframer.limit_bytes = MOST_DIRECTORY_BYTES
+                self.deframer.limit_bytes = MOST_FRAME_BYTES
                 self.send(self._owner.signed_directory(), 0)
                 return
             credential = read_credential(certificate)
@@ -218,12 +214,8 @@ class Link:
                 continue
             if self.up:
                 self._owner.link_frame(self, frame)
-            elif self.credential is None and not len(frame):  # the authority
-                self.send(self._owner.waiting_offer(), 0)
-                self.send(int(time.time()).to_bytes(8), MOST_DIRECTORY_BYTES)  # it waits behind the offer
             elif self.credential is None:
-                self._owner.take_offer(bytes(frame))
-                self.send(b"", 0)
+                self._owner.authority_frame(self, bytes(frame))
             else:
                 self._come_up()
             if time.monotonic() > turn_ends_at:

@@ -18,6 +18,7 @@ import random
 import socket
 import time
 from collections.abc import Iterable
+from functools import partial
 
 from hushgrid.fleet.names import Credential, Peer, Role, peer_name
 from hushgrid.protocol.messages import NewDirectory, encode
@@ -25,6 +26,8 @@ from hushgrid.system import tcp
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.acceptor import Acceptor
 from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.enquiries import answer_the_authority
+from hushgrid.transport.fetching import is_about_parts
 from hushgrid.transport.link import BULK_CHUNK_BYTES, Link
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import (
@@ -149,11 +152,8 @@ class Links:
     def signed_directory(self) -> bytes:
         return self._membership.signed
 
-    def take_offer(self, signed: bytes) -> None:
-        self._membership.take_offer(signed)
-
-    def waiting_offer(self) -> bytes:
-        return self._membership.waiting_offer()
+    def authority_frame(self, link: Link, frame: bytes) -> None:
+        answer_the_authority(self._membership, link, frame)
 
     def link_up(self, link: Link) -> None:
         peer = link.peer
@@ -174,6 +174,8 @@ class Links:
             link.close("wrong_way")
         elif link.peer.role == self._config.role and frame[: len(_ASKS_FOR_DIRECTORY)] == _ASKS_FOR_DIRECTORY:
             self._send_directory(link.peer, int.from_bytes(frame[-4:]))
+        elif "host" not in (link.peer.role, self._config.role) and is_about_parts(frame):
+            self._membership.fetcher.hear(link.peer, frame, partial(self.send, link.peer))
         else:
             self._events.frame(link.peer, frame)
 
@@ -190,6 +192,7 @@ class Links:
             del self._answered[link.peer]
         elif self._acceptor:
             self._acceptor.forget(link)
+            self._membership.fetcher.forget(link)  # it may be the authority's
         if reason is not None:
             self._events.drop(reason, link.peer if link.up else link.dialled)
         if link.up and link.peer.role != self._config.role and not self._closing:

@@ -10,20 +10,16 @@ So when those change, each keeps a spare copy beside its keys or its config, in 
 A new key, its certificate and the directory that lists it may arrive in any order, with restarts in between.
 So a node keeps a copy of the last key that the directory listed. A coordinator signs records with that one,
 and a host seals with it.
-
-The authority *offers* the auditor each directory itself. The leader usually passes the same one on soon, and
-between two intervals, where it costs nothing. If it has not done so in a day, the auditor adopts the offer.
 """
 
 import contextlib
 import functools
 import logging
-import math
-import os
 import time
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from weakref import WeakKeyDictionary, WeakValueDictionary
+from weakref import WeakValueDictionary
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -37,22 +33,27 @@ from hushgrid.fleet.directory import (
     RecordKey,
     open_directory,
 )
+from hushgrid.fleet.directory.bundle import Bundle, Find, is_bundle
+from hushgrid.fleet.directory.files import PARTS_FOLDER, parts_beside, write_bundle
+from hushgrid.fleet.directory.held import LacksParts, two_with_one_version
+from hushgrid.fleet.directory.index import open_index
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, Identity
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import BadInput, Rejected
-from hushgrid.system.files import Watch, replace_file
+from hushgrid.system.files import Watch
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig
+from hushgrid.transport.fetching import Fetcher
+from hushgrid.transport.offer import Offer
 
 KEPT_FILE = "adopted-directory.signed"
 SPARE_FILE = "spare-directory.signed"
-OFFER_FILE = "offered-directory.signed"
-OFFER_DUE_AFTER_S = 86_400.0
 COUNTERSIGNATURE_CONTEXT = b"hushgrid countersignature 1\0"
 KEPT_KEY_FILE = "adopted.key"
 SIGNATURE_CONTEXT = b"hushgrid record 1\0"  # the same key signs TLS handshakes, which never start like this
+_RECENT_DIRECTORIES = 4
 
 log = logging.getLogger(__name__)
 
@@ -81,22 +82,21 @@ class FileMembership(ListedKeys):
         """`direct` is as for `Identity`."""
         self._config = config
         self._read_identity = functools.partial(Identity, config.keys, config.peer, direct=direct)
-        self._kept_directory = KeptFile(config.data_dir / KEPT_FILE)
+        self._write = functools.partial(write_bundle, find=self.part)
+        self._kept_directory = KeptFile(config.data_dir / KEPT_FILE, write=self._write)
         self._kept_key = KeptFile(config.data_dir / KEPT_KEY_FILE, private=True)
-        self._offer_path = config.data_dir / OFFER_FILE
-        self._offered_at = math.inf
-        """Unix seconds, of the first offer that is still waiting. Its file has that as its time."""
-        with contextlib.suppress(OSError):
-            self._offered_at = self._offer_path.stat().st_mtime
-        self.handed_over: bytes | None = None
-        """A directory that came from the enrolment service, for `refresh` to adopt."""
+        self.fetcher = Fetcher(self.part)
+        self._recent: deque[Mapping[bytes, bytes]] = deque(maxlen=_RECENT_DIRECTORIES)
+        """The parts of a server's last few directories, which others may still be fetching."""
         self._highest_caller = -1
         """Of the hosts that were turned away as unlisted."""
         self._directory_watch = Watch(config.directory)
         self._keys_watch = Watch(config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE)
         self.identity, self._listed = self._first_identities()
         try:
-            self.signed, self.directory = self._open(config.directory.read_bytes())
+            self.directory = self._open(config.directory.read_bytes(), None, parts_beside(config.directory))
+        except LacksParts as error:
+            raise BadInput(f"{config.directory}: {error}; copy the folder {PARTS_FOLDER} too") from error
         except (OSError, BadDirectory) as error:
             raise BadInput(f"{config.directory}: can't use it as the directory: {error}") from error
         self._agreed: tuple[ExchangeKey, bytes, bytes | None] | None = None
@@ -111,18 +111,21 @@ class FileMembership(ListedKeys):
             self._spare_paths.append(config.source.with_name(SPARE_FILE))
         for path in self._spare_paths:
             with contextlib.suppress(OSError, Rejected):
-                spare = self._if_newer(path.read_bytes())
-                self.signed, self.directory = spare or (self.signed, self.directory)
-        given, self._fallback_contacts = self.signed, self._contacts
+                self.directory = self._if_newer(self.read_genuine(path)) or self.directory
+        given, self._fallback_contacts = self.directory, self._contacts
         """Those that it would have without its `data_dir`."""
-        kept = self._kept_directory.load(self._go_back_to)
+        kept = self._kept_directory.load(self.read_genuine)
+        self.directory = kept or given
         with contextlib.suppress(Rejected):
-            self.signed, self.directory = self._if_newer(given) or (self.signed, self.directory)
+            self.directory = self._if_newer(given) or self.directory
+        self._offer = Offer(config.data_dir, self.read_genuine)
         if self.directory.address(config.peer) is None:
             raise BadInput(f"{config.directory}: it does not list {peer_name(config.peer)}; get a newer one")
         if self.directory.format == 1 and self.directory.revoked:
             log.warning("the directory is too old to say which keys are revoked; get a newer one")
-        if kept != self.signed:  # the given file may be overwritten with one that conflicts
+        if (
+            self.directory is not kept and self.directory.parts
+        ):  # the given file may be overwritten with one that conflicts
             self._kept_directory.save(self.signed)
         if problem := self._wrong_settings(self.directory):
             raise BadInput(problem)
@@ -139,14 +142,44 @@ class FileMembership(ListedKeys):
 
     @property
     def concentrators(self) -> list[int]:
-        return [number for number, address in enumerate(self.directory.concentrators) if address]
+        return self.directory.concentrators_in_service
 
     @property
     def revoked_keys(self) -> frozenset[bytes]:
         return self.directory.revoked_keys
 
-    def signed_for(self, cell: int) -> bytes:
-        return self.directory.signed_cells[cell] if self.directory.signed_cells else self.signed
+    @property
+    def signed(self) -> bytes:
+        return self.directory.announcement
+
+    def signed_for(self, cell: int, held_version: int = -1) -> bytes:
+        return self.directory.for_hosts(cell, held_version)
+
+    def part(self, name: bytes) -> bytes | None:
+        """Returns the part with this hash, of any directory that is at hand."""
+        offered = self._offer.directory
+        for parts in (
+            self.directory.parts,
+            self.fetcher.parts,
+            offered.parts if offered else {},
+            *self._recent,
+        ):
+            if name in parts:
+                return parts[name]
+        return None
+
+    def to_fetch(self, signed: bytes) -> list[bytes]:
+        """Returns the hashes of all the parts of a newer index, if this server lacks any of them."""
+        if self._config.role == "host" or signed == self.signed:
+            return []
+        try:
+            bundle = Bundle.decode(signed)
+            index = open_index(bundle.index, self.identity.authority)
+        except BadDirectory:
+            return []
+        if bundle.parts or index.version <= self.fleet.version:
+            return []
+        return [] if all(map(self.part, index.hashes)) else index.hashes
 
     def note_unlisted(self, caller: Peer) -> None:
         if caller.role == "host":
@@ -178,39 +211,54 @@ class FileMembership(ListedKeys):
         return 0 < len(self.directory.auditor.record_keys) <= self.identity.revoked_auditor_keys
 
     def adopt(self, signed: bytes) -> None:
-        if not self.must_stop and (newer := self._if_newer(signed)):
-            self.must_stop = self._why_not_go_on(newer[1])
-            if self.must_stop:
-                self._kept_directory.save(signed)
-                raise Rejected("other_chain")
-            seal_key = self.seal_key if self._config.role == "host" else None
-            (self.signed, self.directory), self.conflict = newer, None
-            log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
-            self._kept_directory.save(signed)
-            self._keep_spare()
-            self._keep_listed_key()
-            if seal_key is None or seal_key != self.seal_key:
-                self.seal_key_since = self.fleet.version
-            with contextlib.suppress(OSError):
-                if self._offered_at < math.inf and self._offer_path.read_bytes() == signed:
-                    self._forget_offer()
+        if signed not in (self.signed, _NOTHING):
+            self._adopt_from(signed, self.part)
 
     def take_offer(self, signed: bytes) -> None:
-        """A newer one takes the place of one that waits, and is due when that was. An older one does not."""
-        version = self.open_genuine(signed)[1].fleet.version
-        with contextlib.suppress(Rejected):
-            if self.open_genuine(self.waiting_offer())[1].fleet.version >= version:
-                return
-        self._offered_at = min(self._offered_at, time.time())
-        replace_file(self._offer_path, signed)
-        os.utime(self._offer_path, (self._offered_at, self._offered_at))
+        """Raises `Rejected` or `OSError` unless the authority's directory is kept, or is no news."""
+        with contextlib.suppress(_Outdated):
+            directory = self._open_genuine(signed, self.part)
+            if directory.fleet.version > self.fleet.version and directory.parts:
+                self._offer.take(directory)
 
     def waiting_offer(self) -> bytes:
-        """Empty if there is none. It may be damaged."""
+        """Returns its announcement, or nothing."""
+        return self._offer.directory.announcement if self._offer.directory else b""
+
+    def read_genuine(self, path: Path) -> Directory:
+        """Raises `OSError` or `Rejected`."""
+        return self._open_genuine(path.read_bytes(), parts_beside(path))
+
+    def _adopt_from(self, signed: bytes, find: Find) -> None:
         try:
-            return self._offer_path.read_bytes()
-        except OSError:
-            return b""
+            directory = self._open_genuine(signed, find)
+        except _Outdated as outdated:
+            if outdated.version == self.fleet.version:
+                self._refuse(two_with_one_version(outdated.version))
+        else:
+            self._adopt(directory)
+
+    def _adopt(self, directory: Directory) -> None:
+        if self.must_stop or not self._if_newer(directory):
+            return
+        if not directory.parts:
+            raise Rejected("directory_of_an_older_release")
+        if directory.index:
+            self._recent.append(directory.parts)
+        self.must_stop = self._why_not_go_on(directory)
+        if self.must_stop:
+            self._kept_directory.save(directory.announcement)
+            raise Rejected("other_chain")
+        seal_key = self.seal_key if self._config.role == "host" else None
+        self.directory, self.conflict = directory, None
+        log.info("adopted a directory", extra={"fields": {"version": self.fleet.version}})
+        self._kept_directory.save(self.signed)
+        self._keep_spare()
+        self._keep_listed_key()
+        if seal_key is None or seal_key != self.seal_key:
+            self.seal_key_since = self.fleet.version
+        if (offered := self._offer.directory) and offered.fleet.version <= directory.fleet.version:
+            self._offer.forget()
 
     def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""
@@ -250,16 +298,17 @@ class FileMembership(ListedKeys):
         """Pick up a directory or a certificate that has been put in place since the last call."""
         self._kept_directory.retry()
         self._kept_key.retry()
+        self.fetcher.tick()
         try:
             if self._directory_watch.changed():
-                self.adopt(self._config.directory.read_bytes())
-            if signed := self.handed_over:
-                self.handed_over = None
-                self.adopt(signed)
-            if time.time() > self._offered_at + OFFER_DUE_AFTER_S:
-                self._offered_at = math.inf  # so that a damaged one is tried only once
-                self.adopt(self._offer_path.read_bytes())
-                self._forget_offer()
+                self._adopt_from(self._config.directory.read_bytes(), parts_beside(self._config.directory))
+            if self._offer.is_due:
+                offered = self._offer.directory
+                try:
+                    if offered:
+                        self._adopt(offered)
+                finally:
+                    self._offer.forget()
             if self._keys_watch.changed():
                 self.identity = self._read_identity()
                 log.info(
@@ -268,10 +317,6 @@ class FileMembership(ListedKeys):
                 self._keep_listed_key()
         except (OSError, Rejected, BadInput) as error:
             log.warning("ignored a new directory or certificate", extra={"fields": {"error": str(error)}})
-
-    def _forget_offer(self) -> None:
-        self._offered_at = math.inf
-        self._offer_path.unlink(missing_ok=True)
 
     def _first_identities(self) -> tuple[Identity, Identity | None]:
         """The one to use, and the kept one.
@@ -296,11 +341,11 @@ class FileMembership(ListedKeys):
         return {"host": self.directory.brokers, "coordinator": self.fleet.hosts}.get(self._config.role)
 
     def _keep_spare(self) -> None:
-        if self._contacts == self._fallback_contacts:
+        if self._contacts == self._fallback_contacts or not self.directory.parts:
             return
         for path in self._spare_paths:
             try:
-                replace_file(path, self.signed)
+                self._write(path, self.signed)
             except OSError as error:
                 failure = str(error)
             else:
@@ -331,23 +376,17 @@ class FileMembership(ListedKeys):
                 return key in self.directory.record_keys[number]
         return True  # an auditor's own key serves only its links
 
-    def _open(self, signed: bytes) -> tuple[bytes, Directory]:
-        """A host keeps only its own cell's directory, and no other node can do with one cell's."""
-        me, authority = self._config.peer, self.identity.authority.public_bytes_raw()
-        signed, directory = _opened(signed, authority)
+    def _open(self, signed: bytes, held: Directory | None, find: Find) -> Directory:
+        """A host of a divided fleet keeps only its own cell's parts, and no other node can do with those."""
+        me, authority = self._config.peer, self.identity.authority
+        directory = _opened(signed, authority, held, find)
         if directory.fleet.part and (me.role != "host" or directory.address(me) is None):
             raise BadDirectory(
                 f"it is that of cell {directory.fleet.part.cell}, which {peer_name(me)} is not in"
             )
-        if me.role == "host" and directory.signed_cells and directory.address(me) is not None:
-            return _opened(directory.signed_cells[directory.fleet.cell_of(me.number)], authority)
-        return signed, directory
-
-    def _go_back_to(self, copy: Path) -> bytes:
-        signed = copy.read_bytes()
-        if signed != self.signed:
-            self.signed, self.directory = self.open_genuine(signed)
-        return signed
+        if me.role == "host" and directory.cell_pairs and directory.address(me) is not None:
+            return directory.of_cell(directory.fleet.cell_of(me.number))
+        return directory
 
     def _wrong_settings(self, directory: Directory) -> str | None:
         if directory.chain is None or not (wrong := self._config.differences_from(directory.chain)):
@@ -364,41 +403,52 @@ class FileMembership(ListedKeys):
         is_new = newer.chain_number != self.directory.chain_number
         return "the authority has begun a new chain; start this node again" if is_new else None
 
-    def _if_newer(self, signed: bytes) -> tuple[bytes, Directory] | None:
-        if signed == self.signed:
-            return None
-        signed, directory = self.open_genuine(signed)
+    def _if_newer(self, directory: Directory) -> Directory | None:
         if conflict := directory.conflict_with(self.directory):
-            if conflict != self.conflict:
-                log.error("refused a directory: %s; the authority must run `enroll DIR recover`", conflict)
-            self.conflict = conflict
-            raise ConflictingDirectory("conflicting_directory")
-        return (signed, directory) if directory.fleet.version > self.fleet.version else None
+            self._refuse(conflict)
+        return directory if directory.fleet.version > self.fleet.version else None
 
-    def open_genuine(self, signed: bytes) -> tuple[bytes, Directory]:
+    def _refuse(self, conflict: str) -> None:
+        if conflict != self.conflict:
+            log.error("refused a directory: %s; the authority must run `enroll DIR recover`", conflict)
+        self.conflict = conflict
+        raise ConflictingDirectory("conflicting_directory")
+
+    def _open_genuine(self, signed: bytes, find: Find) -> Directory:
         try:
-            signed, directory = self._open(signed)
+            directory = self._open(signed, self.directory, find)
+        except LacksParts as error:
+            is_news = error.version > self.fleet.version
+            raise Rejected("incomplete_directory") if is_news else _Outdated(error.version) from error
         except NewerDirectory as error:
             raise Rejected("newer_directory") from error
         except BadDirectory as error:
             raise Rejected("forged_directory") from error
         if directory.fleet.seed != self.fleet.seed:
             raise Rejected("redrawn_graph")
-        return signed, directory
+        return directory
 
 
-_in_use: WeakValueDictionary[tuple[bytes, bytes], Directory] = WeakValueDictionary()
-_bytes_of: WeakKeyDictionary[Directory, bytes] = WeakKeyDictionary()
+class _Outdated(Rejected):
+    """An index that is no newer than the node's own, so its parts are not worth fetching."""
+
+    def __init__(self, version: int) -> None:
+        super().__init__("incomplete_directory")
+        self.version = version
 
 
-def _opened(signed: bytes, authority: bytes) -> tuple[bytes, Directory]:
-    """Nodes that share a process share one copy, both of the bytes and of what they say."""
-    if (directory := _in_use.get((signed, authority))) is None:
-        directory = _in_use[signed, authority] = open_directory(
-            signed, Ed25519PublicKey.from_public_bytes(authority)
-        )
-        _bytes_of[directory] = signed
-    return _bytes_of[directory], directory
+_NOTHING = Bundle().encode()
+"""What a node announces while its directory is of an older release. It gets a newer one in return."""
+_in_use: WeakValueDictionary[tuple[bytes, bytes, bytes], Directory] = WeakValueDictionary()
+
+
+def _opened(signed: bytes, authority: Ed25519PublicKey, held: Directory | None, find: Find) -> Directory:
+    """Nodes that share a process share one copy. What a charter alone opens to depends on the held roll."""
+    lacks_roll = held and not held.index and is_bundle(signed) and len(Bundle.decode(signed).parts) == 1
+    key = signed, authority.public_bytes_raw(), held.fleet.digest if held and lacks_roll else b""
+    if (directory := _in_use.get(key)) is None:
+        directory = _in_use[key] = open_directory(signed, authority, held, find)
+    return directory
 
 
 def _signed_by_any(keys: Sequence[RecordKey], interval: int, data: bytes, signature: bytes) -> bool:

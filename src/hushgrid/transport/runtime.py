@@ -39,6 +39,7 @@ from hushgrid.transport.beacon import BrokerState
 from hushgrid.transport.broker_links import BrokerLinks, Reach
 from hushgrid.transport.budget import RUBBISH_FINE_S, Budgets, CutOff, Offence
 from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.directory_gate import DirectoryGate
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.links import Links
 from hushgrid.transport.membership import FileMembership
@@ -97,6 +98,7 @@ class NodeRuntime(abc.ABC):
         """Open the node's links. `stack` closes them."""
         self._loop = loop
         self.membership = membership
+        self._gate = DirectoryGate(membership, self._send_frame, self._deliver)
         self._links = self._open_links(listener, stack)
         """By the role at the other end."""
 
@@ -174,6 +176,14 @@ class NodeRuntime(abc.ABC):
         if self._node is not None:
             try:
                 message = self._decode(peer, frame)
+                if not self._gate.holds_back(peer, message):
+                    self._deliver(peer, message)
+            except Exception as error:
+                self._refuse(peer, error)
+
+    def _deliver(self, peer: Peer, message: Message) -> None:
+        if self._node is not None:
+            try:
                 if peer.runs_cells:
                     self._note_pass(message.request if isinstance(message, Hurry) else message)
                 self._node.receive(peer, message)
@@ -187,6 +197,7 @@ class NodeRuntime(abc.ABC):
 
     def disconnected(self, peer: Peer) -> None:
         self._log_link("disconnected", peer)
+        self._gate.disconnected(peer)
         self._tell(peer, lambda node: node.disconnected(peer))
 
     def drop(self, reason: str, peer: Peer | None, error: Exception | None = None) -> None:
@@ -402,6 +413,7 @@ class Runtime(NodeRuntime):
     def _tick(self) -> None:
         directory = self.membership.directory
         self.membership.refresh()
+        self._gate.tick()
         for links in set(self._links.values()):
             links.tick()
         if directory is not self.membership.directory or self.membership.must_stop:

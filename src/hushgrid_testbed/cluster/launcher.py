@@ -208,7 +208,7 @@ class Launcher:
         seen += outages.broker_faults(
             self.brokers, self.programs.values(), self.nodes.started_at, self.options.field
         )
-        seen += outages.concentrator_faults(self.prepared.provisioned.directory, self.nodes.started_at)
+        seen += outages.concentrator_faults(self.prepared.provisioned.published, self.nodes.started_at)
         seen += outages.auditor_wipes(new_log_at)
         clearing_s = gather(self.run, self.records, self._openings.lines, self.faults + seen)
         provisioned = self.prepared.provisioned

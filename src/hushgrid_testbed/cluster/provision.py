@@ -29,9 +29,10 @@ from hushgrid.fleet.directory import (
     AuditorListing,
     Directory,
     RecordKey,
-    sign_cells,
-    sign_directory,
 )
+from hushgrid.fleet.directory.files import write_directory
+from hushgrid.fleet.directory.flat import FlatDirectory
+from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
@@ -45,7 +46,9 @@ from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, w
 class Provisioned:
     folder: Path
     authority: Authority
-    directory: Directory
+    directory: FlatDirectory
+    published: Directory
+    """The same directory, as servers hold it."""
 
     def config_path(self, peer: Peer) -> Path:
         return self.folder / peer_name(peer) / CONFIG_FILE
@@ -56,15 +59,16 @@ class Provisioned:
         assert key is not None
         return key
 
-    def publish(self, directory: Directory) -> None:
+    def publish(self, directory: FlatDirectory) -> None:
         """Put a directory in place. Running nodes adopt it if its fleet's version is higher."""
-        directory = sign_cells(directory, self.authority.key)
-        for cell, signed in enumerate(directory.signed_cells):
-            replace_file(self.folder / _cell_file(cell), signed, durable=False)
-        replace_file(
-            self.folder / DIRECTORY_FILE, sign_directory(directory, self.authority.key), durable=False
+        self.published = published = publish(directory, self.authority.key, self.published)
+        for cell in range(len(published.cell_pairs)):
+            replace_file(self.folder / _cell_file(cell), published.for_hosts(cell), durable=False)
+        write_directory(
+            self.folder / DIRECTORY_FILE, published.signed_index, published.parts.get, durable=False
         )
-        self.directory = directory
+        fleet = dataclasses.replace(directory.fleet, cell_versions=published.fleet.cell_versions)
+        self.directory = dataclasses.replace(directory, fleet=fleet)
 
     def publish_fleet(self, fleet: Fleet) -> None:
         self.publish(dataclasses.replace(self.directory, fleet=fleet))
@@ -97,7 +101,7 @@ def provision(
         if config.number != len(addresses[config.role]):
             raise ValueError(f"{config.role}s must be numbered from 0 with no gaps")
         addresses[config.role].append(address)
-    directory = Directory(
+    directory = FlatDirectory(
         fleet=fleet,
         hosts=tuple(addresses["host"]) or ("",) * fleet.hosts,
         coordinators=tuple(addresses["coordinator"]),
@@ -122,13 +126,13 @@ def provision(
         record_keys=tuple((RecordKey(key),) for key in by_role["coordinator"]),
         exchange_keys=b"".join(exchange_keys),
     )
-    provisioned = Provisioned(folder, authority, directory)
+    provisioned = Provisioned(folder, authority, directory, publish(directory, authority.key))
     provisioned.publish(directory)
     return provisioned
 
 
 def write_nodes(
-    folder: Path, authority: Authority, directory: Directory, configs: Sequence[NodeConfig]
+    folder: Path, authority: Authority, directory: FlatDirectory | Directory, configs: Sequence[NodeConfig]
 ) -> list[bytes]:
     return map_in_forks(partial(_write_node, folder, authority, BrokerAccess(authority), directory), configs)
 
@@ -143,7 +147,11 @@ def _cell_file(cell: int) -> str:
 
 
 def _write_node(
-    folder: Path, authority: Authority, access: BrokerAccess, directory: Directory, config: NodeConfig
+    folder: Path,
+    authority: Authority,
+    access: BrokerAccess,
+    directory: FlatDirectory | Directory,
+    config: NodeConfig,
 ) -> bytes:
     """Returns the public key that the directory lists."""
     key = _host_key(authority, config.number) if config.role == "host" else Ed25519PrivateKey.generate()

@@ -5,19 +5,16 @@ only to those whom it concerns: the `charter`, each cell's `roll` and keys, and 
 """
 
 from hushgrid.fleet.directory.charter import END_OF_TIME, NO_INTERVAL, AuditorListing, RecordKey
-from hushgrid.fleet.directory.flat import (
-    CELL_HOSTS,
+from hushgrid.fleet.directory.flat import CELL_HOSTS
+from hushgrid.fleet.directory.held import Directory
+from hushgrid.fleet.directory.opening import open_directory
+from hushgrid.fleet.directory.parts import (
     FORMAT,
+    MAX_AGENTS,
+    BadDirectory,
     ConflictingDirectory,
-    Directory,
-    OtherKey,
-    decode_directory,
-    encode_directory,
-    open_directory,
-    sign_cells,
-    sign_directory,
+    NewerDirectory,
 )
-from hushgrid.fleet.directory.parts import MAX_AGENTS, BadDirectory, NewerDirectory
 
 __all__ = [
     "CELL_HOSTS",
@@ -30,11 +27,6 @@ __all__ = [
     "ConflictingDirectory",
     "Directory",
     "NewerDirectory",
-    "OtherKey",
     "RecordKey",
-    "decode_directory",
-    "encode_directory",
     "open_directory",
-    "sign_cells",
-    "sign_directory",
 ]

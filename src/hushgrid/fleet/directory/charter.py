@@ -18,7 +18,6 @@ NO_INTERVAL = -1
 """The last interval of a key that may sign none."""
 END_OF_TIME = 1 << 63
 """It never comes. Only a coordinator's newest key may sign it, until it is revoked or expires."""
-CONCENTRATORS_STEP = 128
 PublicKey = Annotated[bytes, msgspec.Meta(min_length=KEY_BYTES, max_length=KEY_BYTES)]
 
 
@@ -96,7 +95,7 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Likewise by node, in Unix seconds: its certificates from before then are revoked, whatever their
     serial numbers. A restored authority may have forgotten some."""
     concentrators: Count = 0
-    """How many there are, rounded down to `CONCENTRATORS_STEP`, so that one more is seldom news to homes."""
+    """Zero if none is in service. Otherwise their number, rounded up to a power of two."""
     roll_versions: Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_CELLS)] = ()
     """By cell: the oldest roll that may be used with it. See `Roll.charter_version`."""
 

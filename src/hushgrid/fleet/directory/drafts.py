@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from hushgrid.fleet.directory.bundle import Bundle, Find
-from hushgrid.fleet.directory.charter import CONCENTRATORS_STEP, Charter, open_charter, sign_charter
+from hushgrid.fleet.directory.charter import Charter, open_charter, sign_charter
 from hushgrid.fleet.directory.index import CellRow, DirectoryIndex, open_index, sign_index
 from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll, encode_keys, open_roll, sign_roll
@@ -44,7 +44,8 @@ def sign_next(
     """
     public = key.public_key()
     last = open_index(last_index, public) if last_index else DirectoryIndex()
-    concentrators = len(draft.head.concentrators) // CONCENTRATORS_STEP * CONCENTRATORS_STEP
+    listed = draft.head.concentrators
+    concentrators = 1 << (len(listed) - 1).bit_length() if any(listed) else 0
     charter = replace(draft.charter, version=version, concentrators=concentrators)
     signed_charter = None
     if found := find(last.charter):
@@ -63,16 +64,7 @@ def sign_next(
         found = find(rows[roll.cell].roll) if roll.cell is not None and roll.cell in rows else None
         roll, signed_roll = _signed_roll(roll, found, charter, key)
         keys = encode_keys(cell.keys)
-        rows[roll.number] = row = CellRow(
-            version=roll.version,
-            homes=int((roll.active & ~roll.generator).sum()),
-            agents=int(roll.active.sum()),
-            pair=cell.pair,
-            concentrator=cell.concentrator,
-            standby=cell.standby,
-            roll=hash_of(signed_roll),
-            keys=hash_of(keys),
-        )
+        rows[roll.number] = row = row_of(cell._replace(roll=roll), hash_of(signed_roll), hash_of(keys))
         made |= {row.roll: signed_roll, row.keys: keys}
         hosts = max(hosts, int(roll.hosts.max(initial=-1)) + 1)
         agents = max(agents, int(roll.agents.max(initial=-1)) + 1)
@@ -99,6 +91,19 @@ def sign_next(
     made[index.charter] = signed_charter
     named = set(last.hashes)
     return Bundle(sign_index(index, key), tuple(part for name, part in made.items() if name not in named))
+
+
+def row_of(cell: CellDraft, roll_hash: bytes, keys_hash: bytes) -> CellRow:
+    return CellRow(
+        version=cell.roll.version,
+        homes=int((cell.roll.active & ~cell.roll.generator).sum()),
+        agents=int(cell.roll.active.sum()),
+        pair=cell.pair,
+        concentrator=cell.concentrator,
+        standby=cell.standby,
+        roll=roll_hash,
+        keys=keys_hash,
+    )
 
 
 def _check(roll: Roll, keys: Keys, charter: Charter) -> None:

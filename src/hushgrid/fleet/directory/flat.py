@@ -39,7 +39,6 @@ from hushgrid.fleet.names import Credential, Peer, Role, peer_name
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.addresses import parse_address
-from hushgrid.system.errors import Rejected
 
 FORMAT = 8
 """Format 7 had no date, and revoked certificates only by serial number.
@@ -54,10 +53,6 @@ _SIGNATURE_BYTES = 64
 _CONTEXT = b"hushgrid directory 1\0"
 
 
-class ConflictingDirectory(Rejected):
-    """A genuine directory that a node refuses: see `Directory.conflict_with`."""
-
-
 class OtherKey(NamedTuple):
     """A certified key that signs no record and makes no seal. It serves only that node's links."""
 
@@ -68,7 +63,7 @@ class OtherKey(NamedTuple):
 
 
 @dataclass(frozen=True, eq=False)
-class Directory:
+class FlatDirectory:
     fleet: Fleet
     hosts: tuple[str, ...]
     coordinators: tuple[str, ...]
@@ -193,7 +188,7 @@ class Directory:
     def brokers_of(self, cell: int) -> tuple[str, ...]:
         return self.brokers[self.cell_pairs[cell] if self.cell_pairs else 0] if self.brokers else ()
 
-    def of_cell(self, number: int) -> "Directory":
+    def of_cell(self, number: int) -> "FlatDirectory":
         """Of a fleet of several."""
         fleet = self.fleet.cell(number)
         elsewhere = {serial for serial, host in self.revoked_hosts.items() if host not in fleet.own_host}
@@ -218,7 +213,7 @@ class Directory:
             },
         )
 
-    def conflict_with(self, held: "Directory") -> str | None:
+    def conflict_with(self, held: "FlatDirectory") -> str | None:
         """Why this one can't follow the one that a node holds. Only an authority that forgot signs such."""
         version = self.fleet.version
         if version == held.fleet.version and encode_directory(self) != encode_directory(held):
@@ -231,11 +226,11 @@ class Directory:
             return f"version {version} of the directory revives a key that version {held.fleet.version} ended"
         return None
 
-    def _has_revocations_of(self, held: "Directory") -> bool:
+    def _has_revocations_of(self, held: "FlatDirectory") -> bool:
         dates = held.revoked_before.items()
         return self.revoked >= held.revoked and all(self.revoked_before.get(n, 0) >= at for n, at in dates)
 
-    def with_key_ends_of(self, other: "Directory") -> Self:
+    def with_key_ends_of(self, other: "FlatDirectory") -> Self:
         """No key signs later than it may there. Format 1 did not say, and another chain counts otherwise."""
         if other.format == 1 or other.chain_number != self.chain_number:
             return self
@@ -314,7 +309,7 @@ class _Body(msgspec.Struct, array_like=True):
     revoked_before: list[tuple[str, int]] = []
 
 
-def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
+def sign_cells(directory: FlatDirectory, authority: Ed25519PrivateKey) -> FlatDirectory:
     """A cell that is as it was keeps its version. The others get the whole directory's."""
     versions, signed = list(directory.fleet.cell_versions), list(directory.signed_cells)
     signed += [b""] * (len(versions) - len(signed))
@@ -328,12 +323,12 @@ def sign_cells(directory: Directory, authority: Ed25519PrivateKey) -> Directory:
     return replace(directory, fleet=fleet, signed_cells=tuple(signed))
 
 
-def sign_directory(directory: Directory, authority: Ed25519PrivateKey) -> bytes:
+def sign_directory(directory: FlatDirectory, authority: Ed25519PrivateKey) -> bytes:
     body = encode_directory(directory)
     return authority.sign(_CONTEXT + body) + body
 
 
-def open_directory(signed: bytes, authority: Ed25519PublicKey) -> Directory:
+def open_flat(signed: bytes, authority: Ed25519PublicKey) -> FlatDirectory:
     signature, body = signed[:_SIGNATURE_BYTES], signed[_SIGNATURE_BYTES:]
     try:
         authority.verify(signature, _CONTEXT + body)
@@ -342,7 +337,7 @@ def open_directory(signed: bytes, authority: Ed25519PublicKey) -> Directory:
     return decode_directory(body)
 
 
-def encode_directory(directory: Directory) -> bytes:
+def encode_directory(directory: FlatDirectory) -> bytes:
     fleet = directory.fleet
     body = _Body(
         version=int(fleet.version),
@@ -388,7 +383,7 @@ def encode_directory(directory: Directory) -> bytes:
     return msgspec.msgpack.encode(body)
 
 
-def decode_directory(data: bytes) -> Directory:
+def decode_directory(data: bytes) -> FlatDirectory:
     try:
         body = msgspec.msgpack.decode(data, type=_Body)
         if body.format > FORMAT:
@@ -412,7 +407,7 @@ def decode_directory(data: bytes) -> Directory:
             part=_part(body),
             terms=tuple(each.unpacked() for each in body.terms),
         )
-        return Directory(
+        return FlatDirectory(
             fleet=fleet,
             hosts=body.hosts,
             coordinators=body.coordinators,

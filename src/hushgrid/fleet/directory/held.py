@@ -27,8 +27,9 @@ from hushgrid.market.units import Index
 class LacksParts(BadDirectory):
     """A genuine index came without some of the parts that it names."""
 
-    def __init__(self, hashes: list[bytes]) -> None:
+    def __init__(self, version: int, hashes: list[bytes]) -> None:
         super().__init__(f"it lacks {len(hashes)} of its parts")
+        self.version = version
         self.hashes = hashes
 
 
@@ -123,8 +124,13 @@ class Directory:
 
     @property
     def concentrators(self) -> tuple[str, ...]:
-        """Returns addresses by number. Without an index they are empty, and their number is rounded down."""
+        """Returns addresses by number. Without an index they are empty, and their number is rounded up."""
         return self.index.concentrators if self.index else ("",) * self.charter.concentrators
+
+    @cached_property
+    def concentrators_in_service(self) -> list[int]:
+        """Without an index, it returns all that may be."""
+        return [number for number, address in enumerate(self.concentrators) if address or not self.index]
 
     @cached_property
     def brokers(self) -> tuple[tuple[str, ...], ...]:
@@ -208,31 +214,36 @@ class Directory:
 
     @cached_property
     def announcement(self) -> bytes:
-        """Returns the bundle that a server sends to another, which fetches the parts that it lacks."""
-        return Bundle(self.signed_index).encode()
+        """Returns the bundle that tells others of it. For a divided fleet that is the index alone."""
+        return Bundle(self.signed_index).encode() if self.cell_pairs else self.bundle().encode()
 
-    def bundle(self, without: Iterable[bytes] = ()) -> Bundle:
-        """Returns all that is held, but for the parts with these hashes."""
-        left_out = set(without)
-        return Bundle(
-            self.signed_index, tuple(part for name, part in self.parts.items() if name not in left_out)
-        )
+    def bundle(self) -> Bundle:
+        return Bundle(self.signed_index, tuple(self.parts.values()))
 
     def for_hosts(self, cell: int, held_version: int = -1) -> bytes:
         """Returns the bundle for a cell's hosts. Those that hold a version with its roll get no roll."""
-        if not self.index or not self.index.is_divided:
-            return self._whole_bundle
+        if not (self.index and self.index.is_divided and self.parts):
+            return self.announcement
         row = self.index.cells[cell]
         roll = (self.parts[row.roll],) if held_version < row.version else ()
         return Bundle(parts=(self.parts[self.index.charter], *roll)).encode()
 
+    def of_cell(self, number: int) -> "Directory":
+        """Returns what a host of one cell of a divided fleet holds."""
+        assert self.index
+        roll, fleet = self.cells[number].roll, self.cells[number].fleet
+        hashes = (self.index.charter, self.index.cells[number].roll) if self.parts else ()
+        return Directory(
+            self.charter,
+            None,
+            {number: Cell(roll, fleet)},
+            fleet,
+            parts={name: self.parts[name] for name in hashes},
+        )
+
     @property
     def signed_charter(self) -> bytes:
         return next(iter(self.parts.values()), b"")
-
-    @cached_property
-    def _whole_bundle(self) -> bytes:
-        return self.bundle().encode()
 
     # One version after another.
 
@@ -241,7 +252,7 @@ class Directory:
         version, held_version = self.fleet.version, held.fleet.version
         is_same = self.signed_index == held.signed_index and self.parts.keys() == held.parts.keys()
         if version == held_version and self.format == held.format == FORMAT and not is_same:
-            return f"two different directories have version {version}"
+            return two_with_one_version(version)
         if version <= held_version:
             return None
         if self.index and not self._has_revocations_of(held):
@@ -265,6 +276,10 @@ class Directory:
         ]
 
 
+def two_with_one_version(version: int) -> str:
+    return f"two different directories have version {version}"
+
+
 def open_bundle(
     bundle: Bundle, authority: Ed25519PublicKey, held: Directory | None = None, find: Find = lambda _: None
 ) -> Directory:
@@ -276,10 +291,13 @@ def open_bundle(
         if not bundle.index:
             return _open_one_cell(bundle.parts, authority, held)
         index = open_index(bundle.index, authority)
-        at_hand = {**bundle.by_hash(), **(held.parts if held else {})}
+        given = bundle.by_hash()
+        at_hand = {**given, **(held.parts if held else {})}
         parts = {name: at_hand.get(name) or find(name) or b"" for name in index.hashes}
+        if not given.keys() <= parts.keys():
+            raise BadDirectory("a part of it is not signed by this deployment's authority")
         if lacking := [name for name, part in parts.items() if not part]:
-            raise LacksParts(lacking)
+            raise LacksParts(index.version, lacking)
         charter, cells = _open_cells(index, parts, authority, held)
         return Directory(charter, index, cells, whole_fleet(charter, index, cells, held), bundle.index, parts)
 

@@ -72,3 +72,8 @@ def sign_index(index: DirectoryIndex, authority: Ed25519PrivateKey) -> bytes:
 
 def open_index(signed: bytes, authority: Ed25519PublicKey) -> DirectoryIndex:
     return parts.decode(parts.verified(b"index", signed, authority), DirectoryIndex)
+
+
+def unchecked_index(signed: bytes) -> DirectoryIndex:
+    """Reads one whose signature was checked before, or does not matter."""
+    return parts.decode(signed[parts.SIGNATURE_BYTES :], DirectoryIndex)

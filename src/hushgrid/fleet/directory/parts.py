@@ -18,6 +18,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.system.errors import Rejected
 
 T = TypeVar("T")
 
@@ -41,6 +42,10 @@ class BadDirectory(Exception):
 
 class NewerDirectory(BadDirectory):
     """A directory in a format from a later release. It is not damaged."""
+
+
+class ConflictingDirectory(Rejected):
+    """A genuine directory that a node refuses: see `Directory.conflict_with`."""
 
 
 class _AnyFormat(msgspec.Struct, array_like=True):

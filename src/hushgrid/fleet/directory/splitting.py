@@ -1,13 +1,51 @@
 """Splits a flat directory into a charter, an index and each cell's roll and keys."""
 
+import dataclasses
+
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec.structs import replace
 
 from hushgrid.fleet.directory.charter import Charter, Fee
-from hushgrid.fleet.directory.drafts import CellDraft, Draft
-from hushgrid.fleet.directory.flat import Directory as FlatDirectory
+from hushgrid.fleet.directory.drafts import CellDraft, Draft, row_of, sign_next
+from hushgrid.fleet.directory.flat import FlatDirectory
+from hushgrid.fleet.directory.held import Cell, Directory, open_bundle, whole_fleet
 from hushgrid.fleet.directory.index import DirectoryIndex
-from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll
+from hushgrid.fleet.directory.older_formats import open_flat
+from hushgrid.fleet.directory.parts import NO_HASH, as_bad_directory
+from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll, encode_keys
 from hushgrid.fleet.names import Peer, parse_peer
+
+
+def publish(
+    flat: FlatDirectory, key: Ed25519PrivateKey, last: Directory | None = None, notes: bytes = b""
+) -> Directory:
+    """Signs it under its fleet's version. Parts that are as they were in `last` keep their bytes."""
+    before = (last.signed_index, last.parts.get) if last else ()
+    draft = draft_of(flat)
+    draft = draft._replace(head=replace(draft.head, notes=notes))
+    return open_bundle(sign_next(key, draft, flat.fleet.version, *before), key.public_key(), last)
+
+
+def open_older(signed: bytes, authority: Ed25519PublicKey) -> Directory:
+    """Opens a directory of formats 1 to 8. A node can run on it until it is sent a newer one."""
+    flat = open_flat(signed, authority)
+    fleet = flat.fleet
+    with as_bad_directory():
+        charter, head, drafts = draft_of(flat)
+    charter = replace(charter, format=flat.format, concentrators=len(flat.concentrators))
+    cells, rows = {}, []
+    for draft in drafts:
+        number = draft.roll.number
+        key_starts = flat.exchange_keys if fleet.part else draft.keys.starts
+        roll = dataclasses.replace(draft.roll, version=fleet.cell(number).version, key_starts=key_starts)
+        cells[number] = Cell(roll, roll.fleet(charter, b""), encode_keys(draft.keys))
+        rows.append(row_of(draft._replace(roll=roll), NO_HASH, NO_HASH))
+    if fleet.part:
+        return Directory(charter, None, cells, cells[fleet.part.cell].fleet)
+    sizes = {"hosts": fleet.hosts, "agents": fleet.agents, "is_divided": bool(fleet.cell_versions)}
+    index = replace(head, version=fleet.version, cells=tuple(rows), **sizes)
+    return Directory(charter, index, cells, whole_fleet(charter, index, cells))
 
 
 def draft_of(flat: FlatDirectory) -> Draft:

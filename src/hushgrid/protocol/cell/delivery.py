@@ -257,15 +257,17 @@ class Delivery:
         candidates = self._may_lack_directory if version == self._version else self.hosts.keys()
         lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.said.version < version}
         self._version, self._may_lack_directory = version, set(lacking)
-        due = []
+        due: dict[int, list[Peer]] = {}
         for host, standing in lacking.items():
             if standing.version < version:
                 standing.version, standing.directory_again = version, Resend()
             if now >= standing.directory_again.due_at:
                 standing.directory_again.sent(now)
-                due.append(Peer("host", host))
-        if due:
-            self._context.send(due, m.NewDirectory(self._membership.signed_for(self.cell.cell_number)))
+                due.setdefault(standing.said.version, []).append(Peer("host", host))
+        for held, peers in due.items():
+            self._context.send(
+                peers, m.NewDirectory(self._membership.signed_for(self.cell.cell_number, held))
+            )
 
     def broadcast(self, deliver: m.Deliver) -> list[int]:
         """A new record. Returns the hosts that it has gone to."""
