@@ -42,6 +42,8 @@ def ammunition(kind: str) -> bytes:
         return framed(m.encode(m.Shares(0, 0, memoryview(b""), memoryview(bytes(60 << 20)))))
     if kind == "rubbish":
         return framed(b"\xc1 not a message") * 10_000
+    if kind == "unknown":
+        return framed(m.encode(m.Ping()).replace(b"Ping", b"Pong")) * 10_000
     if kind == "costly":  # a signature has to be checked before each can be refused
         return framed(m.encode(m.NewDirectory(bytes(range(32)) + bytes(68)))) * 10_000
     assert kind == "reconnect"

@@ -38,7 +38,12 @@ def cuts(launcher: Launcher, node: str) -> list[str]:
 
 @pytest.mark.parametrize(
     ("kind", "offence", "brokers"),
-    [("tiny", "flooding", 0), ("rubbish", "sending rubbish", 0), ("tiny", "flooding", 2)],
+    [
+        ("tiny", "flooding", 0),
+        ("rubbish", "sending rubbish", 0),
+        ("tiny", "flooding", 2),
+        ("unknown", "flooding", 0),
+    ],
 )
 def test_only_the_flooder_is_left_out_and_it_is_named(
     tmp_path: Path, kind: str, offence: str, brokers: int

@@ -74,6 +74,7 @@ def test_a_second_request_for_an_interval_gets_the_first_record(signed):
         ({"prev_hash": "0" * 64}, "out_of_turn"),
         ({"interval": 3}, "out_of_turn"),
         ({"gate_closed_at": 5.0}, "malformed"),
+        ({"later_fields": (b"\x01",)}, "malformed"),
         ({"price": 80.0}, "new_schedule"),
         ({"homes_kw": 1.0}, "new_schedule"),
         ({"generators": {0: -5.0}}, "new_schedule"),
