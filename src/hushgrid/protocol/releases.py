@@ -33,12 +33,15 @@ def protocol_problem(cell: Fleet, interval: int) -> str | None:
 
 
 def count_releases(hellos: Collection[Hello], cell: Fleet, interval: int) -> Releases:
-    speakers = Counter(protocol for hello in hellos for protocol in set(hello.protocols))
+    speakers: Counter[int] = Counter()
+    for protocols, hosts in Counter(hello.protocols for hello in hellos).items():
+        speakers.update(dict.fromkeys(protocols, hosts))
+    protocol = cell.protocols.at(interval)
     return Releases(
         hosts=commonest(Counter(hello.release for hello in hellos)),
         speakers=dict(speakers.most_common(_MOST_COUNTED)),
-        protocol=cell.protocols.at(interval),
-        sitting_out=sum(not can_join(hello, cell, interval) for hello in hellos),
+        protocol=protocol,
+        sitting_out=len(hellos) - (speakers[protocol] if protocol in SPOKEN else 0),
     )
 
 

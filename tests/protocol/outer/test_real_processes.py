@@ -12,6 +12,7 @@ HOME = """
 host = "node.toml"
 mqtt.port = {mqtt}
 page.listen = "127.0.0.1:{page}"
+page.password = "a long password"
 devices.base.preset = "evcc"
 """
 
@@ -57,5 +58,8 @@ def test_a_home_that_is_too_old_says_so_in_its_log_its_status_and_its_page(tmp_p
         grid.run("host-1", "home", "home.toml", program=release("0.0.1", PROTOCOL - 1))
         words = f"release 0.0.1, is too old for its cell, which bids by protocol {PROTOCOL}. Upgrade hushgrid"
         eventually(lambda: words in hushgrid("home", config, "--status")[1] and listening(port))
-        eventually(lambda: words in httpx.get(f"http://127.0.0.1:{port}/", trust_env=False).text)
+        url = f"http://127.0.0.1:{port}"
+        with httpx.Client(base_url=url, headers={"Origin": url}, trust_env=False) as browser:
+            browser.post("/sign-in", data={"password": "a long password"})
+            assert words in browser.get("/").text
         assert f"this host sits out: its software, {words}" in (config.parent / "log").read_text()
