@@ -103,6 +103,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A host misbehaves, or its disk is damaged. The console names it.
+      - alert: HushgridOtherProtocol
+        expr: max by (job) (hushgrid_problem{code="other_protocol"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Hosts sit out, because they or their server do not speak their cell's protocol.
       - alert: HushgridNoAuditor
         expr: hushgrid_problem{code=~"no_auditor|auditor_blocked"} == 1 and on (job, instance) hushgrid_leading == 1
         for: 1m

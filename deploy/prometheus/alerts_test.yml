@@ -282,6 +282,20 @@ tests:
             exp_annotations:
               summary: Half or more of the hosts of cell 2 are missing. Look at its pair of brokers and its concentrator.
 
+  - name: hosts may sit out one interval while their cell is switched
+    interval: 1m
+    input_series:
+      - series: 'hushgrid_problem{job="hushgrid", instance="a", code="other_protocol"}'
+        values: 1x12
+    alert_rule_test:
+      - {eval_time: 6m, alertname: HushgridOtherProtocol}
+      - eval_time: 11m
+        alertname: HushgridOtherProtocol
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hushgrid}
+            exp_annotations:
+              summary: Hosts sit out, because they or their server do not speak their cell's protocol.
+
   - name: a broker may restart, but not stay away from any coordinator
     interval: 1m
     input_series:

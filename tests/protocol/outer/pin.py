@@ -12,6 +12,10 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec import NODEFAULT, inspect, msgpack, structs
 
 from hushgrid.fleet import broker_access, invitations
+from hushgrid.fleet.directory import roll
+from hushgrid.fleet.directory.bundle import Bundle
+from hushgrid.fleet.directory.charter import Charter
+from hushgrid.fleet.directory.index import DirectoryIndex
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.names import Peer
 from hushgrid.market.connection import Terms
@@ -24,6 +28,7 @@ from hushgrid.protocol.signing import head_statement, hello_statement
 from hushgrid.transport import framing
 from hushgrid.transport.beacon import Beacon
 from hushgrid.transport.session import Session
+from tests.fleet.support import Signer
 from tests.protocol.outer.support import AUTHORITY_KEY, FROZEN_KINDS, example, identity_of, types_in
 from tests.records import with_lists
 
@@ -31,13 +36,20 @@ GOLDEN_FILE = Path(__file__).with_name("golden.json")
 CALLER, CALLEE = Peer("host", 0), Peer("host", 1)
 HOMES_KEY = identity_of(CALLER).key
 RENEWED = invitations.Credentials(3, b"certificate", "token", b"authority", Timetable(300.0, 0.0, 240.0), b"")
-_UNFRAMED = Beacon, invitations.Request, invitations.Credentials, invitations.Refusal
+_RENEWAL = invitations.Request, invitations.Credentials, invitations.Refusal
+_UNFRAMED = Beacon, *_RENEWAL, Bundle, Charter, roll._Body, roll.Keys, DirectoryIndex
 
 
 def shapes():
     """Returns each struct's fields, by its tag or else its name."""
     within = (each for kind in (*FROZEN_KINDS, *_UNFRAMED) for each in types_in(inspect.type_info(kind)))
-    return {_name(kind): [*map(_field, kind.fields)] for kind in within if hasattr(kind, "fields")}
+    return {_name(kind): _fields(kind) for kind in within if hasattr(kind, "fields")}
+
+
+def _fields(kind):
+    """An older reader refuses a named tuple that is too long, so the end of one is pinned too."""
+    is_tuple = isinstance(kind, inspect.NamedTupleType)
+    return [*map(_field, kind.fields), *["(no more: it is a tuple)"] * is_tuple]
 
 
 def _field(field):
@@ -114,12 +126,21 @@ def _renewal():
     return {"request": request.hex(), "answer": answer.hex()}
 
 
+def _directory():
+    signer = Signer()
+    return {
+        "authority": signer.public.public_bytes_raw().hex(),
+        "bundle": signer.opened().for_hosts(1, -1).hex(),
+    }
+
+
 if __name__ == "__main__":
     golden = {
         "shapes": shapes(),
         "frames": {kind.__struct_config__.tag: m.encode(example(kind)).hex() for kind in FROZEN_KINDS},
         "beacon": msgpack.encode(example(Beacon)).hex(),
         "fixed": {name: data.hex() for name, data in fixed_bytes().items()},
+        "directory": _directory(),
         "renewal": _renewal(),
     }
     GOLDEN_FILE.write_text(json.dumps(golden, indent=1, sort_keys=True) + "\n")

@@ -3,9 +3,12 @@
 import json
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import inspect, msgpack
 
 from hushgrid.fleet import invitations
+from hushgrid.fleet.directory.bundle import Bundle
+from hushgrid.fleet.directory.held import open_bundle
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import parse_record
 from hushgrid.transport.beacon import Beacon
@@ -53,6 +56,13 @@ def test_the_pinned_renewal_is_read_at_both_ends():
     request, answer = (bytes.fromhex(GOLDEN["renewal"][name]) for name in ("request", "answer"))
     invitations.Request.check(request, pin.HOMES_KEY.public_key())
     assert invitations.open_answer(AUTHORITY_KEY.public_key(), request, answer, pin.HOMES_KEY) == pin.RENEWED
+
+
+def test_the_pinned_directory_of_a_home_opens():
+    key, bundle = (bytes.fromhex(GOLDEN["directory"][name]) for name in ("authority", "bundle"))
+    cell = open_bundle(Bundle.decode(bundle), Ed25519PublicKey.from_public_bytes(key)).fleet
+    assert (cell.agent_numbers.tolist(), cell.rating_kw.tolist()) == ([10, 40, 70, 100], [11, 14, 17, 20])
+    assert (cell.limits, cell.protocols.at(0)) == ((-500, 3000), 10)
 
 
 def test_no_field_has_a_closed_list_of_words():
