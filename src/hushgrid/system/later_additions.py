@@ -1,8 +1,8 @@
 """Reads MessagePack that a later release wrote, without the fields and kinds that it has added.
 
 msgspec skips a struct's unknown fields by itself. But it refuses a whole value for one nested struct with an
-unknown tag, or for one unknown key in a struct that config files use too. Those are taken out here, and only
-after msgspec has refused the value, so that nodes of one release pay nothing.
+unknown tag, a named tuple that is too long, or an unknown key in a struct that config files use too. Those
+are taken out here, but only after msgspec has refused the value, so nodes of one release pay nothing.
 """
 
 from contextlib import suppress
@@ -28,6 +28,7 @@ class _UnknownKind(Exception):
 _TAGGED = msgspec.msgpack.Decoder(Tagged)
 _FIELDS = msgspec.msgpack.Decoder(Annotated[list[Raw], msgspec.Meta(max_length=256)])
 _NAMED_FIELDS = msgspec.msgpack.Decoder(Annotated[dict[str, Raw], msgspec.Meta(max_length=256)])
+_ITEMS = msgspec.msgpack.Decoder(Annotated[list[Raw], msgspec.Meta(max_length=4096)])
 _BY_NUMBER = msgspec.msgpack.Decoder(Annotated[dict[int, Raw], msgspec.Meta(max_length=1 << 16)])
 _type_info = cache(inspect.type_info)
 
@@ -55,9 +56,15 @@ def _known(value: Raw, kind: inspect.Type) -> object:
             case inspect.UnionType(types) if kind.includes_none:
                 others = tuple(each for each in types if not isinstance(each, inspect.NoneType))
                 return _known_or_none(value, inspect.UnionType(others))
+            case inspect.UnionType([only]):
+                return _known(value, only)
             case inspect.UnionType(types):
                 structs = [each for each in types if isinstance(each, inspect.StructType)]
                 return _known_struct(value, structs) if structs else value
+            case inspect.NamedTupleType(fields=fields):
+                return [*map(_known, _FIELDS.decode(value), (field.type for field in fields))]
+            case inspect.CollectionType(item_type):
+                return [_known(item, item_type) for item in _ITEMS.decode(value)]
             case inspect.TupleType(item_types) if len(items := _FIELDS.decode(value)) == len(item_types):
                 return [*map(_known, items, item_types)]
             case inspect.DictType(inspect.IntType(), inspect.StructType() | inspect.UnionType() as item_type):

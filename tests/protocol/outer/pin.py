@@ -43,13 +43,7 @@ _UNFRAMED = Beacon, *_RENEWAL, Bundle, Charter, roll._Body, roll.Keys, Directory
 def shapes():
     """Returns each struct's fields, by its tag or else its name."""
     within = (each for kind in (*FROZEN_KINDS, *_UNFRAMED) for each in types_in(inspect.type_info(kind)))
-    return {_name(kind): _fields(kind) for kind in within if hasattr(kind, "fields")}
-
-
-def _fields(kind):
-    """An older reader refuses a named tuple that is too long, so the end of one is pinned too."""
-    is_tuple = isinstance(kind, inspect.NamedTupleType)
-    return [*map(_field, kind.fields), *["(no more: it is a tuple)"] * is_tuple]
+    return {_name(kind): [*map(_field, kind.fields)] for kind in within if hasattr(kind, "fields")}
 
 
 def _field(field):

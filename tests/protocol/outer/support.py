@@ -62,11 +62,13 @@ def types_in(kind):
 
 
 def with_later_fields(value):
-    """Returns it as plain values, with one more field in each struct."""
+    """Returns it as plain values, with one more field in each struct and named tuple."""
     if isinstance(value, Struct):
         config, fields = value.__struct_config__, with_later_fields(structs.asdict(value))
         tag = [config.tag] if config.tag else []
         return [*tag, *fields.values(), LATER] if config.array_like else fields | {"later": LATER}
+    if hasattr(value, "_fields"):
+        return [*map(with_later_fields, value), LATER]
     if isinstance(value, dict):
         return {key: with_later_fields(item) for key, item in value.items()}
     return [*map(with_later_fields, value)] if isinstance(value, list | tuple) else value

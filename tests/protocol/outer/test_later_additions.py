@@ -11,6 +11,9 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hushgrid.fleet import invitations
+from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
+from hushgrid.fleet.directory import parts
+from hushgrid.fleet.directory.charter import Charter, RecordKey
 from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.ledger.export import from_jsonl
 from hushgrid.protocol import messages as m
@@ -20,6 +23,7 @@ from hushgrid.system.errors import Rejected
 from hushgrid.transport.beacon import BrokerTrial
 from hushgrid.transport.session import Session
 from tests.findings.enrolled import Enrolled
+from tests.fleet.support import Signer
 from tests.protocol.outer import pin
 from tests.protocol.outer.support import (
     AUTHORITY_KEY,
@@ -141,6 +145,15 @@ def test_a_home_renews_with_an_authority_whose_answer_and_timetable_have_more_fi
     encrypted = invitations.encrypt_credentials(with_later_fields(pin.RENEWED), ExchangeKey(key).public)
     answer = invitations.sign_answer(AUTHORITY_KEY, request, encrypted)
     assert invitations.open_answer(AUTHORITY_KEY.public_key(), request, answer, key) == pin.RENEWED
+
+
+def test_a_charter_may_have_more_fields_at_every_depth():
+    chain = ChainListing(pin.RENEWED.timetable, example(LedgerPlace))
+    charter = replace(
+        Signer().charter, chain=chain, coordinators=("a:1",), record_keys=((example(RecordKey),),)
+    )
+    known = parts.decode(parts.encode(charter), Charter)
+    assert parts.decode(msgpack.encode(with_later_fields(charter)), Charter) == known
 
 
 def test_a_record_with_more_fields_is_verified_kept_and_exported_whole(tmp_path):

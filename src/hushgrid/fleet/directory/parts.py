@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from hushgrid.market.units import Flags, Floats, Index
 from hushgrid.system.errors import Rejected
+from hushgrid.system.later_additions import decode_known
 
 T = TypeVar("T")
 
@@ -82,7 +83,7 @@ def decode(body: bytes, kind: type[T]) -> T:
         _check_size(body)
         if (found := msgspec.msgpack.decode(body, type=_AnyFormat).format) > FORMAT:
             raise NewerDirectory(f"it is in format {found}, from a later release; upgrade hushgrid")
-        return msgspec.msgpack.decode(body, type=kind)
+        return decode_known(msgspec.msgpack.Decoder(kind), body)
 
 
 @contextmanager
