@@ -294,3 +294,33 @@ def test_too_few_homes_says_how_many_were_needed_and_what_keeps_them_away(site: 
     site.report(**fields)
     assert problems(site, board)[0] == "stale"
     assert all(part in board.health.problems[0].message for part in ("needed 3,750 of the 5,000", words))
+
+
+@pytest.mark.parametrize(
+    ("gone", "fields", "is_the_cure"),
+    [
+        (3, {}, True),
+        (1, {}, False),
+        (8, {}, False),
+        (3, {"min_homes": 3500}, False),
+        (3, {"brokers": {"north:7200": "down", "south:7200": "up"}}, False),
+        (3, {"concentrators": {0: False}}, False),
+    ],
+)
+def test_a_lower_share_is_advised_only_where_it_is_the_cure(site: Site, gone, fields, is_the_cure):
+    site.commit(reason="too_few_homes")
+    board = site.board()
+    site.report(states=dict.fromkeys(range(gone), "gone"), **fields)
+    assert problems(site, board)[0] == "stale"
+    message = board.health.problems[0].message
+    assert "outage --min-share 0.56 " in message if is_the_cure else "outage" not in message
+
+
+def test_a_lowered_share_is_shown_until_it_ends(site: Site):
+    site.commit(homes=3000)
+    board = site.board()
+    site.report(lowered_share=(0.5, 0, 1), homes_needed_while_lowered=2500)
+    assert problems(site, board) == ["participation_low", "share_lowered"]
+    assert "fewer than 2,500" in board.health.problems[0].message
+    site.commit()
+    assert problems(site, board) == []

@@ -11,7 +11,12 @@ from typing import Literal
 import msgspec
 
 from hushgrid.console.damage import Damage
-from hushgrid.console.market_problems import grid_problems, participation_problems
+from hushgrid.console.market_problems import (
+    cure_for_an_outage,
+    grid_problems,
+    lowered_share_problems,
+    participation_problems,
+)
 from hushgrid.console.records import Recent
 from hushgrid.console.reissue import why_no_record
 from hushgrid.console.releases import protocol_problems, releases_in
@@ -30,6 +35,7 @@ from hushgrid.console.views import (
     explain,
     power_text,
 )
+from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import Health
 from hushgrid.protocol.messages import TOO_SLOW, PriceChecks
@@ -93,7 +99,14 @@ class Report(msgspec.Struct, frozen=True):
     gossip_unused: bool = False
     generators: list[int] = []
     homes_needed: int | None = None
+    min_homes: int = 0
+    lowered_share: LoweredShare | None = None
+    homes_needed_while_lowered: int | None = None
     meter_problem: str | None = None
+
+    def homes_needed_at(self, interval: int) -> int | None:
+        is_lowered = self.lowered_share and self.lowered_share.covers(interval)
+        return self.homes_needed_while_lowered if is_lowered else self.homes_needed
 
 
 def diagnose(
@@ -112,7 +125,9 @@ def diagnose(
     problems = [*_damage_problems(damage), *_ledger_problems(recent, live, late_s)]
     problems += [_staleness(head, live)] if head and head.status == "stale" else []
     problems += grid_problems(head, live.meter_problem if live else None) if head else []
-    problems += participation_problems(head, report.homes_needed if report else None) if head else []
+    if head:
+        problems += participation_problems(head, report.homes_needed_at(head.interval) if report else None)
+        problems += lowered_share_problems(head, report.lowered_share if report else None)
     problems += _auditor_problems(live.health) if live else []
     problems += _broker_problems(live) if live else []
     problems += _concentrator_problems(live) if live else []
@@ -198,9 +213,9 @@ def _staleness(head: Record, report: Report | None) -> Problem:
 
 
 def _why_too_few(head: Record, report: Report) -> Iterator[str]:
-    if report.homes_needed is not None:
-        yield f"It needed {report.homes_needed:,} of the {head.homes_enrolled:,} enrolled."
-        if report.homes_needed > head.homes_enrolled:
+    if (needed := report.homes_needed_at(head.interval)) is not None:
+        yield f"It needed {needed:,} of the {head.homes_enrolled:,} enrolled."
+        if needed > head.homes_enrolled:
             yield "Enrol more."
     if lost := [address for address, state in report.brokers.items() if state != "up"]:
         yield f"Brokers are down or cut off: {', '.join(lost)}."
@@ -211,6 +226,17 @@ def _why_too_few(head: Record, report: Report) -> Iterator[str]:
     if complaints := Counter(host.complaint for host in report.health.hosts if host.complaint):
         complaint, hosts = complaints.most_common(1)[0]
         yield f"The commonest cause, at {hosts:,} hosts: the host {_complaint(complaint)}."
+    servers_are_well = not (lost or dropped) and all(report.health.concentrators.values())
+    if needed is not None and report.health.leading and servers_are_well:
+        yield from cure_for_an_outage(_connected_share(report), head.homes_enrolled, needed, report.min_homes)
+
+
+def _connected_share(report: Report) -> float:
+    """Returns that of the agents, or with several cells that of the hosts."""
+    if cells := _cells(report):
+        return 1 - sum(cell.gone for cell in cells) / max(1, sum(_host_counts(report).values()))
+    gone = sum(host.agents for host in report.health.hosts if host.state == "gone")
+    return 1 - gone / max(1, sum(host.agents for host in report.health.hosts))
 
 
 def _auditor_problems(health: Health) -> Iterator[Problem]:

@@ -1,12 +1,15 @@
 """What is wrong with the market itself: the grid's limits, its meter, prices, controls, and turnout."""
 
+import math
 from collections.abc import Iterator
 
 from hushgrid.console.views import Problem, power_text
+from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.controls import REFUSED, Order, Posted
 from hushgrid.protocol.record import Record
 
 _MANY_LEFT_OUT = 0.05  # of the homes
+_SURE_TO_TAKE_PART = 0.9  # of the connected homes
 
 
 def grid_problems(head: Record, meter_problem: str | None) -> Iterator[Problem]:
@@ -84,3 +87,22 @@ def participation_problems(head: Record, homes_needed: int | None) -> Iterator[P
     if homes_needed is not None:
         message += f" With fewer than {homes_needed:,}, intervals are refused."
     yield Problem(code="participation_low", severity="critical" if is_near else "warning", message=message)
+
+
+def lowered_share_problems(head: Record, lowered: LoweredShare | None) -> Iterator[Problem]:
+    if lowered and head.interval < lowered.last_interval:
+        message = (
+            f"The board has lowered the least share of homes to {lowered.share:.0%}, so fewer homes hide "
+            f"each other. That ends by itself after interval {lowered.last_interval}."
+        )
+        yield Problem(code="share_lowered", severity="warning", message=message)
+
+
+def cure_for_an_outage(connected_share: float, enrolled: int, needed: int, min_homes: int) -> Iterator[str]:
+    """Yields advice if the hosts that are away explain too few homes, and a lower share would clear."""
+    share = math.floor(100 * _SURE_TO_TAKE_PART * connected_share) / 100
+    if connected_share < 1 and max(1, min_homes) <= share * enrolled < needed:
+        yield (
+            "No broker or concentrator is down. If a carrier's outage keeps those hosts away, ask the board "
+            f"to run: hushgrid enroll DIR outage --min-share {share:g} (that ends by itself)."
+        )

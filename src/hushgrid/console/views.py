@@ -28,6 +28,7 @@ ProblemCode = Literal[
     "posts_revoked",
     "control_failed",
     "participation_low",
+    "share_lowered",
     "coordinator_silent",
     "coordinator_blocked",
     "directory_conflict",

@@ -28,6 +28,9 @@ class LoweredShare(NamedTuple):
     first_interval: int
     last_interval: int
 
+    def covers(self, interval: int) -> bool:
+        return self.first_interval <= interval <= self.last_interval
+
 
 class Protocols(NamedTuple):
     """The pass that a cell speaks from an interval on, and the one that it speaks until then."""
@@ -121,7 +124,7 @@ class Fleet:
 
     def min_share_at(self, interval: int) -> float:
         lowered = self.lowered_share
-        if lowered and lowered.first_interval <= interval <= lowered.last_interval:
+        if lowered and lowered.covers(interval):
             return min(lowered.share, self.min_share)
         return self.min_share
 

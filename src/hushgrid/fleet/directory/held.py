@@ -60,6 +60,10 @@ class Cell:
         return self.keys.exchange_keys[KEY_BYTES * place : KEY_BYTES * (place + 1)]
 
     @cached_property
+    def generators(self) -> list[int]:
+        return list(self.roll.agents[self.roll.generator & self.roll.active].tolist())
+
+    @cached_property
     def revoked(self) -> frozenset[int]:
         return frozenset(serial for _, serial in self.roll.revoked)
 
@@ -121,6 +125,11 @@ class Directory:
         return () if has_expired else self.record_keys[coordinator][-1:]
 
     # Where nodes are.
+
+    @cached_property
+    def generators(self) -> list[int]:
+        """Returns the numbers of the active ones."""
+        return sorted(agent for cell in self.cells.values() for agent in cell.generators)
 
     @property
     def concentrators(self) -> tuple[str, ...]:

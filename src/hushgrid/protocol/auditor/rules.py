@@ -125,7 +125,7 @@ def open_column(
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
     check_count(log, fleet.limits, exact)
-    check_enough_homes(fleet, participants)
+    check_enough_homes(fleet, log.interval, participants)
     check_one_exact_pass(log, announce)
     check_shrinks(log, fleet, announce, participants)
     return [opened] if fixed else [SetFixed.of(fleet, announce, participants), opened]
@@ -139,11 +139,11 @@ def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants:
         raise Refused("second_set")
 
 
-def check_enough_homes(fleet: Fleet, participants: Flags) -> None:
+def check_enough_homes(fleet: Fleet, interval: int, participants: Flags) -> None:
     """Rule 1. The signed directory says how many that is."""
     if (participants & ~fleet.active).any():
         raise Refused("not_enrolled")
-    if (participants & fleet.homes).sum() < fleet.fewest_homes:
+    if (participants & fleet.homes).sum() < fleet.fewest_homes_at(interval):
         raise Refused("too_few_homes")
 
 

@@ -102,7 +102,7 @@ class Clearing:
     # The phases.
 
     def _consult(self) -> Work[ClearingPhase]:
-        if self.gate.fleet.homes.sum() < self.gate.fleet.fewest_homes:
+        if self.gate.fleet.homes.sum() < self.gate.fleet.fewest_homes_at(self.gate.interval):
             return self._decide(Verdict("too_few_homes"))
         request = m.AskStanding(self._context.nonce(), self.gate.interval)
         self._standing = standing = yield from self._auditor.answer(request, m.AuditStanding)

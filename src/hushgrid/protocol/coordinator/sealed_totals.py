@@ -70,7 +70,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
         participants = np.zeros(fleet.agents, np.bool_)
         for cell, each in cells.items():
             participants[fleet.cell(cell).agent_numbers] = view(each.participants, np.bool_)
-        if (participants & fleet.homes).sum() < fleet.fewest_homes:
+        if (participants & fleet.homes).sum() < fleet.fewest_homes_at(announce.interval):
             return None
         totals = [cells[cell] for cell in sorted(cells)]
         total = np.sum([view(each.total, np.int64) for each in totals], axis=0)

@@ -172,7 +172,9 @@ class Summing:
             hosts = sum(each.hosts for each in ready.values())
             if hosts > most_hosts:  # only more than ever, so none can put it off twice
                 most_hosts, settled_at = hosts, self._context.now() + self._tuning.takeover_s
-            if not hosts or sum(each.homes for each in ready.values()) < self._fleet.fewest_homes:
+            if not hosts or sum(each.homes for each in ready.values()) < self._fleet.fewest_homes_at(
+                self._gate.interval
+            ):
                 self._lack("too_few_homes")
             elif sum(each.agents for each in ready.values()) < min(2, self._fleet.agent_count):
                 self.reason = "too_little_cover"
@@ -215,7 +217,7 @@ class Summing:
             interval=self._gate.interval,
             version=own.version,
             inherited=self._gate.inherited,
-            homes_needed=whole.fewest_homes - whole.home_count + own.home_count,
+            homes_needed=whole.fewest_homes_at(self._gate.interval) - whole.home_count + own.home_count,
             agents_elsewhere=whole.agent_count - own.agent_count,
             generators_out=self._gate.operator.generators_out,
         )
@@ -378,7 +380,10 @@ class Summing:
 
     def _failure_of_the_sum(self) -> Outcome | None:
         """Each cell has judged its own losses as if the others had had none."""
-        if self._count("answered_homes") < self._fleet.fewest_homes or not self._summed:
+        if (
+            self._count("answered_homes") < self._fleet.fewest_homes_at(self._gate.interval)
+            or not self._summed
+        ):
             return "too_few_answered"
         allowed = MAY_SIT_OUT * self._count("answered")
         if self._is_last_resort():

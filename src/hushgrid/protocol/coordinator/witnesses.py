@@ -34,7 +34,7 @@ def testimony(
         empty=answered - nothing_newer,
         missing=missing,
         on_the_largest_missing_host=missing - other_missing,
-        can_clear_without_the_missing=homes >= fleet.fewest_homes,
+        can_clear_without_the_missing=homes >= fleet.fewest_homes_at(cells.next_interval),
         shows_a_later_record=shows_a_later_record,
         has_unlisted_host=membership.unlisted_caller is not None,
     )

@@ -26,7 +26,9 @@ def objection(
         return "impossible_announcement"
     if announce.number > MAX_PASSES or len(earlier) >= MAX_PASSES_JOINED:
         return "too_many_passes"
-    if fleet.home_count - sum(map(fleet.host_homes.item, off_roster)) < fleet.fewest_homes:
+    if fleet.home_count - sum(map(fleet.host_homes.item, off_roster)) < fleet.fewest_homes_at(
+        announce.interval
+    ):
         return "too_few_homes"
     if earlier and announce.token != earlier[0].token:
         return "second_token"  # an auditor that had lost its log would open a second set

@@ -165,7 +165,7 @@ class DevicePass:
 
     def _close_secret_rounds(self, roll: m.RollCall) -> None:
         fleet, columns = self._setting.fleet, self._setting.columns
-        check_roll_call(roll, fleet, self.wiring, self._secret)
+        check_roll_call(roll, self.announce.interval, fleet, self.wiring, self._secret)
         self.open = OpenPhase(
             self.wiring,
             columns,

@@ -18,9 +18,11 @@ from hushgrid.protocol.messages import pack, view
 from hushgrid.system.errors import Rejected
 
 
-def check_roll_call(roll: m.RollCall, fleet: Fleet, wiring: Wiring, secret: SecretRounds) -> None:
+def check_roll_call(
+    roll: m.RollCall, interval: int, fleet: Fleet, wiring: Wiring, secret: SecretRounds
+) -> None:
     """Raises unless it agrees with what this host knows."""
-    if roll.homes < fleet.fewest_homes:
+    if roll.homes < fleet.fewest_homes_at(interval):
         raise Rejected("too_few_homes")
     view(roll.present, np.bool_, len(wiring.agents))
     counted_in = view(roll.turns_in, np.int16, len(wiring.into)) != m.VOID

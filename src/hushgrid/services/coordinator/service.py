@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 
 import msgspec
-import numpy as np
 
 from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.posts import note_an_upgrade
@@ -99,6 +98,7 @@ def _write_health(
     directory = runtime.membership.directory
     if gossip_unused := config.tuning.consensus == "gossip" and len(directory.fleet.cells) > 1:
         _warn_of_unused_gossip()
+    fleet, lowered = directory.fleet, directory.fleet.lowered_share
     report = {
         "at": time.time(),
         "health": coordinator.health(),
@@ -109,8 +109,11 @@ def _write_health(
         "pairs": directory.brokers,
         "cell_pairs": directory.cell_pairs,
         "gossip_unused": gossip_unused,
-        "generators": np.flatnonzero(directory.fleet.generator & directory.fleet.active).tolist(),
-        "homes_needed": directory.fleet.fewest_homes,
+        "generators": directory.generators,
+        "homes_needed": fleet.fewest_homes,
+        "min_homes": fleet.min_homes,
+        "lowered_share": lowered,
+        "homes_needed_while_lowered": fleet.fewest_homes_at(lowered.first_interval) if lowered else None,
         "meter_problem": meter.problem if meter else None,
     }
     with contextlib.suppress(OSError):  # on a full disk, readers see the file grow old

@@ -100,7 +100,7 @@ def _unchanged(seal_key: bytes, cell_version: int | None) -> bytes:
     return seal_key
 
 
-def _half(fleet: Fleet) -> int:
+def _half(fleet: Fleet, _share: float) -> int:
     return 0 if fleet.part else int(HALF * fleet.homes.sum())
 
 
@@ -149,7 +149,7 @@ WEAKENINGS = {
         strategies.cell_on_an_old_directory, "narrowed_by", _of_no_cell, cells=range(1, 4)
     ),
     "min_share of a half": Weakening(
-        strategies.nothing_to_steer, "read", _instead(Fleet, "fewest_homes", property(_half)), DEFAULT_SHARE
+        strategies.nothing_to_steer, "read", _instead(Fleet, "_homes_for", _half), DEFAULT_SHARE
     ),
 }
 RULES = tuple(name for name in WEAKENINGS if hasattr(rules, name))
