@@ -9,7 +9,8 @@ from selenium.webdriver.common.by import By
 from hushgrid.market.controls import Controls
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.messages import PriceChecks
+from hushgrid.protocol.coordinator.health import CellHealth
+from hushgrid.protocol.messages import PriceChecks, Releases
 from tests.console.browser import open_browser
 from tests.console.support import GRID, HOMES, Site, importing
 from tests.support import eventually
@@ -63,6 +64,8 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             assert "2,503 of 4,008 up, in 3 cells" in text("#hosts-note")
             assert "1,500 gone: 77 and 1,499 more" in text("#hosts-in-trouble")
             assert "CONCENTRATOR DOWN" in text("#alarms") and "1 of 2 up" in text("#coordinator")
+            site.report(cells=[CellHealth(0, None, 8, 8, 0, Releases({"0.3.0": 5, "0.4.0": 3}))])
+            eventually(lambda: "Releases: 5 on 0.3.0, 3 on 0.4.0" in text("#hosts-in-trouble"))
             site.report(age_s=60)
             eventually(lambda: "COORDINATOR SILENT" in text("#alarms") and not count("#hosts i"))
 
