@@ -14,6 +14,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.membership import FileMembership
 from tests.transport.support import (
+    AUDITOR,
     COORDINATOR,
     HOST_0,
     HOST_1,
@@ -166,3 +167,11 @@ def test_a_hosts_signature_counts_only_with_its_own_standing_certificate(made, t
     assert not checker.verify_host(1, stranger.certificate, b"ratio", stranger.sign(b"ratio"))
     checker.adopt(newer(made, revoked=frozenset({signer.identity.credential.serial})))
     assert not checker.verify_host(1, certificate, b"ratio", signature)
+
+
+def test_an_offer_that_lacks_a_revocation_is_not_given_to_a_recovering_authority(made):
+    auditor = FileMembership(config_of(made, AUDITOR))
+    auditor.take_offer(sign_directory(next_version(next_version(made.directory)), made.authority.key))
+    assert auditor.waiting_offer()
+    auditor.adopt(newer(made, revoked=frozenset({77})))
+    assert not auditor.waiting_offer()

@@ -222,8 +222,9 @@ class FileMembership(ListedKeys):
                 self._offer.take(directory)
 
     def waiting_offer(self) -> bytes:
-        """Returns its announcement, or nothing."""
-        return self._offer.directory.announcement if self._offer.directory else b""
+        """Returns its announcement, unless it conflicts. A restored authority must not go on from such."""
+        offered = self._offer.directory
+        return offered.announcement if offered and not offered.conflict_with(self.directory) else b""
 
     def read_genuine(self, path: Path) -> Directory:
         """Raises `OSError` or `Rejected`."""

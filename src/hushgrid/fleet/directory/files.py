@@ -6,6 +6,7 @@ the directories in one folder share those parts.
 """
 
 import contextlib
+import os
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -66,7 +67,7 @@ def write_directory(path: Path, signed_index: bytes, find: Find, *, durable: boo
             break
     replace_file(path, Bundle(signed_index, tuple(parts)).encode(), durable=durable)
     with contextlib.suppress(OSError):
-        _remove_unnamed_parts(path.parent)
+        _remove_unnamed_parts(path, index.hashes)
 
 
 def write_bundle(path: Path, signed: bytes, find: Find) -> None:
@@ -79,7 +80,7 @@ def write_bundle(path: Path, signed: bytes, find: Find) -> None:
 
 def _write_parts(folder: Path, hashes: list[bytes], part: Callable[[bytes], bytes], durable: bool) -> None:
     folder.mkdir(exist_ok=True)
-    there = {file.name for file in folder.iterdir()}
+    there = _names_in(folder)
     drafts = {name: folder / f".{name.hex()}.draft" for name in hashes if name.hex() not in there}
     for name, draft in drafts.items():
         draft.write_bytes(part(name))
@@ -91,12 +92,18 @@ def _write_parts(folder: Path, hashes: list[bytes], part: Callable[[bytes], byte
         sync(folder)
 
 
-def _remove_unnamed_parts(folder: Path) -> None:
-    unnamed = {file.name: file for file in (folder / PARTS_FOLDER).iterdir()}
-    for path in folder.glob("*.signed"):
+def _remove_unnamed_parts(written: Path, hashes: list[bytes]) -> None:
+    folder = written.parent / PARTS_FOLDER
+    unnamed = _names_in(folder).difference(map(bytes.hex, hashes))
+    for path in {*written.parent.glob("*.signed")} - {written}:
         with contextlib.suppress(BadDirectory):  # as is a home's, or one in an older format
-            for name in unchecked_index(Bundle.decode(path.read_bytes()).index).hashes:
-                unnamed.pop(name.hex(), None)
-    for file in unnamed.values():
+            index = unchecked_index(Bundle.decode(path.read_bytes()).index)
+            unnamed.difference_update(map(bytes.hex, index.hashes))
+    for file in map(folder.joinpath, unnamed):
         if abs(time.time() - file.stat().st_mtime) > _LEAST_AGE_S:
             file.unlink()
+
+
+def _names_in(folder: Path) -> set[str]:
+    with os.scandir(folder) as entries:
+        return {entry.name for entry in entries}
