@@ -73,13 +73,13 @@ def emulate(root: str, name: str) -> None:
     serve(run, parse_peer(name).number, wrap)
 
 
-def _launcher(folder: Path, homes: int, intervals: int, emulators: int, **options: Any) -> Launcher:
+def launcher_for(folder: Path, homes: int, intervals: int, emulators: int, **options: Any) -> Launcher:
     generate(folder / "scenario", Recipe(homes, _GENERATORS, intervals, faults=Faults(delay_ms=30)))
     settings = Options(emulators, field=True, brokers=_BROKERS, concentrators=2, **options)
     return Launcher(load_scenario(folder / "scenario"), folder / "run", settings)
 
 
-def _finish(launcher: Launcher, folder: Path, bad: list[int], kind: str) -> dict[str, Any]:
+def finish(launcher: Launcher, folder: Path, bad: list[int], kind: str) -> dict[str, Any]:
     last = launcher.scenario.settings.intervals - 1
     launcher.faults.append({"interval": 1, "until": last, "kind": kind, "agents": bad, "at": time.time()})
     for program in launcher.programs.values():  # one that is cut off gets no records
@@ -111,7 +111,7 @@ def _finish(launcher: Launcher, folder: Path, bad: list[int], kind: str) -> dict
 def lies(
     folder: Path, homes: int, cell_hosts: int, emulators: int, misdeeds: Sequence[Misdeed] = MISDEEDS
 ) -> dict[str, Any]:
-    with _launcher(folder, homes, len(misdeeds) + 1, emulators, cell_hosts=cell_hosts) as launcher:
+    with launcher_for(folder, homes, len(misdeeds) + 1, emulators, cell_hosts=cell_hosts) as launcher:
         fleet = launcher.prepared.provisioned.directory.fleet
         liars = [fleet.cell(cell).host_numbers[-1] for cell in fleet.cells if cell]
         (launcher.run.setup / _LIARS_FILE).write_text(json.dumps({f"host-{n}": misdeeds for n in liars}))
@@ -120,7 +120,7 @@ def lies(
             arguments = f"emulate({str(launcher.run.root)!r}, {name!r})"
             launcher.programs[name].argv = [sys.executable, "-c", script + arguments]
         launcher.start()
-        figures = _finish(launcher, folder, liars, "liar")
+        figures = finish(launcher, folder, liars, "liar")
     left_out = [len(np.intersect1d(record.left_out, liars)) for record in launcher.records]
     return {"misdeeds": [None, *misdeeds], "liars": len(liars), "liars_left_out": left_out, **figures}
 
@@ -130,7 +130,7 @@ def flood(
 ) -> dict[str, Any]:
     options = {"cell_hosts": cell_hosts, "period_s": period_s}
     with (
-        _launcher(folder, homes, 1 + _FLOODED_INTERVALS, emulators, **options) as launcher,
+        launcher_for(folder, homes, 1 + _FLOODED_INTERVALS, emulators, **options) as launcher,
         ExitStack() as stack,
     ):
         home = launcher.prepared.provisioned.directory.fleet.cell(1).host_numbers[-1]
@@ -148,7 +148,7 @@ def flood(
             flooder.stdin.close()
         launcher.wait_for(_FLOODED_INTERVALS)
         status = hushgrid("status", launcher.run.config("coordinator-0")).stdout
-        figures = _finish(launcher, folder, [home], "misbehaving")
+        figures = finish(launcher, folder, [home], "misbehaving")
     logs = (launcher.run.log(f"broker-{number}").read_text().splitlines() for number in range(_BROKERS))
     cuts = [json.loads(line) for lines in logs for line in lines if CUT_OFF in line]
     return {

@@ -1,6 +1,6 @@
 # The roll's format, and the layer that will be frozen
 
-**This is the plan. [How the outer layer was built](outer-layer.md) has its own page.** The pass and the directory are both to be rewritten, side by side. This page fixes what they share, so that neither waits for the other.
+**This is the plan. [The outer layer](outer-layer.md) and [the directory](directory-by-cell.md), as built, have their own pages.** The pass and the directory are both to be rewritten, side by side. This page fixes what they share, so that neither waits for the other.
 
 ## The problem
 
