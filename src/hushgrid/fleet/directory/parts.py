@@ -18,6 +18,8 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.system.errors import Rejected
+from hushgrid.system.later_additions import decode_known
 
 T = TypeVar("T")
 
@@ -41,6 +43,10 @@ class BadDirectory(Exception):
 
 class NewerDirectory(BadDirectory):
     """A directory in a format from a later release. It is not damaged."""
+
+
+class ConflictingDirectory(Rejected):
+    """A genuine directory that a node refuses: see `Directory.conflict_with`."""
 
 
 class _AnyFormat(msgspec.Struct, array_like=True):
@@ -77,7 +83,7 @@ def decode(body: bytes, kind: type[T]) -> T:
         _check_size(body)
         if (found := msgspec.msgpack.decode(body, type=_AnyFormat).format) > FORMAT:
             raise NewerDirectory(f"it is in format {found}, from a later release; upgrade hushgrid")
-        return msgspec.msgpack.decode(body, type=kind)
+        return decode_known(msgspec.msgpack.Decoder(kind), body)
 
 
 @contextmanager

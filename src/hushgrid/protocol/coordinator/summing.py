@@ -52,6 +52,8 @@ class Summing:
         self.totals: dict[int, m.CellTotal] = {}
         """By cell, of that pass. A cell with no participant has none."""
         self._summed: dict[int, m.Summed] = {}
+        self._without_cover: dict[int, int] = {}
+        """By cell, as each last said. It stands while a cell tries to do better."""
         self._own_passes = 0
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
@@ -175,6 +177,7 @@ class Summing:
             summed = self._cells.replies(m.Summed)
             if is_over or len(summed) != replies:
                 replies, self._summed = len(summed), summed
+                self._without_cover |= {cell: each.without_cover for cell, each in summed.items()}
                 self.totals = {c: each.total for c, each in summed.items() if each.total and self._has_any(c)}
                 rest_at = max(late_at, now() + min(now() - began_at, self._hurry_s()))
                 over_at = ask_again_at if self._shortfall() else rest_at
@@ -233,7 +236,7 @@ class Summing:
         if any(cell.agent_count > cell.home_count for cell in self._unheard()):
             return "deadline"
         homes = sum(map(self._homes, self.totals))
-        without_cover = sum(each.without_cover for each in self._summed.values())
+        without_cover = sum(self._without_cover.values())
         if homes + without_cover >= self._fewest_homes() and without_cover > _MAY_SIT_OUT * (
             homes + without_cover
         ):
