@@ -15,7 +15,7 @@ AUDITOR = Peer("auditor", 0)
 
 
 @pytest.mark.parametrize("way", ["both", "out", "in"])
-@pytest.mark.parametrize("moment", ["before the gate", "sending HandIn", "sending AskCountersignature"])
+@pytest.mark.parametrize("moment", ["before the gate", "sending Proofs", "sending AskCountersignature"])
 def test_a_cut_from_the_auditor_costs_no_interval(moment, way):
     story = Story()
     story.when(moment, partial(story.cut, story.leaders[0], [AUDITOR], way))

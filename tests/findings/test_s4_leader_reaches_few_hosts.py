@@ -75,7 +75,7 @@ class Story:
 
 
 @pytest.mark.parametrize("way", ["both", "out", "in"])
-@pytest.mark.parametrize("moment", ["before the gate", "sending Begin", "sending HandIn"])
+@pytest.mark.parametrize("moment", ["before the gate", "sending Begin", "sending Proofs"])
 @pytest.mark.parametrize("kept", [3, 6])
 def test_a_silent_cut_costs_no_home_its_interval(kept, moment, way):
     story = Story()

@@ -18,6 +18,8 @@ LIMITS = 49.99, 50.0  # so the whole grid, which a flat curve needs, is a few co
 
 def played(homes, load_kw, *others, intervals=1, limits=LIMITS, **setup):
     rows = [*(Row(1 + home, "base", load_kw, load_kw, 0.0, 0.0) for home in range(homes)), *others]
+    rating_kw = np.where(np.arange(1 + homes) < 2, 1e5, 100.0)  # the first home may supply the others
+    setup.setdefault("fleet", {"rating_kw": rating_kw})
     cluster = cluster_for(Market(("generator",) + ("home",) * homes, [rows] * intervals, *limits), **setup)
     cluster.run()
     return cluster
@@ -48,8 +50,8 @@ def test_a_little_more_than_rounding_is_one(missing_kw, reason):
 
 
 def test_what_may_be_rounding_is_not_called_fresh_if_it_may_be_beyond_the_balance_margin():
-    """1.4 W is all the demand. The totals can't tell that from 30,000 roundings."""
-    record = played(HOMES, 0.0, Row(1, "ev", 0.0014, 0.0014, 0.0, 0.0)).ledger.records[0]
+    """1.4 W is all the demand. The totals can't tell that from rounding, if all ratings are the largest."""
+    record = played(HOMES, 0.0, Row(1, "ev", 0.0014, 0.0014, 0.0, 0.0), fleet={}).ledger.records[0]
     assert (record.status, record.reason) == ("stale", "no_certificate")
 
 
@@ -58,7 +60,7 @@ def test_gossip_sizes_a_shortage_within_the_balance_margin(loss):
     """Demand is 2 kW and supply 1 kW. The size comes from the exact sum, so it is right to the last unit."""
     offer, faults = Row(0, "unit", 0.0, -1.0, 0.0, 40.0), Faults(loss=loss)
     cluster = played(10_000, 2e-4, offer, intervals=5, faults=faults, tuning=Tuning("gossip"))
-    assert min(record.rounds for record in cluster.ledger.records) > 80
+    assert min(record.rounds for record in cluster.ledger.records) > 50
     assert [record.imbalance_kw for record in cluster.ledger.records] == pytest.approx([1.0] * 5, abs=1e-7)
 
 

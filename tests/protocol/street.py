@@ -69,7 +69,8 @@ class Street:
         self.struck = 0
         """How many messages have been changed, dropped or delayed."""
         self._changes, self._delays, self._free_at = [], [], defaultdict(float)
-        self._job_s = {}
+        self._job_s, self._passes = {}, set()
+        self.spare_passes = 0
         self._inner = setup.pop("wrap", lambda _, world, build: build(world))
         timetable = Timetable(deadline_s + 1, EPOCH + first_gate_s, deadline_s, intervals)
         tuning = Tuning("gossip" if form == "gossip" else "tree")
@@ -129,8 +130,9 @@ class Street:
         cluster.notes.append(
             {"interval": 0, "until": cluster.interval, "kind": "misbehaving", "agents": agents}
         )
-        ends = {(each.reason or each.status, each.passes) for each in cluster.ledger.records}
-        return [f"{why} after {passes} passes" for why, passes in ends - {("fresh", 1)}] + audit(cluster)
+        stale = [f"it is stale: {each.reason}" for each in cluster.ledger.records if each.status != "fresh"]
+        is_repeated = len(self._passes) > cluster.interval + self.spare_passes
+        return stale + [f"{len(self._passes)} passes were run"] * is_repeated + audit(cluster)
 
     @property
     def outcomes(self):
@@ -183,6 +185,7 @@ class Street:
         for receiver in receivers:
             if isinstance(message, m.Begin):
                 self.begun[receiver.number] = message
+                self._passes.add(message.announce.pass_id)
             sent = [message]
             for senders, kind, change in self._changes:
                 if len(sent) == 1 and isinstance(sent[0], kind) and _is_among(process.peer, senders):

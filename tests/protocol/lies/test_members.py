@@ -5,10 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.masks import edge_number
+from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import host_edges
 from hushgrid.market.bids import Bids, Row
 from hushgrid.proof import UNITS_PER_KW, Commitment, commit, prove
 from hushgrid.protocol import messages as m
+from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
+from tests.findings.simulated import once_at
 from tests.protocol.lies.support import LIE_KW, adding, claiming, flipped, lie, only
 from tests.protocol.simulated.support import STANDARD
 from tests.protocol.street import (
@@ -248,3 +251,26 @@ def test_the_standard_faults_get_nobody_blamed_for_a_liars_row(form, caplog):
     assert A_HOME in street.outcome(A_HOME).left_out
     errors = {each.message for each in caplog.records if each.levelname == "ERROR"}
     assert errors == {f"host {A_HOME} gave a false row, sum or key"}
+
+
+@pytest.mark.parametrize("misdeed", MISDEEDS)
+def test_no_misdeed_of_the_testbed_costs_another_home_its_place(misdeed):
+    bad = home_at("relay").host
+    left_out, named = Street(wrap=misbehaving(Peer("host", bad), misdeed)).outcome(bad)
+    assert {*left_out, *named} <= {bad}
+
+
+@pytest.mark.parametrize("moment", ["Proofs", "Ask", "AskOpening", "AskCountersignature"])
+@pytest.mark.parametrize(
+    ("role", "down_s"), [("auditor", 0.5), ("auditor", 1000.0), ("coordinator", 0.5), ("concentrator", 0.5)]
+)
+def test_a_server_that_dies_while_a_liar_is_sought_costs_nobody_else_a_place(role, down_s, moment):
+    """An auditor that stays down has a second replica. A new leader may run a pass of its own."""
+    liar, struck = A_HOME + 1, []
+    street = Street("cells", prover=only({liar}, adding()), auditors=1 + (down_s > 1))
+    street.spare_passes = int(role == "coordinator")
+    cluster = street.cluster
+    once_at(cluster, f"sending {moment}", 0, lambda: struck.append(cluster.kill(Peer(role, 0), down_s)))
+    left_out, named = street.outcome(liar)
+    assert struck and left_out == {liar} >= {*named}
+    assert street.problem is None

@@ -12,7 +12,7 @@ from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.findings.simulated import once_at, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
-from tests.protocol.street import Street, home_at
+from tests.protocol.street import A_HOME, Street, home_at, sharing_a_host
 
 GENERATORS = 60
 HOMES_BY_HOST = [1000, 15, 0, *[600] * 5, 1, 1]
@@ -37,6 +37,12 @@ def test_a_home_whose_neighbours_are_all_down_takes_part(moment, with_a_stall):
     once_at(cluster, moment, 0, strike)
     assert street.outcomes == [("fresh", down)] * 2
     assert street.outcome(*down).left_out == down
+
+
+@pytest.mark.parametrize("homes", [15, 20])
+def test_a_host_with_half_of_the_homes_that_sends_its_neighbours_nothing_costs_nobody_a_place(homes):
+    street = Street(host=sharing_a_host(homes), wrap=misbehaving(Peer("host", A_HOME), "never_sends"))
+    assert street.outcome() == (set(), {})
 
 
 def test_homes_that_lack_cover_in_many_cells_cost_no_pass():

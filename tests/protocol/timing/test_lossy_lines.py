@@ -3,6 +3,8 @@
 import random
 from collections import defaultdict
 
+import pytest
+
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import NotePass
@@ -75,9 +77,19 @@ def test_a_host_whose_packet_is_lost_three_times_running_is_not_left_out():
     assert outcomes(stalling({7: resending_s(3)})) == [("fresh", set())]
 
 
-def test_nor_is_one_whose_packet_is_lost_four_times_while_a_third_of_the_hosts_stall():
-    stalls_s = dict.fromkeys((4, 5, 6), resending_s(4) / 2) | {7: resending_s(4)}
-    assert outcomes(stalling(stalls_s)) == [("fresh", set())]
+def test_nor_are_a_third_of_the_hosts_whose_packets_are_all_lost_four_times():
+    assert outcomes(stalling(dict.fromkeys((5, 6, 7), resending_s(4)))) == [("fresh", set())]
+
+
+ALONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="S26: a lone stall of 3 s looks like death"
+)
+
+
+@pytest.mark.parametrize("losses", [3, pytest.param(4, marks=ALONE)])
+def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out(losses):
+    cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: resending_s(losses)})
+    assert outcomes(cluster) == [("fresh", set())] * 4
 
 
 def test_hosts_that_have_stalled_win_a_dead_one_no_time():

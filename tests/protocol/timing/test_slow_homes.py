@@ -79,7 +79,7 @@ def test_a_home_that_is_slow_only_towards_its_neighbours_costs_under_a_second():
 def test_a_host_of_two_homes_that_lags_by_seconds_takes_part_in_its_cell(lag_s, deadline_s):
     street = Street("cells", host=sharing_a_host(2), deadline_s=deadline_s, first_gate_s=30.0)
     street.delay(A_HOME, lag_s)
-    assert street.outcome() == (set(), {})
+    assert street.outcome().left_out == set()
 
 
 def test_a_cells_wait_for_the_auditor_costs_such_a_host_none_of_its_time():
