@@ -14,7 +14,7 @@
 | `test_b15_*` (a member's key was expected to fail), `test_n73_*` (likewise the alarm), the operator's tests in `test_n71_*` | Devices act on no forged total, and no host is blamed for one | `lies/test_operator.py`. A forgery with members' help is now refused, so no alarm is needed |
 | `test_b15_*`: a device's own ratio shows totals that the auditor has passed | Devices don't vouch for those | `no_device_bears_out_a_forged_total`. **Weaker:** they say that they can't tell, where they raised the alarm. One member could raise that alarm falsely |
 | `test_n110_*` (the reader was expected to fail), the hosts' tests in `test_n71_*` and `test_b15_*` | A member's false word costs no pass and nobody else's place, and it is named | `lies/test_members.py`, `lies/test_relays.py`. There is no reader: `damage_to_a_branch_as_it_is_sent`, and a generator's row travels alone |
-| `test_n110_*`: restarts, lost messages, the console, damage | Also if a server fails meanwhile | `server_that_dies_while_a_liar_is_sought`, `timing/test_lost_messages.py`, `lies/test_faulty_memory.py` |
+| `test_n110_*`: restarts, lost messages, the console, damage | Also if a server fails meanwhile | `server_that_dies_while_a_liar_is_sought`, `timing/test_lost_messages.py`, `lies/test_faulty_memory.py`. A lone auditor that restarts just before the first opening has lost the proofs, which now costs a pass |
 | `test_n110_*`: a refusal opens nothing, no receipts, senseless folds, an earlier release's totals | Nothing unproved is opened or countersigned | `lies/test_operator.py`: `not_even_opened`, `spoil_the_proof`. Earlier totals no longer decode |
 | `test_n71_*`: a reader's false ratio, the hidden canary (both expected to fail) | One member can't keep devices from the price, or raise an alarm | `lies/test_relays.py`: `false_ratio`, `spoils_its_shares` |
 | `test_n630_*`, and the three `test_n514_*` (one was expected to fail) | A concentrator's false total is not committed, and it is named, not a host | `lies/test_concentrators.py` |
