@@ -52,8 +52,8 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             assert "held" in text("#price") and count("#price-chart .shapelayer path") == 1
 
             site.commit()
-            site.report(price_checks=PriceChecks(21, agreeing=30, differing=70, holding={2: "wrong_price"}))
-            eventually(lambda: "RECORD REFUSED" in text("#alarms") and "PRICE DISPUTED" in text("#alarms"))
+            site.report(price_checks=PriceChecks(21, agreeing=30, unknown=70, holding={2: "wrong_price"}))
+            eventually(lambda: "RECORD REFUSED" in text("#alarms") and "PRICE UNCHECKED" in text("#alarms"))
             assert "30.0%" in text("#checks") and "In doubt" in text("#state")
             site.report(leading=False, phase="following", problem="<img src=x>")
             eventually(lambda: "to commit" in text("#clearing") and "<img src=x>" in text("#alarms"))

@@ -21,7 +21,7 @@ from market import CAP, DEVICES, FLOOR, bids, connection, due, meter, per_device
 NOTICE_S = 12  # fault-testing.md: a host that was hit is excused for so long after
 GRACE_S = 20  # home.md: a command's life beyond its interval
 CONSOLE_LAG_S = 1  # it polls the ledger twice a second, and works out its health as often
-FALSE_ALARMS = {"record_refused", "price_disputed", "out_of_balance", "ledger_diverged", "ledger_damaged"}
+FALSE_ALARMS = {"record_refused", "false_total", "out_of_balance", "ledger_diverged", "ledger_damaged"}
 TIMED = {"D7", "D10", "D31"}
 DECIMAL = re.compile(r"(?<![\d.])\d+\.\d+(?![\d.])")
 

@@ -24,7 +24,7 @@ def forged(rig):
     """B15. The leader adds 100 kW to each total and its term. Then it also leaves the terms out."""
     time.sleep(2 * rig.period)
     checks = health(rig)["coordinator"]["device_checks"]
-    is_agreed = checks["agreeing"] == 165 and not checks["differing"] + checks["unknown"]
+    is_agreed = checks["agreeing"] == 165 and not checks["unknown"]
     rig.expect("B15", is_agreed, f"each device works out a true price: {checks}")
     honest = rig.C[0].cmd
     for what, more in (("with terms", ""), ("without terms", internals.WITHHOLDS_THE_TERMS)):
