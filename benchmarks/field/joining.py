@@ -15,6 +15,7 @@ import sys
 import time
 from pathlib import Path
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks.field.enrolment import timed_s
@@ -59,7 +60,8 @@ def await_hand_over(grid: Path) -> None:
 def drawing_a_cell_s(at_a_time: int) -> float:
     register = Register.create(0, 1, 1, 0)
     for _ in range(CELL_HOSTS // at_a_time):
-        register.add_hosts(at_a_time, 1, 100)
+        register.hosts.add(np.full(at_a_time, 100.0), 1)
+    register.sign()
     began = time.monotonic()
     draw_edges(register.directory.fleet)
     return round(time.monotonic() - began, 3)

@@ -1,11 +1,15 @@
 """A running market in cells, with the enrolment service, for homes to join."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.authority.answers import Answerer
 from hushgrid.authority.register import Register
-from hushgrid.authority.storage import REGISTER_FILE
+from hushgrid.fleet.invitations import Invitation, Request, invited_name, open_answer
 from tests.findings.enrolled import Enrolled
 from tests.support import eventually
 
@@ -34,8 +38,9 @@ class Board(Enrolled):
         return Register.load(self.grid / "authority")
 
     @property
-    def books(self) -> bytes:
-        return (self.grid / "authority" / REGISTER_FILE).read_bytes()
+    def books(self):
+        register = self.register
+        return register.signed_index, [*register.issued]
 
 
 @contextlib.contextmanager
@@ -52,3 +57,29 @@ def running(folder: Path, *more: str) -> Iterator[Board]:
         board.await_fresh(10 * HOSTS)
         yield board
     assert not any("Traceback" in log.read_text() for log in folder.glob("machines/*/log"))
+
+
+class Crash(BaseException):
+    """As a kill, which nothing handles."""
+
+
+@contextlib.contextmanager
+def crashing(is_the_moment: Callable[[Path], bool]):
+    """Just before a file would have appeared."""
+    really_replace = Path.replace
+
+    def replace_or_crash(draft, path):
+        if is_the_moment(path):
+            raise Crash
+        return really_replace(draft, path)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Path, "replace", replace_or_crash)
+        yield
+
+
+def answer(grid: Path, invitation: Invitation, key: Ed25519PrivateKey):
+    """From a service that has just started."""
+    name, request = invited_name(invitation.grant.number), Request.make(key, invitation)
+    signed = Answerer(grid, 365).answer({name: request})[name]
+    return open_answer(invitation.authority_key, request, signed, key)

@@ -8,8 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.authority.answers import Answerer
 from hushgrid.authority.deployment import opened
 from hushgrid.fleet.invitations import Credentials, Invitation, Request, invited_name, open_answer
-from tests.authority.joining import Board
-from tests.authority.test_join import answer
+from tests.authority.joining import Board, answer
 from tests.findings.enrolled import AUDITOR, hushgrid
 from tests.support import eventually
 
@@ -58,9 +57,7 @@ def test_a_home_that_has_just_joined_keeps_its_number_and_its_invitation_stays_u
 def test_no_home_is_answered_until_the_auditor_has_its_enrolment(board, monkeypatch):
     invitation, key = Invitation.parse(board.invite()[0]), new_key()
     with monkeypatch.context() as patch:
-        patch.setattr(
-            "hushgrid.authority.deployment.Deployment.tell_auditor", lambda self: self.nodes("auditor")
-        )
+        patch.setattr("hushgrid.authority.deployment.Deployment.tell_auditor", lambda *_: {})
         for _ in range(2):
             assert not isinstance(answer(board.grid, invitation, key), Credentials)
     assert answer(board.grid, invitation, key).host == 2

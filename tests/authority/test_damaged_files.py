@@ -1,7 +1,9 @@
 """A flipped bit in the files that say who is enrolled is never believed."""
 
-import json
+import contextlib
 import re
+import shutil
+import sqlite3
 
 import pytest
 
@@ -20,9 +22,11 @@ def enrolled(tmp_path):
 
 
 def _each_flip(path):
-    """Flips a bit in each byte of the file in turn."""
+    """Flips a bit in each byte of the file in turn, but for those amid a database's empty space."""
     whole = path.read_bytes()
     for at in range(len(whole)):
+        if not any(whole[max(0, at - 16) : at + 16]):
+            continue
         path.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
         yield at
 
@@ -32,20 +36,43 @@ def _flip_the_middle(path):
     next(at for at in _each_flip(path) if at == middle)
 
 
-def test_a_flipped_serial_does_not_make_a_revocation_miss(enrolled):
-    path = enrolled.grid / "authority/register.json"
-    saved = json.loads(path.read_text())
-    saved["issued"][-1]["serial"] ^= 1
-    path.write_text(json.dumps(saved))
+@pytest.mark.parametrize(
+    "damage",
+    [
+        "update certificates set serial = serial + 1",
+        "update parts set part = substr(part, 2)",
+        "update hosts set cell = 1",
+        "delete from hosts",
+    ],
+)
+def test_damage_that_sqlite_cant_see_does_not_make_a_revocation_miss(enrolled, damage):
+    with contextlib.closing(sqlite3.connect(enrolled.grid / "authority/register.db")) as db, db:
+        db.execute(damage)
     code, printed = hushgrid("enroll", enrolled.grid, "revoke", "host-0")
-    assert code == 2 and "register.json" in printed and "backup" in printed
+    assert code == 2 and "register.db" in printed and "backup" in printed
 
 
-@pytest.mark.parametrize("file", ["register.json", "authority.key", "authority.crt"])
+def test_a_backup_restores_and_none_is_made_of_a_damaged_register(enrolled, tmp_path):
+    listed, authority = enrolled.enroll("list"), enrolled.grid / "authority"
+    enrolled.enroll(f"backup --out {tmp_path / 'good'}")
+    assert not (tmp_path / "good/authority.key").stat().st_mode & 0o077
+    with contextlib.closing(sqlite3.connect(authority / "register.db")) as db, db:
+        db.execute("update certificates set counter = 7 where role = 'host'")
+    for name, said in ("good", "exists already"), ("bad", "is damaged"):
+        code, printed = hushgrid("enroll", enrolled.grid, "backup", "--out", tmp_path / name)
+        assert code == 2 and said in printed
+    assert not [*tmp_path.glob("*bad*")]
+    shutil.rmtree(authority)
+    (tmp_path / "good").rename(authority)
+    assert enrolled.enroll("list") == listed
+
+
+@pytest.mark.parametrize("file", ["register.db", "authority.key", "authority.crt"])
 def test_the_authority_names_a_damaged_file(enrolled, file):
     def loaded():
         register = Register.load(enrolled.grid / "authority")
-        return register.certificates(_HOST), register.authority.certificate
+        with contextlib.closing(register.store):
+            return register.certificates(_HOST), register.authority.certificate, register.directory.parts
 
     whole = loaded()
     for _ in _each_flip(enrolled.grid / "authority" / file):

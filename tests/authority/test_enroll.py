@@ -1,11 +1,8 @@
 import argparse
 import csv
 import json
-import math
 import re
 import shutil
-import socket
-import ssl
 import subprocess
 import sys
 import time
@@ -14,7 +11,6 @@ from pathlib import Path
 import psutil
 import pytest
 
-from hushgrid.cli.broker import find_server
 from hushgrid.cli.main import main
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.directory import END_OF_TIME
@@ -26,7 +22,7 @@ from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 from tests.findings.enrolled import CONFIGS
-from tests.support import eventually, free_port
+from tests.support import eventually
 from tests.transport.support import free_addresses
 
 
@@ -126,7 +122,7 @@ def test_a_pair_that_is_too_full_is_named_until_another_is_added(cells, hushgrid
     assert "too many hosts: 0." in hushgrid("enroll grid hosts --count 160")
     hushgrid("enroll grid brokers a:1 b:1")
     assert "too many" not in hushgrid("enroll grid brokers --pair 1 a:1 c:1")
-    assert re.search(r"broker-2 +c:1 +pair 1, for cells: \d", hushgrid("enroll grid list"))
+    assert re.search(r"broker-2 +c:1 +main +pair 1, for cells: \d", hushgrid("enroll grid list"))
     assert ("a:1", "c:1") in node("coordinator-0").directory.brokers
 
 
@@ -289,7 +285,7 @@ def test_a_deployment_in_format_1_is_continued_without_its_revoked_keys(format_1
     assert current.key_problem is None and "revoked" in revoked.key_problem
     assert not current.verify(0, 0, b"record", by_replaced)
 
-    assert "now at version 6" in hushgrid("enroll grid list")
+    assert "now at version 6" in hushgrid("enroll grid migrate --rating-kw 50 --generator-rating-kw 50")
     assert "version" not in hushgrid("enroll grid list")
     hushgrid("enroll grid agents host-0 --homes 1")
     host = node("host-0")
@@ -297,7 +293,7 @@ def test_a_deployment_in_format_1_is_continued_without_its_revoked_keys(format_1
     assert not host.verify(0, 0, b"record", by_replaced)
     assert not host.verify(1, 0, b"record", revoked.sign(b"record"))
     assert host.fleet.seed == current.fleet.seed and host.fleet.min_share == 0
-    assert host.fleet.rating_kw.tolist() == [math.inf] * 4 + [100]
+    assert host.fleet.rating_kw.tolist() == [50] * 4 + [100]
 
 
 def test_a_register_in_format_1_is_checked_against_the_certificates(format_1, hushgrid, tmp_path):
@@ -305,14 +301,14 @@ def test_a_register_in_format_1_is_checked_against_the_certificates(format_1, hu
     saved = json.loads(path.read_text())
     saved["issued"][2]["serial"] ^= 1
     path.write_text(json.dumps(saved))
-    assert "lacks host-0's certificate" in hushgrid("enroll grid revoke host-0", code=2)
+    assert "lacks host-0's certificate" in hushgrid("enroll grid migrate", code=2)
 
 
 def test_a_deployment_in_format_2_is_told_what_it_lacks(hushgrid, node, auditor, tmp_path):
     """Made by commit d747515. Host 1 keeps its `own` key. Coordinator 0's first key ended at interval 4."""
     shutil.copytree(Path(__file__).with_name("format_2"), tmp_path, dirs_exist_ok=True)
     assert node("host-0").seal_key is None
-    printed = hushgrid("enroll grid list")
+    printed = hushgrid("enroll grid migrate --generator-rating-kw 500")
     assert "now at version 6" in printed and "auditor --address" in printed and "left out: host-1." in printed
     assert "request again" in hushgrid("enroll grid renew host-1 --csr own/node.csr", code=2)
 
@@ -470,38 +466,6 @@ def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp
         config.write_text(plain.replace('bids = "bids"', line))
         assert start("host-0").wait(60) == code
     assert (tmp_path / "host-0.log").read_text().count("`equipment`") == 2
-
-
-def test_a_real_broker_refuses_the_token_of_a_revoked_certificate_and_takes_its_successors(
-    hushgrid, tmp_path
-):
-    port = free_port()
-    hushgrid(f"init grid --limit-kw 500 --broker 127.0.0.1:{port}")
-    hushgrid("enroll grid host --homes 1")
-    host, broker = tmp_path / "grid/nodes/host-0", tmp_path / "grid/nodes/broker-0"
-    stolen = (host / "broker.jwt").read_text()
-    hushgrid("enroll grid renew host-0 --new-key")
-    assert "nats.conf" in hushgrid("enroll grid revoke host-0 --superseded")
-
-    def answer_to(token):
-        with socket.create_connection(("127.0.0.1", port)) as plain:
-            plain.recv(1 << 16)
-            tls = ssl.create_default_context(cafile=host / "broker-authority.crt")
-            with tls.wrap_socket(plain, server_hostname="127.0.0.1") as link:
-                link.sendall(f"CONNECT {json.dumps({'jwt': token, 'verbose': False})}\r\nPING\r\n".encode())
-                return link.recv(1 << 16)
-
-    def is_up():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
-    with subprocess.Popen([find_server(), "--config", "nats.conf"], cwd=broker) as server:
-        try:
-            eventually(is_up)
-            assert b"PONG" in answer_to((host / "broker.jwt").read_text())
-            assert b"Authorization Violation" in answer_to(stolen)
-        finally:
-            server.kill()
 
 
 def test_the_operator_proposes_envelopes_and_the_board_signs_them_from_midnight(

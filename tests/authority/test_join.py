@@ -8,7 +8,6 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -16,6 +15,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from hushgrid.authority import storage
 from hushgrid.authority.answers import Answerer
 from hushgrid.authority.register import Register
 from hushgrid.fleet import invitations
@@ -29,15 +29,11 @@ from hushgrid.transport.enrolment import Visit
 from hushgrid.transport.nats import trusting
 from hushgrid.transport.parts import Parts, split
 from hushgrid.transport.session import PART_BYTES
-from tests.authority.joining import Board, running
+from tests.authority.joining import Board, Crash, answer, crashing, running
 from tests.findings.enrolled import hushgrid
 from tests.support import PATIENCE_S, eventually
 
 replace = msgspec.structs.replace
-
-
-class Crash(BaseException):
-    """As a kill, which nothing handles."""
 
 
 @pytest.fixture(scope="module")
@@ -58,21 +54,6 @@ def issued_for(board, invitation: str) -> list:
     return [
         each for each in board.register.issued if each.serial == Invitation.parse(invitation).grant.number
     ]
-
-
-@contextlib.contextmanager
-def crashing(is_the_moment: Callable[[Path], bool]):
-    """Just before a file would have appeared."""
-    really_replace = Path.replace
-
-    def replace_or_crash(draft, path):
-        if is_the_moment(path):
-            raise Crash
-        return really_replace(draft, path)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Path, "replace", replace_or_crash)
-        yield
 
 
 def used(board, folder):
@@ -195,19 +176,19 @@ def test_a_home_that_crashes_at_each_write_in_turn_joins_once(board, tmp_path):
     assert board.register.directory.fleet.hosts == hosts + 1
 
 
-def answer(grid: Path, invitation: Invitation, key: Ed25519PrivateKey):
-    """From a service that has just started."""
-    name, request = invited_name(invitation.grant.number), Request.make(key, invitation)
-    signed = Answerer(grid, 365).answer({name: request})[name]
-    return open_answer(invitation.authority_key, request, signed, key)
-
-
 def test_a_service_that_crashes_at_any_write_enrols_the_home_once(board):
     for write in itertools.count():
         invitation, key = Invitation.parse(board.invite()[0]), Ed25519PrivateKey.generate()
         hosts, first = board.register.directory.fleet.hosts, None
         writes_left = itertools.count(write, -1)
-        with contextlib.suppress(Crash), crashing(lambda _, left=writes_left: next(left) == 0):
+
+        def step_or_crash(path, left=writes_left, step=storage._naming):  # which is round every use of SQLite
+            if next(left) == 0:
+                raise Crash
+            return step(path)
+
+        with contextlib.suppress(Crash), pytest.MonkeyPatch.context() as patch:
+            patch.setattr(storage, "_naming", step_or_crash)
             first = answer(board.grid, invitation, key)
         assert answer(board.grid, invitation, key).host == hosts
         assert "has been used" in answer(board.grid, invitation, Ed25519PrivateKey.generate()).reason
@@ -288,17 +269,14 @@ def test_a_restored_service_signs_nothing_until_it_has_relearnt_what_is_used(own
         before = len(Register.load(folder / "authority").issued)
         assert not answer(folder, each, Ed25519PrivateKey.generate()).is_final
         assert len(Register.load(folder / "authority").issued) == before
-    code, printed = hushgrid("enroll", backup, "recover", "--certificate", tmp_path / "first/node.crt")
+    code, printed = hushgrid("enroll", backup, "recover")
     assert code == 0, printed
     assert "has been used" in answer(backup, invitation, Ed25519PrivateKey.generate()).reason
     assert isinstance(answer(backup, invitation, read_key(tmp_path / "first/node.key")), Credentials)
 
 
-def test_a_change_that_needs_other_steps_first_waits_until_the_service_is_stopped(board, monkeypatch):
+def test_only_one_service_runs(board, monkeypatch):
     monkeypatch.setattr("hushgrid.system.process._PREDECESSOR_EXIT_S", 0.0)
-    before = board.books
-    code, printed = hushgrid("enroll", board.grid, "replace-auditor-key")
-    assert code == 2 and "Stop it" in printed and board.books == before
     assert "running already" in hushgrid("enroll", board.grid, "serve")[1]
 
 

@@ -77,7 +77,7 @@ def test_an_earlier_releases_certificates_have_no_counter_and_are_older(tmp_path
         enrolled = Enrolled(tmp_path, 1)
         shutil.copytree(enrolled.grid, tmp_path / "backup")
         uncounted = _renew(enrolled, "host-0", -1, tmp_path / "uncounted.crt")
-    assert '"counter"' not in (enrolled.grid / "authority/register.json").read_text()
+    assert not any(each.counter for each in Register.load(enrolled.grid / "authority").issued)
     counted = _renew(enrolled, "host-0", -3, tmp_path / "counted.crt")
     spared = _spared_after_recovering(enrolled, "host-0", [counted, uncounted])
     assert spared == {read_certificate(counted).serial_number}

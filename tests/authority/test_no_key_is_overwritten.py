@@ -25,7 +25,7 @@ def refused(folder, *words):
 
 @pytest.mark.parametrize(
     "moved",
-    [["authority/register.json"], ["authority"], ["authority/register.json", "nodes", "directory.signed"]],
+    [["authority/register.db"], ["authority"], ["authority/register.db", "nodes", "directory.signed"]],
     ids=" ".join,
 )
 def test_init_is_neither_advised_nor_allowed_in_what_is_left_of_a_deployment(enrolled, tmp_path, moved):

@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 
+from hushgrid.authority.register import Register
 from hushgrid.fleet.directory import ConflictingDirectory
 from hushgrid.transport.membership import KEPT_FILE
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
@@ -167,8 +168,7 @@ def test_what_a_restored_authority_certified_for_a_revoked_key_or_a_taken_name_i
     enrolled.enroll("renew host-1")
     for _ in range(2):
         enrolled.enroll(f"host --address 127.0.0.1:{free_port()} --homes 1")
-    register = json.loads((enrolled.grid / "authority/register.json").read_text())
-    mistaken = {issued["serial"] for issued in register["issued"][-3:]}
+    mistaken = {issued.serial for issued in [*Register.load(enrolled.grid / "authority").issued][-3:]}
     certificates = " ".join(str(enrolled.machine(name) / "node.crt") for name in ("host-1", "host-2"))
     enrolled.enroll(f"{recover} --certificate {certificates}")
     assert "host-3" not in enrolled.enroll("list")

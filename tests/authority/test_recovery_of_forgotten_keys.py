@@ -4,11 +4,9 @@ import shutil
 import time
 
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.authority.deployment import opened
-from hushgrid.authority.register import Register
-from hushgrid.fleet.authority import PublicKeys
+from hushgrid.authority.register import Newcomer, Register
 from hushgrid.fleet.identity import Identity, read_certificate
 from hushgrid.fleet.invitations import draw_number
 from hushgrid.fleet.names import parse_peer
@@ -67,15 +65,21 @@ def test_a_hosts_change_of_key_that_was_half_done_is_revoked(enrolled):
     assert _revoked(enrolled) == {read_certificate(lost / "nodes/host-1/node.crt").serial_number}
 
 
-def test_a_used_invitation_stays_used_when_its_home_is_dropped(enrolled):
-    number = draw_number()
+@pytest.mark.parametrize("is_noted", [True, False])
+def test_a_home_that_joined_is_known_again_or_is_dropped_with_its_invitation(enrolled, monkeypatch, is_noted):
+    monkeypatch.setattr("hushgrid.authority.members.JOINS_NOTED", int(is_noted))
     with opened(enrolled.grid) as deployment:  # as the enrolment service does
-        (home,) = deployment.add_hosts(1, 1, 10.0)
-        deployment.certify({home: PublicKeys.of(Ed25519PrivateKey.generate())}, 30, {home: number})
+        (joined,) = deployment.register.admit([Newcomer(draw_number(), b"k" * 32, b"x" * 32, 10.0)], 2e9)
         deployment.save()
     _, recover = _restore(enrolled)
-    enrolled.enroll(f"{recover} --drop-unknown")
-    assert _revoked(enrolled) == {number}
+    if is_noted:
+        enrolled.enroll(recover)
+        assert Register.load(enrolled.grid / "authority").issued.with_serial(joined.serial) == joined
+        enrolled.enroll(f"revoke {joined.node}")
+    else:
+        assert hushgrid("enroll", enrolled.grid, *recover.split())[0] == 2
+        enrolled.enroll(f"{recover} --drop-unknown")
+    assert _revoked(enrolled) == {joined.serial}
 
 
 @pytest.mark.parametrize("name", [AUDITOR, CONCENTRATOR, COORDINATOR, "host-1"])

@@ -50,9 +50,7 @@ def test_a_key_that_is_said_to_be_compromised_is_ended_or_the_command_is_refused
     assert is_refused()  # though it would end the first key
 
 
-@pytest.mark.parametrize(
-    "file", ["directory.signed", f"nodes/{COORDINATOR}/directory.signed", "nodes/broker-0/nats.conf"]
-)
+@pytest.mark.parametrize("file", ["directory.signed", f"nodes/{COORDINATOR}/directory.signed"])
 def test_a_revocation_that_was_cut_short_is_finished_before_list_shows_it(enrolled, file):
     path = enrolled.grid / file
     before = path.read_bytes()

@@ -1,8 +1,14 @@
 """A change that was cut short is finished by the next command, with its keys and all its other files."""
 
+import subprocess
+import sys
+from unittest import mock
+
 import pytest
 
+from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
+from hushgrid.authority.storage import Store
 from hushgrid.fleet.identity import read_certificate, read_key, read_key_of
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import free_broker, free_port
@@ -14,6 +20,10 @@ def enrolled(tmp_path):
 
 
 def _cut_short(enrolled, line, at="directory.signed"):
+    if at == "the commit":
+        with mock.patch.object(Store, "commit", side_effect=OSError("full")):
+            assert hushgrid("enroll", enrolled.grid, *line.split())[0] == 2
+        return
     path = enrolled.grid / at
     (obstacle := path.with_name(f".{path.name}.draft")).mkdir()  # stands for a full disk, or a kill
     assert hushgrid("enroll", enrolled.grid, *line.split())[0] == 2
@@ -36,13 +46,13 @@ def test_the_auditors_new_key_is_written_and_the_steps_come_in_their_order(enrol
     _cut_short(enrolled, line, f"nodes/{AUDITOR}/auditor.key")
     printed = enrolled.enroll("list")
     written = read_key(enrolled.grid / "nodes" / AUDITOR / "auditor.key")
-    assert written.public_key() == _register(enrolled).auditor_key.public_key()
+    assert written.public_key() == _register(enrolled).servers.auditor_key.public_key()
     assert "auditor.key" in printed and ("First copy" in printed) == (line != "replace-auditor-key")
 
 
 @pytest.mark.parametrize("name", [COORDINATOR, "host-0", AUDITOR])
 @pytest.mark.parametrize("then", ["list", "renew {}"])
-@pytest.mark.parametrize("at", [None, "directory.signed", "authority/register.json"])
+@pytest.mark.parametrize("at", [None, "directory.signed", "the commit"])
 def test_a_new_key_is_not_lost_whatever_comes_next(enrolled, name, then, at):
     _cut_short(enrolled, f"renew {name} --new-key")
     if at:
@@ -53,7 +63,10 @@ def test_a_new_key_is_not_lost_whatever_comes_next(enrolled, name, then, at):
 
 
 def test_a_change_that_never_reached_the_register_is_not_finished(enrolled):
-    _cut_short(enrolled, f"renew {COORDINATOR} --new-key", "authority/register.json")
+    _cut_short(enrolled, f"renew {COORDINATOR} --new-key", "the commit")
+    with opened(enrolled.grid) as deployment:  # as when a home joins meanwhile
+        deployment.register.hosts.add_agents(0, 1, 0, (100, 100))
+        deployment.register.save(deployment.authority_folder)
     printed = enrolled.enroll("list")
     assert "Renewed" not in printed and "Run it again" in printed
     _assert_has_its_newest_key(enrolled, COORDINATOR)
@@ -77,3 +90,22 @@ def test_the_keys_that_wait_are_private_and_damage_to_them_shows(enrolled):
     path.write_bytes(path.read_bytes()[:-1])
     code, printed = hushgrid("enroll", enrolled.grid, "list")
     assert code == 2 and "is damaged" in printed
+
+
+_KILLED_IN_MID_CHANGE = """
+import os, sys, pathlib
+from hushgrid.authority.deployment import opened
+with opened(pathlib.Path(sys.argv[1])) as deployment:
+    deployment.register.store.rows("pragma cache_size = 1")
+    deployment.register.hosts.add_agents(0, 50_000, 0, (100, 100))
+    deployment.register.sign()
+    os.kill(os.getpid(), 9)
+"""
+
+
+def test_a_kill_while_the_registers_file_is_half_written_undoes_that_change_alone(enrolled):
+    path, before = enrolled.grid / "authority/register.db", enrolled.enroll("list")
+    whole = path.read_bytes()
+    subprocess.run([sys.executable, "-c", _KILLED_IN_MID_CHANGE, enrolled.grid], check=False)
+    assert path.read_bytes() != whole
+    assert enrolled.enroll("list") == before

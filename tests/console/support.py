@@ -56,7 +56,9 @@ BACK_TO_BACK = Timetable(period_s=None)
 GRID = GridConfig(target_kw=6000, limit_kw=8000, export_limit_kw=2000, meter_range_kw=1e5)
 AUTHORITY = Authority.create()
 _KEY = Ed25519PrivateKey.generate()
-_NO_FLEET = Register.create(-500.0, 3000.0, 1, 0.5).directory.fleet
+_REGISTER = Register.create(-500.0, 3000.0, 1, 0.5)
+_REGISTER.sign()
+_NO_FLEET = _REGISTER.directory.fleet
 
 
 def answers(url: str, **options: Any) -> bool:

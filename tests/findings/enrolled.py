@@ -2,7 +2,6 @@
 
 import contextlib
 import csv
-import dataclasses
 import io
 import json
 import shutil
@@ -89,7 +88,7 @@ class Enrolled(contextlib.AbstractContextManager):
     def sign_chain(self, chain: ChainListing | None) -> None:
         """One that no command would sign. With none, it is a deployment from before chains were listed."""
         with opened(self.grid) as deployment:
-            deployment.register.directory = dataclasses.replace(deployment.register.directory, chain=chain)
+            deployment.register.servers.change_charter(chain=chain)
             deployment.save()
         for machine in self._machines.iterdir():
             self.copy("directory.signed", machine.name)

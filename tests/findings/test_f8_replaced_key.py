@@ -66,7 +66,7 @@ def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
     """Every later record would repeat its controls."""
     with Enrolled(tmp_path, 3, "--period-s", 2, "--min-share", 0.5) as enrolled:
         with opened(enrolled.grid) as deployment:  # it never runs, so it needs no shared ledger
-            second = deployment.register.add_node("coordinator", f"127.0.0.1:{free_port()}")
+            second = deployment.register.add_server("coordinator", f"127.0.0.1:{free_port()}")
             deployment.certify({second: None}, 365)
             deployment.save()
         enrolled.hand_out()
@@ -74,7 +74,7 @@ def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
         enrolled.enroll("renew coordinator-1 --days 0.00002")
         enrolled.enroll("revoke coordinator-1 --superseded")
         enrolled.copy("directory.signed")
-        expires_at = [*Register.load(enrolled.grid / "authority").issued][-1].expires_at
+        expires_at = min(each.expires_at for each in Register.load(enrolled.grid / "authority").issued)
         enrolled.start(AUDITOR, COORDINATOR, "host-0", "host-1", "host-2")
         enrolled.await_fresh(30)
         eventually(lambda: time.time() > expires_at)

@@ -7,6 +7,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
+from hushgrid.authority.service import _Questions
 from hushgrid.authority.service import _Server as EnrolmentService
 from hushgrid.fleet import broker_access
 from hushgrid.fleet.broker_access import TOKEN_FILE, BrokerAccess, beacon_subject, request_subject
@@ -82,7 +83,7 @@ def test_nor_does_one_that_goes_to_the_enrolment_service(net):
     token = BrokerAccess(net.made.authority).enrolment_token()
 
     async def serve():
-        return EnrolmentService(net.servers[0].address, lambda: (context, token), waiting)
+        return EnrolmentService(net.servers[0].address, lambda: (context, token), waiting, _Questions())
 
     net.closing.append(net.loop.run_until_complete(serve()).client)
     home, witness = net.raw(1, HOST_2), net.raw(0, HOST_1, b"hushgrid.host-1.* 0")

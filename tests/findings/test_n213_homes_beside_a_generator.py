@@ -4,15 +4,13 @@ Generators are no cover, so the farm's homes have none once the aggregator is do
 The authority now moves such a farm to another cell.
 """
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
-from hushgrid.authority.cells import divide
 from hushgrid.fleet.directory.flat import FlatDirectory
 from hushgrid.market.bids import Row
 from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.cluster.cells import divide
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -48,9 +46,8 @@ def cells_by_the_authority(farm_homes):
     """When it next signs a directory for the same hosts, with an aggregator that is large by its rule."""
     host = np.repeat([FARM, 2, AGGREGATOR, FARM, 3, 4, 5, 6, 7], [1, 59, 500, farm_homes, *[120] * 5])
     fleet = make_fleet(np.arange(len(host)) < GENERATORS, host, 0.0, 1.0)
-    fleet = replace(fleet, host_cell=np.repeat([0, 1], [3, 5]).astype(np.int32), cell_versions=(1, 1))
-    directory = FlatDirectory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=5, cell_pairs=(0, 0))
-    return divide(directory, np.random.default_rng(0)).fleet.host_cell
+    directory = FlatDirectory(fleet, ("",) * fleet.hosts, (), (), cell_hosts=4)
+    return divide(directory, np.random.default_rng(0)).fleet.host_cell.clip(0, 1)  # the story has two cells
 
 
 def test_the_market_clears_without_as_many_of_them_as_the_promise_allows():

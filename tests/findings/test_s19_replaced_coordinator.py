@@ -15,7 +15,7 @@ NEW = "coordinator-1"
 @pytest.mark.parametrize("node", [AUDITOR, "host-2"])
 def test_a_node_whose_only_directory_lacks_the_leader_gets_the_newest(tmp_path, monkeypatch, node, broker):
     def add_coordinator(deployment, address):  # the two take turns with one SQLite file, so no etcd is needed
-        return deployment.register.add_node("coordinator", address)
+        return deployment.register.add_server("coordinator", address)
 
     monkeypatch.setattr(Deployment, "add_coordinator", add_coordinator)
     with Enrolled(tmp_path, 3, "--period-s", 2, broker=broker) as enrolled:

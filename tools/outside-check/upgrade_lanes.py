@@ -53,6 +53,8 @@ class Stored:
 def install(rig):
     rig.bin = str(rig.repo / ".venv/bin/hushgrid")
     rig.history["installed_at"] = now()
+    rig.authority("migrate", "--generator-rating-kw", 10_000)
+    rig.push()
 
 
 def back_up(rig):

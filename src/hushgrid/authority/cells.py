@@ -1,17 +1,21 @@
-"""Dividing a fleet into cells, and its cells among the pairs of brokers. The enrolment authority does this.
+"""Divides a fleet into cells, and its cells among the pairs of brokers, and numbers each cell's new agents.
 
 A small fleet is one cell. In a larger one, cell 0 has the generators and the large hosts, and each other host
 has a cell that was drawn by lot, so that nobody can choose to be beside a victim. So has a host with a
 generator and too few homes to hide each other among all the generators, which are no cover. A host leaves
 such a cell only for a new one, or for cell 0. The old cell stays on its pair, even if it is empty, and tells
 any host that comes looking.
+
+A record lists a cell's agents as runs of numbers. So an agent gets its number after its cell, from a block
+that only this cell draws on, and a cell is split by a lot among whole runs.
 """
 
-from dataclasses import replace
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from hushgrid.fleet.directory.flat import FlatDirectory
+from hushgrid.authority.members import UNNUMBERED, Members
 from hushgrid.market.units import Flags, Index, Ints
 
 CELLS_A_PAIR = 6
@@ -19,82 +23,159 @@ CELLS_A_PAIR = 6
 LARGEST_CELL = 1.6  # times the usual size
 _LARGE_HOST_AGENTS = 500
 _HOMES_A_GENERATOR = 5  # then ten of a home's twelve neighbours are homes, even with no other host of them up
+_BLOCKS_A_CELL = 10
+_RUNS_A_CELL = 50
 
 
-def divide(directory: FlatDirectory, lot: np.random.Generator) -> FlatDirectory:
-    """Gives new hosts a cell, splits cells that have grown too large, and relieves pairs that are full."""
-    fleet = directory.fleet
-    is_small = len(fleet.carrying) <= LARGEST_CELL * directory.cell_hosts
-    if fleet.host_cell is None and (is_small or fleet.links is not None):
-        return directory
-    generating = np.bincount(fleet.host[fleet.generator], minlength=fleet.hosts) > 0
-    homes = np.bincount(fleet.host[~fleet.generator], minlength=fleet.hosts)
-    are_too_few = (homes > 0) & (homes < _HOMES_A_GENERATOR * fleet.generator.sum())
-    cells = _Cells(directory, lot)
-    cells.place(central=(generating & ~are_too_few) | (fleet.ever_on_host >= _LARGE_HOST_AGENTS))
-    cells.split()
-    cells.relieve_pairs()
-    versions = fleet.cell_versions + (0,) * (len(cells.pairs) - len(fleet.cell_versions))
-    fleet = replace(fleet, host_cell=cells.of_host, cell_versions=versions)
-    return replace(directory, fleet=fleet, cell_pairs=tuple(cells.pairs))
+class Outline(NamedTuple):
+    """All that is needed of a cell that does not change."""
+
+    pair: int
+    size: int
+    generators: int
 
 
-def overfull_pairs(directory: FlatDirectory) -> list[int]:
-    """Those that have more hosts than they should, for want of another pair."""
-    loads = _Cells(directory, np.random.default_rng()).loads()
-    return np.flatnonzero(loads > CELLS_A_PAIR * directory.cell_hosts).tolist()
+class Cells:
+    """It opens only the cells that it changes, and cell 0."""
 
-
-class _Cells:
-    def __init__(self, directory: FlatDirectory, lot: np.random.Generator) -> None:
-        fleet = directory.fleet
-        self.of_host: Index = np.zeros(fleet.hosts, np.int32)
-        if fleet.host_cell is not None:
-            self.of_host[:] = fleet.host_cell
-        self.pairs = list(directory.cell_pairs or [0])
-        self._counts = fleet.host_sizes > 0
-        self._pair_count = max(1, len(directory.brokers))
-        self._usual = directory.cell_hosts
+    def __init__(
+        self,
+        outlines: Sequence[Outline],
+        open_cell: Callable[[int], Members],
+        is_divided: bool,
+        usual: int,
+        lot: np.random.Generator,
+    ) -> None:
+        self.outlines = list(outlines)
+        self.is_divided = is_divided
+        self.changed: set[int] = set()
+        self.arrivals: list[tuple[Index, int]] = []
+        """Hosts, and the cell that they have come to, oldest first. Its reader empties it."""
+        self._open_cell = open_cell
+        self._opened: dict[int, Members] = {}
+        self._usual = usual
         self._lot = lot
 
-    def sizes(self) -> Ints:
-        return np.bincount(self.of_host[self._counts], minlength=len(self.pairs))
+    def __len__(self) -> int:
+        return len(self.outlines)
 
-    def loads(self) -> Ints:
-        return np.bincount(self.pairs, self.sizes(), self._pair_count).astype(np.int64)
+    def __getitem__(self, cell: int) -> Members:
+        if cell not in self._opened:
+            self._opened[cell] = self._open_cell(cell)
+        return self._opened[cell]
 
-    def place(self, central: Flags) -> None:
-        """So many newcomers as would fill a cell get cells of their own."""
-        self.of_host[central] = 0
-        newcomers = np.flatnonzero((self.of_host == 0) & ~central)
-        in_use = np.flatnonzero(self.sizes()[1:]) + 1
-        if len(in_use) and len(newcomers) < self._usual:
-            self.of_host[newcomers] = self._lot.choice(in_use, len(newcomers))
-        elif len(newcomers):
-            self._found(self._lots(newcomers))
+    def __setitem__(self, cell: int, members: Members) -> None:
+        if cell not in self._opened or members.agents is not self._opened[cell].agents:
+            generators = np.count_nonzero(members.agents["generator"] & members.agents["active"])
+            self.outlines[cell] = Outline(self.outlines[cell].pair, members.size, int(generators))
+        self._opened[cell] = members
+        self.changed.add(cell)
 
-    def split(self) -> None:
-        for cell in np.flatnonzero(self.sizes()[1:] > LARGEST_CELL * self._usual) + 1:
-            self._found(self._lots(np.flatnonzero(self.of_host == cell))[1:])
+    def settle(self, newcomers: Members, pairs: Sequence[int], grown: Sequence[int] = ()) -> None:
+        """Gives new hosts a cell, splits cells that have grown too large, and relieves pairs that are full.
 
-    def relieve_pairs(self) -> None:
-        most = CELLS_A_PAIR * self._usual
-        for cell in reversed(range(1, len(self.pairs))):
-            loads, size = self.loads(), self.sizes()[cell]
-            is_crowded = loads[self.pairs[cell]] > most or (self.pairs[cell] == 0 and self._pair_count > 1)
-            if size and is_crowded and loads[self._emptiest_pair()] + size <= most:
-                self._found([np.flatnonzero(self.of_host == cell)])
+        `pairs` may be given cells. Hosts of the `grown` cells have gained agents, and may belong in cell 0.
+        """
+        if not self.is_divided and self.outlines[0].size + newcomers.size <= LARGEST_CELL * self._usual:
+            return self._add(0, newcomers)
+        if not self.is_divided:
+            self.is_divided = True
+            self.changed.add(0)
+        generators = sum(each.generators for each in self.outlines) + int(newcomers.agents["generator"].sum())
+        for cell in filter(None, grown):
+            self._add(0, self._take(cell, _are_central(self[cell], generators)))
+        others, central = newcomers.parted(_are_central(newcomers, generators).astype(np.int64), 2)
+        self._add(0, central)
+        self._deal(self._take(0, ~_are_central(self[0], generators)) + others, pairs)
+        for cell in range(1, len(self)):
+            if self.outlines[cell].size > LARGEST_CELL * self._usual:
+                self[cell], *rest = self._lots(self[cell])
+                self._found(rest, pairs)
+        self._relieve(pairs)
 
-    def _lots(self, hosts: Ints) -> list[Ints]:
-        count = max(1, round(int(self._counts[hosts].sum()) / self._usual))
-        return np.array_split(self._lot.permutation(hosts), count)
+    def number_new_agents(self, first_unused: int, is_taken: Callable[[int], bool]) -> dict[int, range]:
+        """Returns the numbers that each cell's have got. They are one run, and one cohort.
 
-    def _found(self, new_cells: list[Ints]) -> None:
-        self.of_host[np.concatenate(new_cells)] = 0  # which is on a pair that gets none of them
-        for hosts in new_cells:
-            self.pairs.append(self._emptiest_pair())
-            self.of_host[hosts] = len(self.pairs) - 1
+        A block is filled from its start, so if one of its numbers is free, then so are those after it.
+        """
+        block, given = max(1, self._usual // _BLOCKS_A_CELL), {}
+        for cell in sorted(self.changed):
+            agents = self[cell].agents
+            old, new = np.split(agents["number"], [agents["number"].searchsorted(np.int32(UNNUMBERED))])
+            if not len(new):
+                continue
+            first = int(old[-1]) + 1 if len(old) else 0
+            if first != first_unused and (len(new) > -first % block or is_taken(first)):
+                first = first_unused + -first_unused % block
+            given[cell] = range(first, first + len(new))
+            first_unused = max(first_unused, first + len(new))
+            cohort = int(agents["cohort"][: len(old)].max(initial=-1)) + 1
+            self[cell] = self[cell].with_agents(new, number=first + np.arange(len(new)), cohort=cohort)
+        return given
 
-    def _emptiest_pair(self) -> int:
-        """The first is left to cell 0, if there is another."""
-        return 1 + int(self.loads()[1:].argmin()) if self._pair_count > 1 else 0
+    def overfull_pairs(self) -> list[int]:
+        """Returns those that have more hosts than they should, for want of another pair."""
+        return np.flatnonzero(self._loads(()) > CELLS_A_PAIR * self._usual).tolist()
+
+    def _add(self, cell: int, members: Members) -> None:
+        if len(members.hosts):
+            self[cell] += members
+            self.arrivals.append((members.hosts["number"], cell))
+
+    def _take(self, cell: int, hosts: Flags) -> Members:
+        staying, leaving = self[cell].parted(hosts.astype(np.int64), 2)
+        if hosts.any():
+            self[cell] = staying
+        return leaving
+
+    def _deal(self, members: Members, pairs: Sequence[int]) -> None:
+        """So many as would fill a cell get cells of their own."""
+        in_use = [cell for cell in range(1, len(self)) if self.outlines[cell].size]
+        if not len(members.hosts):
+            return
+        if not in_use or len(members.hosts) >= self._usual:
+            return self._found(self._lots(members), pairs)
+        cells, group = np.unique(self._lot.choice(in_use, len(members.hosts)), return_inverse=True)
+        for cell, own in zip(cells.tolist(), members.parted(group, len(cells)), strict=True):
+            self._add(cell, own)
+
+    def _lots(self, members: Members) -> list[Members]:
+        """Parts them evenly into cells of about the usual size."""
+        first = np.full(len(members.hosts), np.iinfo(np.int32).max)
+        np.minimum.at(first, members.host_places, members.agents["number"])
+        run = np.where(first < UNNUMBERED, first // max(1, self._usual // _RUNS_A_CELL), first)
+        runs, run = np.unique(run, return_inverse=True)
+        order = np.argsort(self._lot.permutation(len(runs))[run], kind="stable")
+        count = max(1, round(members.size / self._usual))
+        return members.parted(np.argsort(order) * count // len(order), count)
+
+    def _found(self, new_cells: Sequence[Members], pairs: Sequence[int]) -> None:
+        for members in new_cells:
+            self.outlines.append(Outline(self._emptiest(pairs), 0, 0))
+            self[len(self) - 1] = members
+            self.arrivals.append((members.hosts["number"], len(self) - 1))
+
+    def _relieve(self, pairs: Sequence[int]) -> None:
+        most, loads, emptiest = CELLS_A_PAIR * self._usual, self._loads(pairs), self._emptiest(pairs)
+        for cell in reversed(range(1, len(self))):
+            pair, size, _ = self.outlines[cell]
+            is_crowded = loads[pair] > most or (pair == 0 and len(pairs) > 1)
+            if size and is_crowded and loads[emptiest] + size <= most:
+                self._found([self._take(cell, np.ones(len(self[cell].hosts), np.bool_))], pairs)
+                loads, emptiest = self._loads(pairs), self._emptiest(pairs)
+
+    def _loads(self, pairs: Sequence[int]) -> Ints:
+        pair, size, _ = zip(*self.outlines, strict=True)
+        return np.bincount(pair, size, max(pairs, default=0) + 1).astype(np.int64)
+
+    def _emptiest(self, pairs: Sequence[int]) -> int:
+        """The first pair is left to cell 0, if there is another."""
+        return min(pairs[1:], key=self._loads(pairs).item, default=0)
+
+
+def _are_central(members: Members, generators: int) -> Flags:
+    """Returns by host whether it belongs in cell 0, in a fleet of so many generators."""
+    generating = members.count_by_host(members.agents["generator"])
+    homes = members.count_by_host(~members.agents["generator"])
+    are_too_few = (homes > 0) & (homes < _HOMES_A_GENERATOR * generators)
+    return ((generating > 0) & ~are_too_few) | (homes + generating >= _LARGE_HOST_AGENTS)

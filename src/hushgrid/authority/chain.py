@@ -51,7 +51,7 @@ def timetable_of(period_s: float, first_gate_at: float | None, deadline_s: float
 
 def change(deployment: Deployment, wanted: Wanted) -> None:
     """Changes the deadline, or a store's place. The first use in an older deployment lists its chain."""
-    chain, before = deployment.register.directory.chain, deployment.settings.timetable
+    chain, before = deployment.register.servers.charter.chain, deployment.settings.timetable
     given, fixed = (wanted.period_s, wanted.first_gate_at), (before.period_s, before.first_gate_at)
     if chain is None and (given != fixed or None in given):
         raise BadInput(
@@ -81,19 +81,19 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     timetable = _timetable(before, wanted.first_gate_at, wanted)
     if timetable.first_gate_at < now or timetable.first_gate_at == before.first_gate_at:
         raise BadInput("give a --first-gate-at that is still to come, and is not the old chain's")
-    number = register.directory.chain.number + 1 if register.directory.chain else 1
+    number = register.servers.charter.chain_number + 1
     etcd = _etcd(deployment, wanted)
     archive = deployment.keep_directory(f"chain-{number - 1}")
-    register.end_chain()
-    register.change_fleet(
-        terms=tuple(replace(t, first_interval=0) for t in register.directory.fleet.terms[-1:])
+    register.servers.end_chain()
+    register.hosts.set_terms(
+        [replace(last, first_interval=0) for last in register.directory.fleet.terms[-1:]]
     )
     etcd = _for_chain(etcd, number)
     log = _for_chain(wanted.log or deployment.settings.auditor_etcd, number)
     deployment.list_chain(ChainListing(timetable, place_of(etcd), number), etcd)
     if log:
         deployment.place_auditor_log(log)
-    deployment.touch(*deployment.nodes("auditor"))
+    deployment.touch(*deployment.nodes("auditor"), *deployment.nodes("concentrator"))
     return archive
 
 

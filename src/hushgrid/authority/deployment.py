@@ -14,19 +14,19 @@ import os
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from hushgrid.authority.enquiry import Enquiry
+from hushgrid.authority.enquiry import Enquiry, Held
 from hushgrid.authority.node_folders import NODES_FOLDER, NodeFolders
-from hushgrid.authority.older_formats import upgrade
+from hushgrid.authority.older_formats import OLD_REGISTER_FILE, read_register
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import Settings
-from hushgrid.authority.storage import AUTHORITY_KEY_FILE, REGISTER_FILE
+from hushgrid.authority.storage import AUTHORITY_KEY_FILE, LOCK_WAIT_S, REGISTER_FILE
 from hushgrid.authority.unfinished import (
     UNFINISHED_FILE,
     Certified,
@@ -37,8 +37,8 @@ from hushgrid.authority.unfinished import (
 from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.chain_listing import ChainListing
-from hushgrid.fleet.directory import NO_INTERVAL, Directory
-from hushgrid.fleet.directory.flat import FORMAT
+from hushgrid.fleet.directory import NO_INTERVAL
+from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
@@ -55,6 +55,14 @@ _SERVICE_FOLDER = "service"
 _SETTINGS_FILE = "settings.toml"
 
 
+class NewAgents(NamedTuple):
+    homes: int
+    generators: int
+    home_rating_kw: float | None
+    """None is the usual one."""
+    generator_rating_kw: float
+
+
 class Deployment:
     """Nothing reaches the disk until `save`."""
 
@@ -63,14 +71,15 @@ class Deployment:
         self.register = register
         self._settings = settings
         self._saved_settings = settings
-        self.cut_short, self.not_made = read_unfinished(self.authority_folder)
+        self.cut_short, self.not_made = read_unfinished(self.authority_folder, register.store)
         """`save` writes out the changes that were cut short, before this one."""
         self._writes = Writes()
+        self._enrolled_before = {role: register.count(role) for role in get_args(Role)}
         self._kept_directories: dict[Path, bytes] = {}
 
     @property
     def settings(self) -> Settings:
-        return self._settings.under(self.register.directory.chain)
+        return self._settings.under(self.register.servers.charter.chain)
 
     @property
     def settings_file(self) -> Path:
@@ -80,19 +89,19 @@ class Deployment:
         self._settings = msgspec.structs.replace(self._settings, **changes)
 
     def list_chain(self, chain: ChainListing, etcd: LedgerConfig | None) -> None:
-        self.register.list_chain(chain)
+        self.register.servers.change_charter(chain=chain)
         self.change_settings(etcd=etcd)
 
     def keep_directory(self, name: str) -> Path:
         """Have `save` keep the directory as it now is. Returns where."""
         path = self.folder / f"{name}.signed"
-        self._kept_directories[path] = self.register.published.bundle().encode()
+        self._kept_directories[path] = self.register.directory.bundle().encode()
         return path
 
     @property
     def has_brokers(self) -> bool:
         """With none, nodes use direct links."""
-        return bool(self.register.directory.brokers)
+        return bool(self.register.servers.index.brokers)
 
     @property
     def authority_folder(self) -> Path:
@@ -108,50 +117,78 @@ class Deployment:
         return (self.authority_folder / UNFINISHED_FILE).exists()
 
     def nodes(self, role: Role) -> list[Peer]:
-        return self.register.nodes(role)
+        return self.register.servers.nodes(role)
 
     def enquiry(self, servers: list[Peer]) -> Enquiry:
-        addresses = {peer: self.register.directory.addresses(peer.role)[peer.number] for peer in servers}
+        addresses = {peer: self.register.servers.addresses(peer.role)[peer.number] for peer in servers}
         return Enquiry(self.authority_folder, self.register.authority.key.public_key(), addresses)
 
-    def ask_nodes(self) -> dict[Peer, Directory]:
-        """The directories of those that answer. With a broker, only the auditor listens."""
-        listening = self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
-        return self.enquiry(listening).fetch(self.register.published.parts.get)
+    @property
+    def listening(self) -> list[Peer]:
+        """Returns the servers that the authority can call. With a broker, only the auditor listens."""
+        return self.nodes("auditor") + ([] if self.has_brokers else self.nodes("coordinator"))
 
-    def clock_problem(self) -> str | None:
+    def clock_problem(self, if_unconfirmed: str | None = "no auditor has confirmed it") -> str | None:
         """Why this machine's clock can't be relied on. None if a replica of the auditor agrees with it."""
         apart_s = self.enquiry(self.nodes("auditor")).clocks()
         if not apart_s:
-            return "no auditor has confirmed it"
+            return if_unconfirmed
         return f"the auditor's differs by {min(apart_s):,.0f} s" if min(apart_s) > CLOCK_SLACK_S else None
 
-    def check_against_nodes(self) -> bool:
-        """An authority that was restored from a backup must sign nothing. Returns whether a node answered."""
-        own, answers = self.register.published, self.ask_nodes()
+    def check_against_nodes(self, servers: list[Peer] | None = None) -> list[Peer]:
+        """An authority that was restored from a backup must sign nothing. Returns the nodes that answered."""
+        answers = self.enquiry(servers or self.listening).ask()
         for peer, held in answers.items():
-            problem = own.conflict_with(held)
-            if held.fleet.version > own.fleet.version:
-                problem = (
-                    f"its directory is at version {held.fleet.version}, and this one at {own.fleet.version}"
-                )
-            if problem:
+            if problem := self._problem_with(peer, held):
                 raise BadInput(
                     f"nothing was signed, because this authority lacks a change that {peer_name(peer)} has: "
                     f"{problem}. Restore a newer backup, or run: hushgrid enroll {self.folder} recover"
                 )
-        return bool(answers)
+        return [*answers]
 
-    def tell_auditor(self) -> list[Peer]:
-        """Offers its replicas the directory that was saved last. Returns those that have not taken it."""
-        replicas = self.nodes("auditor")
-        published = self.register.published
-        held = self.enquiry(replicas).offer(published.signed_index, published.parts.get)
-        return [each for each in replicas if each not in held]
+    def _problem_with(self, peer: Peer, held: Held) -> str | None:
+        """The register knows each index that it has signed, so the whole directory is seldom needed."""
+        register, version = self.register, held.index.version
+        own = register.store.hash_of_version(version)
+        if own == hash_of(held.signed_index):
+            return None
+        if version > register.version:
+            return f"its directory is at version {version}, and this one at {register.version}"
+        whole = self.enquiry([peer]).fetch(register.store.part).get(peer)
+        if problem := whole and register.directory.conflict_with(whole):
+            return problem
+        return f"two different directories have version {version}" if own else None
+
+    def tell_auditor(self, replicas: list[Peer] | None = None) -> dict[Peer, int]:
+        """Offers the directory that was saved last. Returns the version in use at each that has taken it."""
+        enquiry = self.enquiry(replicas or self.nodes("auditor"))
+        return enquiry.offer(self.register.signed_index, self.register.store.part)
+
+    @property
+    def is_served(self) -> bool:
+        """Whether the enrolment service is running."""
+        if not (lock := self.authority_folder / _SERVICE_FOLDER).exists():
+            return False
+        with contextlib.suppress(BadInput), locked(lock, wait_s=0):
+            return False
+        return True
+
+    @property
+    def held_back(self) -> int:
+        """Returns the version that the service must not hand out before the nodes are ready, or zero."""
+        return int(self.register.store.fact("held_back") or 0)
+
+    def hold_back(self) -> None:
+        """Call it before `save`, for a change that the nodes can take only after other steps."""
+        if self.register.changed and self.is_served:
+            self.register.store.note("held_back", self.register.version + 1)
+
+    def release(self) -> None:
+        self.register.store.note("held_back", None)
 
     def place_brokers(self, addresses: list[str], pair: int | None = None) -> int:
         """A new pair, unless one is named. Each of its servers gets a new folder. Returns its number."""
-        pairs = self.register.directory.brokers
+        pairs = self.register.servers.index.brokers
         if pair is None:
             pair = len(pairs)
         else:
@@ -163,37 +200,44 @@ class Deployment:
             raise BadInput(str(error)) from error
         if len(set(taken)) < len(taken):
             raise BadInput("a broker takes its own port and the next, and two of these would share one")
-        self.register.place_pair(pair, addresses)
+        is_unused = pair == len(pairs) or pair in self.register.servers.notes.waiting_pairs
+        self.register.place_pair(pair, addresses, is_waiting=is_unused and self.is_served)
+        self.touch(*self.nodes("concentrator"))
         self._writes.placed_pair = pair
         self._writes.first_tokens |= not pairs
         return pair
 
-    def add_host(self, address: str | None) -> Peer:
+    def add_host(self, address: str | None, agents: NewAgents) -> tuple[Peer, range]:
         if address is None and not self.has_brokers:
             raise BadInput("with no broker, a host needs --address, where its neighbours reach it")
-        return self.register.add_node("host", address)
+        host = Peer("host", self.register.hosts.count)
+        numbers = self._add_agents(host, agents)
+        if address is not None:
+            self.register.move(host, address)
+        return host, numbers
 
     def add_hosts(self, count: int, homes: int, rating_kw: float) -> list[Peer]:
         if not self.has_brokers:
             raise BadInput("with no broker, each host needs an address, so enrol them one by one")
-        return self.register.add_hosts(count, homes, rating_kw)
+        if min(count, homes) < 1:
+            raise BadInput("give at least one host, of at least one home")
+        return [Peer("host", number) for number in self.register.hosts.add(np.full(count, rating_kw), homes)]
 
-    def add_agents(
-        self, host: Peer, homes: int, generators: int, rating_kw: float | None, generator_rating_kw: float
-    ) -> tuple[range, range]:
-        """Returns the homes' numbers, and the generators'. With no `rating_kw`, homes get the usual one."""
-        agents = self.register.add_agents(host, homes, generators)
+    def add_agents(self, host: Peer, agents: NewAgents) -> range:
+        """Returns the homes' numbers, and then the generators'."""
+        self.register.require_host(host)
+        return self._add_agents(host, agents)
+
+    def _add_agents(self, host: Peer, agents: NewAgents) -> range:
         self.touch(host)
-        self.register.rate(agents[:homes], rating_kw or self.settings.home_rating_kw)
-        self.register.rate(agents[homes:], generator_rating_kw)
-        return agents[:homes], agents[homes:]
+        ratings_kw = agents.home_rating_kw or self.settings.home_rating_kw, agents.generator_rating_kw
+        return self.register.hosts.add_agents(host.number, agents.homes, agents.generators, ratings_kw)
 
     def retire(self, agents: Index) -> int:
         """Returns how many of them were still in the market."""
-        fleet = self.register.directory.fleet
-        self.register.retire(agents)
-        self.touch(*(Peer("host", host) for host in np.unique(fleet.host[agents]).tolist()))
-        return int(np.count_nonzero(fleet.active[agents]))
+        hosts = self.register.hosts.retire(agents)
+        self.touch(*(Peer("host", host) for host in set(hosts)))
+        return len(hosts)
 
     def move(self, peer: Peer, address: str) -> None:
         self.register.move(peer, address)
@@ -202,43 +246,42 @@ class Deployment:
     def add_concentrator(self, address: str) -> Peer:
         if not self.has_brokers:
             raise BadInput("a concentrator reaches hosts only through brokers, so add those first")
-        return self.register.add_node("concentrator", address)
+        return self.register.add_server("concentrator", address)
 
     def add_coordinator(self, address: str) -> Peer:
-        if self.settings.etcd is None and self.register.directory.coordinators:
+        if self.settings.etcd is None and self.nodes("coordinator"):
             raise BadInput(
                 "a SQLite ledger serves one coordinator; for more, give `hushgrid init` --ledger etcd"
             )
-        return self.register.add_node("coordinator", address)
+        self.touch(*self.nodes("concentrator"))
+        return self.register.add_server("coordinator", address)
 
     def place_auditor_log(self, etcd: LedgerConfig) -> None:
         if self.settings.etcd and set(etcd.endpoints) & set(self.settings.etcd.endpoints):
             raise BadInput("the auditor needs an etcd of its own, since the operator holds the ledger's")
         self.change_settings(auditor_etcd=etcd)
-        if chain := self.register.directory.chain:
-            self.register.list_chain(chain._replace(log=etcd.place))
+        if chain := self.register.servers.charter.chain:
+            self.register.servers.change_charter(chain=chain._replace(log=etcd.place))
 
     def add_auditor(self, address: str) -> Peer:
         if self.settings.auditor_etcd is None and self.nodes("auditor"):
             raise BadInput("a SQLite log serves one replica; for more, enrol the first with --auditor-etcd")
-        return self.register.add_node("auditor", address)
+        return self.register.add_server("auditor", address)
 
-    def certify(
-        self, nodes: Mapping[Peer, PublicKeys | None], days: float, serials: Mapping[Peer, int] | None = None
-    ) -> None:
-        """A new key is made for each node that is given none, and likewise a serial number."""
+    def certify(self, nodes: Mapping[Peer, PublicKeys | None], days: float) -> None:
+        """A new key is made for each node that is given none."""
         made = {peer: Ed25519PrivateKey.generate() for peer, keys in nodes.items() if keys is None}
         folders = self.folders
         for peer in made:
             path = folders.of_node(peer) / KEY_FILE
-            if self.register.signed_last.address(peer) is None and os.path.lexists(path):
+            if peer.number >= self._enrolled_before[peer.role] and os.path.lexists(path):
                 raise BadInput(
                     f"nothing was signed, because {path} is a key that this authority does not know. If it "
                     f"was restored from a backup, run: hushgrid enroll {self.folder} recover. If that node "
                     "is not in use, move its folder aside"
                 )
         requests = {peer: keys or PublicKeys.of(made[peer]) for peer, keys in nodes.items()}
-        for peer, certificate in zip(requests, self.register.issue_all(requests, days, serials), strict=True):
+        for peer, certificate in zip(requests, self.register.issue_all(requests, days), strict=True):
             key = made[peer].private_bytes_raw() if peer in made else None
             self._writes.certified.append(Certified(peer, certificate.public_bytes(Encoding.DER), key))
             self.touch(peer)
@@ -255,13 +298,17 @@ class Deployment:
     def save(self, action: str = "", report: str = "") -> None:
         """If it is cut short, the command that finishes it gives the `report` of this `action`."""
         authority = self.authority_folder
+        self.register.sign()  # which may refuse the change
         for path, kept in self._kept_directories.items():
             replace_file(path, kept)
         if self.settings != self._saved_settings:
             write_table(authority / _SETTINGS_FILE, self.settings)
         changes = [*self.cut_short, msgspec.structs.replace(self._writes, action=action, report=report)]
-        write_unfinished(authority, changes)
-        self.folders.write(changes, self.register.save(authority))
+        write_unfinished(authority, changes, self.register.store)
+        self.register.save(authority)
+        if (old := authority / OLD_REGISTER_FILE).exists():  # so that no earlier release signs from it
+            old.replace(old.with_name(f"old-{old.name}"))
+        self.folders.write(changes)
         (authority / UNFINISHED_FILE).unlink()
 
 
@@ -279,6 +326,7 @@ def creating(folder: Path, register: Register, settings: Settings) -> Iterator[D
     deployment, authority = Deployment(folder, register, settings), folder / _AUTHORITY_FOLDER
     _require_no_deployment(folder)
     yield deployment
+    register.sign()
     with _writing(folder), locked(authority):
         _require_no_deployment(folder)  # another `init` may have run meanwhile
         write_table(authority / _SETTINGS_FILE, settings)
@@ -286,36 +334,47 @@ def creating(folder: Path, register: Register, settings: Settings) -> Iterator[D
 
 
 @contextlib.contextmanager
-def opened(folder: Path) -> Iterator[Deployment]:
-    """For one process at a time."""
+def opened(folder: Path, *, to_migrate: bool = False) -> Iterator[Deployment]:
+    """Waits until no other process has it. With `to_migrate`, it reads an earlier release's register too."""
     authority = folder / _AUTHORITY_FOLDER
-    if not (authority / REGISTER_FILE).exists():
-        if _part_of_deployment(folder):
-            raise BadInput(
-                f"{authority / REGISTER_FILE} is missing; put it back, or restore {authority} from a backup "
-                f"and run: hushgrid enroll {folder} recover"
-            )
-        raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
-    with _writing(folder), locked(authority):
-        register = Register.load(authority)
-        if register.directory.format < FORMAT or register.is_of_an_older_release:
-            upgrade(register, folder / NODES_FOLDER)
-        yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
+    _require_register(folder, to_migrate)
+    with _writing(folder), locked(authority, LOCK_WAIT_S):
+        is_migrated = (authority / REGISTER_FILE).exists()
+        register = (
+            Register.load(authority) if is_migrated else read_register(authority, folder / NODES_FOLDER)
+        )
+        with contextlib.closing(register.store):
+            yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
+
+
+def authority_folder(folder: Path) -> Path:
+    return folder / _AUTHORITY_FOLDER
+
+
+def _require_register(folder: Path, may_be_old: bool) -> None:
+    authority = folder / _AUTHORITY_FOLDER
+    is_old = (authority / OLD_REGISTER_FILE).exists()
+    if (authority / REGISTER_FILE).exists() or (is_old and may_be_old):
+        return
+    if is_old:
+        raise BadInput(f"{folder} is from an earlier release. First run: hushgrid enroll {folder} migrate")
+    if _part_of_deployment(folder):
+        raise BadInput(
+            f"{authority / REGISTER_FILE} is missing; put it back, or restore {authority} from a backup "
+            f"and run: hushgrid enroll {folder} recover"
+        )
+    raise BadInput(f"{folder}: it holds no enrolment authority; create one with `hushgrid init`")
 
 
 @contextlib.contextmanager
-def serving(folder: Path, otherwise: str) -> Iterator[None]:
+def serving(folder: Path) -> Iterator[None]:
     """The lock that the enrolment service holds while it runs."""
     with contextlib.ExitStack() as stack:
         try:
             stack.enter_context(locked(folder / _AUTHORITY_FOLDER / _SERVICE_FOLDER))
         except BadInput as error:
-            raise BadInput(otherwise) from error
+            raise BadInput("the enrolment service is running already") from error
         yield
-
-
-def has_served(folder: Path) -> bool:
-    return (folder / _AUTHORITY_FOLDER / _SERVICE_FOLDER).exists()
 
 
 def _require_no_deployment(folder: Path) -> None:
@@ -328,7 +387,12 @@ def _require_no_deployment(folder: Path) -> None:
 
 def _part_of_deployment(folder: Path) -> Path | None:
     authority = folder / _AUTHORITY_FOLDER
-    files = authority / REGISTER_FILE, authority / AUTHORITY_KEY_FILE, folder / DIRECTORY_FILE
+    files = (
+        authority / REGISTER_FILE,
+        authority / OLD_REGISTER_FILE,
+        authority / AUTHORITY_KEY_FILE,
+        folder / DIRECTORY_FILE,
+    )
     return next(filter(os.path.lexists, (*files, folder / NODES_FOLDER)), None)
 
 

@@ -1,7 +1,6 @@
 """Makes and withdraws the invitations with which homes join. `fleet.invitations` has their format."""
 
 from collections.abc import Iterator
-from dataclasses import replace
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -13,8 +12,6 @@ from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, BrokerAccess
 from hushgrid.fleet.invitations import GRACE_S, Grant, Invitation, draw_number
 from hushgrid.system.errors import BadInput
 
-_WITHDRAWN_FILE = "withdrawn-invitations.txt"
-
 
 def invite(folder: Path, count: int, expires_at: float, rating_kw: float | None) -> Iterator[Invitation]:
     """The register learns of one only when it is used, so the folder is not locked while they are made."""
@@ -22,9 +19,9 @@ def invite(folder: Path, count: int, expires_at: float, rating_kw: float | None)
         require_brokers(deployment)
         access = BrokerAccess(deployment.register.authority)
         trusted = broker_authority(deployment, access)
-    authority = deployment.register.authority.key
+    authority, servers = deployment.register.authority.key, deployment.register.servers
     public = authority.public_key().public_bytes_raw()
-    brokers = deployment.register.directory.brokers[-1]  # the first pair is kept for the generators
+    brokers = servers.index.brokers[servers.usable_pairs[-1]]  # the first pair is kept for the generators
     rating_kw = rating_kw or deployment.settings.home_rating_kw
     for _ in range(count):
         key = Ed25519PrivateKey.generate()
@@ -38,16 +35,7 @@ def withdraw(register: Register, numbers: set[int]) -> None:
     for number in sorted(numbers):
         if issued := register.issued.with_serial(number):
             raise BadInput(f"invitation {issued.serial} is used; `revoke` and `retire` {issued.node}")
-    register.directory = replace(register.directory, revoked=register.directory.revoked | numbers)
-
-
-def withdrawn(deployment: Deployment) -> set[int]:
-    """By an earlier release, which kept them in a file."""
-    path = deployment.authority_folder / _WITHDRAWN_FILE
-    try:
-        return set(map(int, path.read_text().split())) if path.exists() else set()
-    except ValueError as error:
-        raise BadInput(f"{path}: it is damaged; restore it from a backup") from error
+    register.servers.revoke(numbers, {})
 
 
 def require_brokers(deployment: Deployment) -> None:

@@ -39,7 +39,7 @@ def revoke(deployment: Deployment, peer: Peer, spare_newest: bool, compromised_s
     if compromised_since is not None and peer.role != "coordinator":
         raise BadInput("--compromised-since is for a coordinator, or for revoke-auditor-keys")
     spared_key = certificates[-1].key if spare_newest else None
-    newly = {each.key for each in chosen if each.serial not in register.directory.revoked}
+    newly = {each.key for each in chosen if not register.is_revoked(each)}
     keeps_its_key = spared_key in newly or all(each.key == spared_key for each in chosen)
     if keeps_its_key and compromised_since is not None:
         raise BadInput(f"nothing was revoked. {same_key_warning(peer)}")
@@ -55,12 +55,12 @@ def same_key_warning(peer: Peer) -> str:
 
 
 def replace_auditor_key(deployment: Deployment) -> None:
-    deployment.register.replace_auditor_key()
+    deployment.register.servers.add_auditor_key()
     deployment.touch(*deployment.nodes("auditor"))
 
 
 def revoke_auditor_keys(deployment: Deployment, compromised_since: int | None) -> None:
-    deployment.register.revoke_auditor_keys(_last_interval(deployment, compromised_since))
+    deployment.register.servers.revoke_auditor_keys(_last_interval(deployment, compromised_since))
 
 
 def _last_interval(deployment: Deployment, since: int | None) -> int:

@@ -1,29 +1,27 @@
 """Brings a register that was restored from a backup up to date, from the directories that nodes hold."""
 
-import dataclasses
 import time
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 import msgspec
-import numpy as np
-from cryptography import x509
 
-from hushgrid.authority.certificates import Certificates, Issued
+from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
-from hushgrid.authority.publishing import SERIAL_TYPE
+from hushgrid.authority.members import Members
+from hushgrid.authority.notes import OtherKey
+from hushgrid.authority.older_formats import directory_of, with_ratings_of
 from hushgrid.authority.register import Register
+from hushgrid.authority.servers import SERVER_ROLES
 from hushgrid.fleet.authority import counter_of
 from hushgrid.fleet.chain_listing import age_of
-from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey
-from hushgrid.fleet.directory.bundle import is_bundle
+from hushgrid.fleet.directory import FORMAT, BadDirectory, Directory, RecordKey
 from hushgrid.fleet.directory.files import read_directory
-from hushgrid.fleet.directory.flat import FlatDirectory, OtherKey, decode_directory, open_flat
+from hushgrid.fleet.directory.flat import open_flat
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
-from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name, peer_names
+from hushgrid.fleet.names import Peer, parse_peer, peer_name, peer_names
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.membership import KEPT_FILE
 
@@ -41,194 +39,214 @@ class Recovered(NamedTuple):
 def recover(
     deployment: Deployment, directories: Sequence[Path], certificates: Sequence[Path], drop_unknown: bool
 ) -> Recovered:
-    """Uses these files, besides the nodes that answer and the certificates in the nodes' folders."""
+    """Uses these files, besides the nodes that answer and the certificates in the nodes' folders.
+
+    It goes on from the newest whole directory. One cell's gives only its revocations, and a version to stay
+    above. No revocation is undone, whichever directory has it. Any other change that the nodes lack is
+    dropped, so certificates for keys that their directory does not list as current are revoked.
+    """
     register = deployment.register
-    held = [
-        *map(_flat, deployment.ask_nodes().values()),
-        *(_read_directory(register, path) for path in directories),
-    ]
+    register.store.check()
+    answers = deployment.enquiry(deployment.listening).fetch(register.store.part)
+    held = [*answers.values(), *(_read_directory(register, path) for path in directories)]
     if all(directory.fleet.part for directory in held):
         lacking = "a host holds only its own cell's directory" if held else "no node answered"
         raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
-    newest = _newest_whole(held)
+    newest, every = _newest_whole(held), [*held, register.directory]
     last_interval = deployment.last_closed_interval(newest.chain)
     paths = [*deployment.folders.handed_out(), *certificates]
     found = [read_issued(path, register.authority.certificate) for path in paths]
-    unlisted = _catch_up(register, held, found, last_interval)
-    unknown = [*_without_certificate(register), *_renewed_unseen(register, newest)]
+    found.sort(key=lambda each: (counter_of(each), each.not_valid_before_utc))
+
+    register.go_on_from(newest, max(directory.fleet.version for directory in every))
+    books = _Books(register)
+    for directory in every:
+        books.keep_revocations_of(directory)
+    unlisted = books.revoke_unlisted()
+    books.learn(map(Issued.of, found))
+    books.revoke_by_date(last_interval)
+    unknown = {*books.without_certificate(), *books.renewed_unseen(newest)}
     if unknown and not drop_unknown:
         raise BadInput(
             f"nothing was signed. These nodes were certified after the backup, and could never be revoked: "
-            f"{peer_names(sorted(set(unknown)))}. Copy the {CERTIFICATE_FILE} of each here, and give them as "
+            f"{peer_names(sorted(unknown))}. Copy the {CERTIFICATE_FILE} of each here, and give them as "
             "--certificate. For one that can't be had, add --drop-unknown"
         )
-    _drop_unknown_keys(register, last_interval)
-    if has_new_auditor_key := register.directory.auditor_salt != newest.auditor_salt:
+    books.drop_unknown_keys(last_interval)
+    auditor_keys = register.servers.charter.auditor.record_keys
+    if needs_auditor_key := any(key.last_interval is not None for key in auditor_keys[-1:]):
+        register.servers.add_auditor_key()
         deployment.touch(*deployment.nodes("auditor"))
     version = max(directory.fleet.version for directory in held)
-    return Recovered(version, unlisted, has_new_auditor_key, _without_standing_certificate(register))
+    return Recovered(version, unlisted, needs_auditor_key, books.without_standing_certificate())
 
 
-def _read_directory(register: Register, path: Path) -> FlatDirectory:
+def _read_directory(register: Register, path: Path) -> Directory:
+    key = register.authority.key
     try:
-        signed, authority = path.read_bytes(), register.authority.key.public_key()
-        return _flat(read_directory(path, authority)) if is_bundle(signed) else open_flat(signed, authority)
+        directory = read_directory(path, key.public_key())
+        if directory.format < FORMAT and not directory.fleet.part:
+            flat = with_ratings_of(register.directory.fleet, open_flat(path.read_bytes(), key.public_key()))
+            return directory_of(flat, key, register.issued)
     except (OSError, BadDirectory) as error:
         raise BadInput(f"{path}: can't use it as a directory: {error}") from error
+    return directory
 
 
-def _flat(held: Directory) -> FlatDirectory:
-    if held.index:
-        return decode_directory(held.index.notes)
-    return FlatDirectory(
-        held.fleet,
-        ("",) * held.fleet.hosts,
-        held.coordinators,
-        held.record_keys,
-        held.revoked,
-        held.auditor,
-        chain=held.chain,
-        revoked_before=held.revoked_before,
-    )
+class _Books:
+    """The whole register, read into memory. Each change is made here, and in the register too."""
 
+    def __init__(self, register: Register) -> None:
+        self._register = register
+        self._servers = register.servers
+        self._record_keys = register.servers.charter.record_keys
+        self._issued = list(register.issued)
+        self._revoked: set[int] = set()
+        self._revoked_before: dict[str, int] = {}
+        self._concerned: set[Peer] = set()
+        """The nodes whose certificates have changed."""
+        self._listed: dict[int, bytes] = {}
+        """Each host's exchange key."""
+        for members in self._cells():
+            self._listed.update(members.hosts[["number", "key"]].tolist())
 
-def _catch_up(
-    register: Register, held: Sequence[FlatDirectory], found: Iterable[x509.Certificate], last_interval: int
-) -> list[Peer]:
-    """Go on from the newest directory that nodes hold, and learn of certificates issued since a backup.
+    def keep_revocations_of(self, directory: Directory) -> None:
+        holders: dict[int, str | None] = dict.fromkeys(directory.revoked)
+        for cell in directory.cells.values():
+            holders |= {serial: peer_name(Peer("host", host)) for host, serial in cell.roll.revoked}
+        self._register.list_as_revoked(holders, directory.revoked_before)
+        self._revoked |= directory.revoked
+        for name, at in directory.revoked_before.items():
+            self._revoked_before[name] = max(at, self._revoked_before.get(name, 0))
+        self._servers.charter = self._servers.charter.with_key_ends_of(directory.charter)
 
-    No revocation is undone, whichever directory has it. Any other change that the nodes lack is dropped,
-    so certificates for keys that their directory does not list as current are revoked. Returns whose.
+    def revoke_unlisted(self) -> list[Peer]:
+        """Revokes the certificates for keys that are not listed as current, and returns whose they are."""
+        unlisted: list[Issued | OtherKey] = [one for one in self._issued if not self._is_listed(one)]
+        unlisted += [key for members in self._cells() for key in members.next_keys]
+        gone = {one.node for one in unlisted if not self._register.is_enrolled(parse_peer(one.node))}
+        for name in gone:
+            self._register.issued.replace_those_of(parse_peer(name), ())
+        self._issued = [one for one in self._issued if one.node not in gone]
+        return self._revoke(unlisted)
 
-    At least one must be whole. One cell's gives only its revocations, and a version to stay above. Every
-    cell is signed anew, since its hosts may hold a later version than the whole directory knows of.
-    """
-    every = [*held, register.directory]
-    register.directory = _newest_whole(held)
-    register.change_fleet(version=max(directory.fleet.version for directory in every))
-    revoked = {serial for directory in every for serial in directory.revoked}
-    unlisted: list[Issued | OtherKey] = [one for one in register.issued if not _is_listed(register, one)]
-    unlisted += [key for key in register.directory.other_keys if parse_peer(key.node).role == "host"]
-    unlisted = [one for one in unlisted if one.serial not in revoked]
-    revoked |= {issued.serial for issued in unlisted}
-    register.issued = Certificates(one for one in register.issued if _is_enrolled(register, one.node))
-    register.directory = dataclasses.replace(register.directory, revoked=frozenset(revoked), signed_cells=())
-    for directory in every:
-        register.revoke_before(directory.revoked_before)
-    _learn(register, sorted(found, key=lambda each: (counter_of(each), each.not_valid_before_utc)))
-    before = register.directory.revoked_before
-    revoked |= {one.serial for one in register.issued if 0 < one.signed_at < before.get(one.node, 0)}
-    register.directory = dataclasses.replace(register.directory, revoked=frozenset(revoked))
-    for directory in every:
-        register.directory = register.directory.with_key_ends_of(directory)
-    in_use = {
-        key.public for own in register.directory.record_keys for key in own if key.last_interval is None
-    }
-    register.end_revoked_keys([one for one in register.issued if one.key in in_use], last_interval)
-    if any(key.last_interval is not None for key in register.directory.auditor.record_keys[-1:]):
-        register.add_auditor_key()
-    return sorted({parse_peer(one.node) for one in unlisted})
+    def learn(self, found: Iterable[Issued]) -> None:
+        """Learns of the joins that the cells note, and of these certificates.
 
+        A certificate does not show its exchange key, so a host's is taken to be the listed one.
+        """
+        serials = {one.serial for one in self._issued}
+        for one in (one for members in self._cells() for one in members.joined if one.serial not in serials):
+            self._add(one)
+            serials.add(one.serial)
+        exchange_keys = {one.key: one.exchange_key for one in reversed(self._issued)}
+        keyless = {peer for peer in self.without_certificate() if peer.role == "host"}
+        for new in found:
+            peer = parse_peer(new.node)
+            if new.serial in serials or not self._register.is_enrolled(peer):
+                continue
+            if new.key not in exchange_keys and peer in keyless and new.serial not in self._revoked:
+                keyless.remove(peer)
+                exchange_keys[new.key] = self._listed[peer.number]
+            serials.add(new.serial)
+            self._add(msgspec.structs.replace(new, exchange_key=exchange_keys.setdefault(new.key, b"")))
 
-def _without_certificate(register: Register) -> list[Peer]:
-    """Nodes whose key is in use, but has no certificate here. `revoke` could not cut them off."""
-    directory = register.directory
-    known = {key for issued in register.issued for key in (issued.key, issued.exchange_key)} | {NO_KEY}
-    hosts = [Peer("host", n) for n in range(directory.fleet.hosts) if directory.exchange_key(n) not in known]
-    coordinators = [
-        Peer("coordinator", number)
-        for number, keys in enumerate(directory.record_keys)
-        if any(key.last_interval is None and key.public not in known for key in keys)
-    ]
-    others = register.nodes("auditor") + register.nodes("concentrator")
-    serials = directory.revoked | {issued.serial for issued in register.issued}
-    renewed = {parse_peer(key.node) for key in directory.other_keys if key.serial not in serials}
-    others = [peer for peer in others if peer in renewed or not register.certificates(peer)]
-    return hosts + coordinators + others
+    def revoke_by_date(self, last_interval: int) -> None:
+        """Lists the serial numbers of those that a date revokes, and ends the keys that have none left."""
+        self._revoke(one for one in self._issued if 0 < one.signed_at < self._revoked_before.get(one.node, 0))
+        in_use = _keys_in_use(self._servers.charter.record_keys)
+        self._register.end_revoked_keys([one for one in self._issued if one.key in in_use], last_interval)
 
+    def without_certificate(self) -> list[Peer]:
+        """Returns the nodes whose key is in use, but has no certificate here. `revoke` would miss them."""
+        servers, known = self._servers, _keys_of(self._issued) | {NO_KEY}
+        hosts = [Peer("host", host) for host, key in self._listed.items() if key not in known]
+        record_keys = enumerate(servers.charter.record_keys)
+        coordinators = [Peer("coordinator", n) for n, own in record_keys if not _keys_in_use([own]) <= known]
+        serials = self._revoked | {one.serial for one in self._issued}
+        renewed = {parse_peer(key.node) for key in servers.notes.other_keys if key.serial not in serials}
+        others = servers.nodes("auditor") + servers.nodes("concentrator")
+        others = [peer for peer in others if peer in renewed or not self._register.certificates(peer)]
+        return hosts + coordinators + others
 
-def _renewed_unseen(register: Register, held: FlatDirectory) -> list[Peer]:
-    """Nodes whose key `held` uses, though it has revoked all of the key's certificates that are here."""
-    standing = {issued.key for issued in register.issued if issued.serial not in held.revoked}
-    in_use = {key.public for own in held.record_keys for key in own if key.last_interval is None}
-    in_use |= set(map(held.exchange_key, range(held.fleet.hosts))) - {NO_KEY}
-    superseded = (issued for issued in register.issued if issued.key not in standing)
-    return [parse_peer(one.node) for one in superseded if in_use & {one.key, one.exchange_key}]
+    def renewed_unseen(self, held: Directory) -> list[Peer]:
+        """Returns the nodes whose key `held` uses, though it has revoked all its certificates here."""
+        standing = {one.key for one in self._issued if one.serial not in held.revoked}
+        in_use = _keys_in_use(held.record_keys) | set(self._listed.values()) - {NO_KEY}
+        superseded = (one for one in self._issued if one.key not in standing)
+        return [parse_peer(one.node) for one in superseded if in_use & {one.key, one.exchange_key}]
 
+    def drop_unknown_keys(self, last_interval: int) -> None:
+        """A host whose key has no standing certificate here can't seal, and such a coordinator can't sign.
 
-def _without_standing_certificate(register: Register) -> list[Peer]:
-    directory = register.directory
-    standing = {issued.node for issued in register.issued if issued.serial not in directory.revoked}
-    nodes = (peer for role in get_args(Role) for peer in register.nodes(role))
-    return [peer for peer in nodes if peer_name(peer) not in standing]
-
-
-def _drop_unknown_keys(register: Register, last_interval: int) -> None:
-    """A host whose key has no standing certificate here can't seal, and such a coordinator can't sign.
-
-    A serial number that only the directory knows is revoked, since no later command could name it.
-    """
-    serials = {key.serial for key in register.directory.other_keys}
-    serials.update(np.frombuffer(register.directory.used_invitations, SERIAL_TYPE).tolist())
-    serials.difference_update(issued.serial for issued in register.issued)
-    register.directory = dataclasses.replace(register.directory, revoked=register.directory.revoked | serials)
-    standing = [issued for issued in register.issued if issued.serial not in register.directory.revoked]
-    known = {key for issued in standing for key in (issued.key, issued.exchange_key)}
-    listed = map(register.directory.exchange_key, range(register.directory.fleet.hosts))
-    exchange_keys = b"".join(key if key in known else NO_KEY for key in listed)
-    record_keys = tuple(
-        tuple(
-            key if key.public in known or key.last_interval is not None else key.ending_by(last_interval)
-            for key in own
+        A serial number that only the directory knows is revoked, since no later command could name it.
+        """
+        holders = {key.serial: key.node for key in self._servers.notes.other_keys}
+        for members in self._cells():
+            invited = members.hosts[["number", "invitation"]].tolist()
+            holders |= {serial: peer_name(Peer("host", host)) for host, serial in invited if serial}
+        unknown = holders.keys() - {one.serial for one in self._issued}
+        self._revoke(OtherKey(holders[serial], b"", serial) for serial in unknown)
+        known, hosts = _keys_of(self._standing()), self._register.hosts
+        keyless = (host for host, key in self._listed.items() if key not in known)
+        for cell, own in hosts.by_cell(keyless).items():
+            hosts.cells[cell] = hosts.cells[cell].with_exchange_keys(dict.fromkeys(own, NO_KEY))
+        self._servers.end_record_keys(
+            lambda key: key.last_interval is None and key.public not in known, last_interval
         )
-        for own in register.directory.record_keys
-    )
-    register.directory = dataclasses.replace(
-        register.directory, exchange_keys=exchange_keys, record_keys=record_keys
-    )
+        self._register.list_keys([*filter(self._register.is_enrolled, self._concerned)])
+
+    def without_standing_certificate(self) -> list[Peer]:
+        standing = {one.node for one in self._standing()}
+        nodes = [Peer("host", host) for host in range(self._register.hosts.count)]
+        nodes += [peer for role in SERVER_ROLES for peer in self._servers.nodes(role)]
+        return [peer for peer in nodes if peer_name(peer) not in standing]
+
+    def _cells(self) -> Iterator[Members]:
+        cells = self._register.hosts.cells
+        return (cells[number] for number in range(len(cells)))
+
+    def _standing(self) -> Iterator[Issued]:
+        return (one for one in self._issued if one.serial not in self._revoked)
+
+    def _revoke(self, certificates: Iterable[Issued | OtherKey]) -> list[Peer]:
+        """Returns the holders of those that still stood."""
+        holders = {one.serial: one.node for one in certificates if one.serial not in self._revoked}
+        self._register.list_as_revoked(holders, {})
+        self._revoked.update(holders)
+        peers = set(map(parse_peer, holders.values()))
+        self._concerned |= peers
+        return sorted(peers)
+
+    def _add(self, new: Issued) -> None:
+        """It goes before any of its node's that is newer."""
+        own = self._register.issued.of_node(peer := parse_peer(new.node))
+        own.insert(next((place for place, one in enumerate(own) if _is_newer(one, new)), len(own)), new)
+        self._register.issued.replace_those_of(peer, own)
+        self._issued.append(new)
+        self._concerned.add(peer)
+
+    def _is_listed(self, issued: Issued) -> bool:
+        """Returns whether the directory has its key as that node's current one. It has none for a replica."""
+        if not self._register.is_enrolled(peer := parse_peer(issued.node)):
+            return False
+        match peer:
+            case Peer("host", number):
+                return issued.exchange_key in (b"", self._listed[number])
+            case Peer("coordinator", number):
+                return RecordKey(issued.key) in self._record_keys[number]
+        return True
 
 
-def _is_enrolled(register: Register, name: str) -> bool:
-    return register.directory.address(parse_peer(name)) is not None
+def _keys_of(certificates: Iterable[Issued]) -> set[bytes]:
+    return {key for one in certificates for key in (one.key, one.exchange_key)}
 
 
-def _is_listed(register: Register, issued: Issued) -> bool:
-    """Whether the directory has its key as that node's current one. It has none for a replica."""
-    if not _is_enrolled(register, issued.node):
-        return False
-    match parse_peer(issued.node):
-        case Peer("host", number):
-            return issued.exchange_key in (b"", register.directory.exchange_key(number))
-        case Peer("coordinator", number):
-            return RecordKey(issued.key) in register.directory.record_keys[number]
-    return True
+def _keys_in_use(record_keys: Iterable[Iterable[RecordKey]]) -> set[bytes]:
+    return {key.public for own in record_keys for key in own if key.last_interval is None}
 
 
-def _learn(register: Register, found: Iterable[x509.Certificate]) -> None:
-    """A certificate does not show its exchange key, so a host's is taken to be the listed one.
-
-    Each goes before any of its node's that is newer.
-    """
-    known: defaultdict[str, list[Issued]] = defaultdict(list)
-    for issued in register.issued:
-        known[issued.node].append(issued)
-    serials = {issued.serial for issued in register.issued}
-    exchange_keys = {issued.key: issued.exchange_key for issued in reversed([*register.issued])}
-    keyless = {peer for peer in _without_certificate(register) if peer.role == "host"}
-    for new in map(Issued.of, found):
-        if new.serial in serials or not _is_enrolled(register, new.node):
-            continue
-        peer = parse_peer(new.node)
-        if new.key not in exchange_keys and peer in keyless and new.serial not in register.directory.revoked:
-            keyless.remove(peer)
-            exchange_keys[new.key] = register.directory.exchange_key(peer.number)
-        serials.add(new.serial)
-        exchange_key = exchange_keys.setdefault(new.key, b"")
-        later = next((one for one in known[new.node] if _is_newer(one, new)), None)
-        register.issued.add(msgspec.structs.replace(new, exchange_key=exchange_key), before=later)
-
-
-def _newest_whole(held: Iterable[FlatDirectory]) -> FlatDirectory:
+def _newest_whole(held: Iterable[Directory]) -> Directory:
     wholes = (directory for directory in held if not directory.fleet.part)
     return max(wholes, key=lambda directory: (age_of(directory.chain), directory.fleet.version))
 

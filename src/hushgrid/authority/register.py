@@ -1,67 +1,68 @@
 """The enrolment authority's books: the newest directory, and every certificate that it has issued.
 
-Each change is made in memory and saved as a whole, before anything is handed out. So a refused change
-leaves nothing behind, and no certificate exists that can't be revoked. A key belongs to one node for
+Each change is saved as a whole with the rolls that it alters, before anything is handed out. So a refused
+change leaves nothing behind, and no certificate exists that can't be revoked. A key belongs to one node for
 ever, and a key whose certificates are all revoked is never certified again.
 
 A register that was restored from a backup may have forgotten a renewal, even after its `recovery`. So a
 node's certificates are revoked by their date too.
 """
 
-import dataclasses
+import contextlib
 import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import NamedTuple, Self
 
+import msgspec
 import numpy as np
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.authority import publishing, storage
 from hushgrid.authority.certificates import Certificates, Issued
+from hushgrid.authority.hosts import Hosts
+from hushgrid.authority.members import Members
+from hushgrid.authority.notes import IndexNotes
+from hushgrid.authority.servers import Servers
+from hushgrid.authority.sites import placed
+from hushgrid.authority.storage import Store, load_authority, save_authority
 from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS, Authority, PublicKeys, certificate_pem
-from hushgrid.fleet.chain_listing import ChainListing
-from hushgrid.fleet.directory import CELL_HOSTS, MAX_AGENTS, NO_INTERVAL, Directory, RecordKey
-from hushgrid.fleet.directory.flat import FlatDirectory, encode_directory, sign_directory
-from hushgrid.fleet.directory.splitting import publish
-from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.names import Peer, Role, peer_name
-from hushgrid.market.units import Floats, Index
+from hushgrid.fleet.directory import CELL_HOSTS, MAX_AGENTS, NO_INTERVAL, Directory
+from hushgrid.fleet.directory.bundle import Bundle
+from hushgrid.fleet.directory.charter import Charter, open_charter
+from hushgrid.fleet.directory.drafts import Draft, sign_next
+from hushgrid.fleet.directory.held import open_bundle
+from hushgrid.fleet.directory.index import DirectoryIndex, open_index
+from hushgrid.fleet.directory.roll import decode_keys, open_roll
+from hushgrid.fleet.exchange import NO_KEY
+from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 from hushgrid.system.forks import map_in_forks
 
-_SALT_BYTES = 16
 _COUNTERS_A_VERSION = 1 << 24
 """Counters keep up with the directory's version, which `recover` raises. So a restored authority's next
 certificate follows those that it has forgotten."""
 
 
-class Register:
-    def __init__(
-        self,
-        authority: Authority,
-        directory: FlatDirectory,
-        issued: Certificates,
-        published: Directory | None = None,
-    ) -> None:
-        self.authority = authority
-        self.directory = directory
-        self.issued = issued
-        self.signed_last = directory
-        self._published = published
-        self.is_of_an_older_release = published is None
+class Newcomer(NamedTuple):
+    """A home that joins by invitation."""
 
-    @property
-    def published(self) -> Directory:
-        """Returns the directory that was saved last, in the parts that nodes get."""
-        last = self._published
-        if last is None or last.fleet.version != self.signed_last.fleet.version:
-            notes = encode_directory(dataclasses.replace(self.signed_last, signed_cells=()))
-            last = self._published = publish(self.signed_last, self.authority.key, last, notes)
-        return last
+    invitation: int
+    key: bytes
+    exchange_key: bytes
+    rating_kw: float
+
+
+class Register:
+    def __init__(self, authority: Authority, store: Store) -> None:
+        """It is of no use until it has been given a directory, as `create`, `load` and `go_on_from` do."""
+        self.authority = authority
+        self.store = store
+        self.issued = Certificates(store)
+        self.signed_index = b""
+        self._public = authority.key.public_key()
+        self._directory: Directory | None = None
 
     @classmethod
     def create(
@@ -77,100 +78,158 @@ class Register:
             raise BadInput(f"the least number of homes must be from 1 to {MAX_AGENTS}, not {min_homes}")
         if not 2 <= cell_hosts <= CELL_HOSTS:
             raise BadInput(f"a cell can have from 2 to {CELL_HOSTS} hosts, not {cell_hosts}")
-        none, flags = np.empty(0, np.int32), np.empty(0, np.bool_)
-        rules = price_floor, price_cap, min_homes
-        fleet = Fleet(0, secrets.token_bytes(32), *rules, 0, none, flags, flags, none, min_share=min_share)
         try:
-            return cls(
-                Authority.create(), FlatDirectory(fleet, (), (), (), cell_hosts=cell_hosts), Certificates()
+            charter = Charter(
+                seed=secrets.token_bytes(32),
+                price_floor=float(price_floor),
+                price_cap=float(price_cap),
+                min_homes=min_homes,
+                min_share=float(min_share),
             )
         except ValueError as error:
             raise BadInput(str(error)) from error
+        register = cls(Authority.create(), Store.new())
+        register._begin(charter, DirectoryIndex(notes=msgspec.msgpack.encode(IndexNotes(cell_hosts))))
+        register.hosts.cells[0] = Members.nobody(0)
+        return register
 
     @classmethod
     def load(cls, folder: Path) -> Self:
-        return cls(*storage.load(folder))
+        register = cls(load_authority(folder), Store.open(folder))
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(register.store.close)
+            register._read()
+            on_failure.pop_all()
+        return register
+
+    def go_on_from(self, directory: Directory, version: int) -> None:
+        """Drops all but the certificates. The next version follows `version`, and signs every part anew."""
+        self.store.rows("delete from versions")
+        self.store.put(directory.bundle())
+        self._read()
+        self.hosts.note_all()
+        self.version = version
+        self._signs_all = True
+
+    def _read(self) -> None:
+        with self.store.unchanging(), self.store.naming_damage():
+            if not isinstance(signed_index := self.store.fact("index"), bytes):
+                raise self.store.damaged("it has no directory")
+            self.signed_index = signed_index
+            index = open_index(signed_index, self._public)
+            self._begin(open_charter(self._part(index.charter), self._public), index)
+
+    def _begin(self, charter: Charter, index: DirectoryIndex) -> None:
+        def open_cell(cell: int) -> Members:
+            row = index.cells[cell]
+            roll = open_roll(self._part(row.roll), self._public)
+            return Members.of(roll, decode_keys(self._part(row.keys)), charter.fees)
+
+        self.servers = Servers(self.authority, charter, index)
+        self.hosts = Hosts(self.store, self.servers, open_cell)
+        self.version = index.version
+        """Of the directory that was signed last."""
+        self._signs_all = False
+
+    def _part(self, name: bytes) -> bytes:
+        if (part := self.store.part(name)) is None:
+            raise self.store.damaged("it lacks a part of its directory")
+        return part
 
     @property
     def changed(self) -> bool:
         """Whether `save` will make a new version of the directory."""
-        return self.directory is not self.signed_last
+        return self.servers.changed or bool(self.hosts.cells.changed)
 
-    def save(self, folder: Path) -> Directory:
-        """Returns the signed directory, which has a new version if it has changed."""
-        if self.changed:
-            self.directory = publishing.next_version(self.directory, self.issued, self.authority.key)
-            self.signed_last = self.directory
-        signed = sign_directory(self.directory, self.authority.key)
-        storage.save(folder, self.authority, signed, self.issued, self.published)
-        return self.published
-
-    def change_fleet(self, **changes: Any) -> None:
-        fleet = dataclasses.replace(self.directory.fleet, **changes)
+    def sign(self) -> None:
+        """Makes the next version of the directory, if anything has changed. It is not yet on the disk."""
+        servers, hosts = self.servers, self.hosts
+        if not self.changed:
+            return
+        servers.place(placed(servers.groups(), dict(servers.index.sites)))
+        servers.change_notes(cell_sizes=tuple(each.size for each in hosts.cells.outlines))
+        servers.change_index(signed_at=time.time(), sample=hosts.sample())
+        draft = Draft(servers.charter, servers.index, hosts.drafts())
+        last_index = b"" if self._signs_all else self.signed_index
         try:
-            self.directory = dataclasses.replace(self.directory, fleet=fleet)
+            self.store.put(
+                sign_next(self.authority.key, draft, self.version + 1, last_index, self.store.part)
+            )
         except ValueError as error:
             raise BadInput(str(error)) from error
+        self._read()
+
+    def save(self, folder: Path) -> None:
+        """Saves all of a change or none of it. The first also writes the authority's key."""
+        self.sign()
+        if self.store.path is None:
+            save_authority(folder, self.authority)
+        self.store.commit(folder)
+
+    # What was signed last.
+
+    @property
+    def directory(self) -> Directory:
+        """Returns it as a server holds it. That reads every cell, so no join may ask for it."""
+        with self.store.unchanging(), self.store.naming_damage():
+            signed_index = self.store.fact("index")
+            if self._directory is None or self._directory.signed_index != signed_index:
+                self._directory = open_bundle(Bundle(signed_index), self._public, self._directory, self._part)
+        return self._directory
+
+    def bundle_for(self, cell: int) -> bytes:
+        """Returns what that cell's hosts hold."""
+        index = self.servers.index
+        if not index.is_divided:
+            return Bundle(self.signed_index, tuple(map(self._part, index.hashes))).encode()
+        return Bundle(parts=(self._part(index.charter), self._part(index.cells[cell].roll))).encode()
 
     # Nodes.
 
-    def nodes(self, role: Role) -> list[Peer]:
-        """But for retired concentrators, which have no address."""
-        addresses = enumerate(self.directory.addresses(role))
-        return [Peer(role, number) for number, address in addresses if address or role != "concentrator"]
+    def count(self, role: Role) -> int:
+        """Returns how many such nodes were ever enrolled."""
+        return self.hosts.count if role == "host" else len(self.servers.addresses(role))
 
-    def brokers_of(self, pair: int) -> range:
-        """Returns their numbers, which run on through all the pairs."""
-        pairs = self.directory.brokers
-        first = sum(map(len, pairs[:pair]))
-        return range(first, first + len(pairs[pair]))
+    def is_enrolled(self, peer: Peer) -> bool:
+        return peer.number < self.count(peer.role)
 
-    def add_node(self, role: Role, address: str | None) -> Peer:
-        """Only a host that uses a broker can do without an address."""
-        if address is not None:
-            self._check_address(address)
-        others = self.directory.addresses(role)
-        self.directory = self.directory.with_addresses(role, (*others, address or ""))
-        if role == "auditor" and not others:
-            self.add_auditor_key()
-        return Peer(role, len(others))
+    def require(self, peer: Peer) -> None:
+        if not self.is_enrolled(peer):
+            raise BadInput(f"{peer_name(peer)} is not enrolled; `hushgrid enroll DIR list` shows who is")
 
-    def add_hosts(self, count: int, homes: int, rating_kw: float) -> list[Peer]:
-        """With no addresses, and so many homes on each. They are all one cohort."""
-        if min(count, homes) < 1 or count * homes > MAX_AGENTS - self.directory.fleet.agents:
-            raise BadInput(f"give at least one host, of at least one home, and {MAX_AGENTS} agents at most")
-        first = self.directory.fleet.hosts
-        self.directory = self.directory.with_addresses("host", self.directory.hosts + ("",) * count)
-        hosts = np.arange(first, first + count, dtype=np.int32)
-        self.rate(self._add_cohort(hosts.repeat(homes), count * homes), rating_kw)
-        return [Peer("host", number) for number in range(first, first + count)]
+    def require_host(self, peer: Peer) -> None:
+        self.require(peer)
+        if peer.role != "host":
+            raise BadInput("only hosts carry agents")
 
-    def place_pair(self, pair: int, addresses: Sequence[str]) -> None:
-        """Of brokers: a new one, or other addresses for one that is listed."""
-        pairs = self.directory.brokers
+    def add_server(self, role: Role, address: str) -> Peer:
+        self._check_address(address)
+        peer = Peer(role, len(self.servers.addresses(role)))
+        self.servers.set_address(peer, address)
+        return peer
+
+    def place_pair(self, pair: int, addresses: Sequence[str], is_waiting: bool) -> None:
+        """Adds a pair of brokers, or gives a listed one other addresses."""
+        servers = self.servers
+        pairs, waiting = servers.index.brokers, {*servers.notes.waiting_pairs} - {pair}
         for address in set(addresses).difference(*pairs[pair : pair + 1]):
             self._check_address(address)
-        pairs = (*pairs[:pair], tuple(addresses), *pairs[pair + 1 :])
-        self.directory = dataclasses.replace(self.directory, brokers=pairs)
+        servers.change_index(brokers=(*pairs[:pair], tuple(addresses), *pairs[pair + 1 :]))
+        servers.change_notes(waiting_pairs=tuple(sorted(waiting | {pair} if is_waiting else waiting)))
+        self.hosts.spread(pair)
 
     def retire_concentrator(self, peer: Peer) -> None:
         """It keeps its number, with no address and no certificate."""
         self.revoke(self.certificates(peer), NO_INTERVAL)
-        self._set_address(peer, "")
+        self.servers.set_address(peer, "")
 
     def move(self, peer: Peer, address: str) -> None:
-        self._require(peer)
+        self.require(peer)
         self._check_address(address)
-        self._set_address(peer, address)
-
-    def _set_address(self, peer: Peer, address: str) -> None:
-        addresses = list(self.directory.addresses(peer.role))
-        addresses[peer.number] = address
-        self.directory = self.directory.with_addresses(peer.role, tuple(addresses))
-
-    def _require(self, peer: Peer) -> None:
-        if self.directory.address(peer) is None:
-            raise BadInput(f"{peer_name(peer)} is not enrolled; `hushgrid enroll DIR list` shows who is")
+        if peer.role == "host":
+            self.hosts.move(peer.number, address)
+        else:
+            self.servers.set_address(peer, address)
 
     def _check_address(self, address: str) -> None:
         try:
@@ -179,191 +238,132 @@ class Register:
             raise BadInput(str(error)) from error
         if host in ("0.0.0.0", "::"):
             raise BadInput(f"{address} can't be dialled; give the address at which others reach the node")
-        if address in self.directory.every_address:
+        if self.servers.has_address(address) or self.hosts.has_address(address):
             raise BadInput(f"another node is at {address} already; `hushgrid enroll DIR list` shows which")
-
-    # The auditor's key, and the chain.
-
-    @property
-    def auditor_key(self) -> Ed25519PrivateKey:
-        """The newest."""
-        return self.authority.auditor_key(
-            len(self.directory.auditor.record_keys) - 1, self.directory.auditor_salt
-        )
-
-    def replace_auditor_key(self) -> None:
-        """Seals change at once. The old key may still countersign, until it is revoked."""
-        self._require(Peer("auditor", 0))
-        self.add_auditor_key()
-
-    def revoke_auditor_keys(self, last_interval: int) -> None:
-        """All but the newest may countersign nothing after `last_interval`."""
-        self._require(Peer("auditor", 0))
-        *older, newest = self.directory.auditor.record_keys
-        if not older:
-            raise BadInput("the auditor has had only one key; replace it first")
-        keys = (*(key.ending_by(last_interval) for key in older), newest)
-        auditor = self.directory.auditor._replace(record_keys=keys)
-        self.directory = dataclasses.replace(self.directory, auditor=auditor)
-
-    def add_auditor_key(self) -> None:
-        auditor = self.directory.auditor
-        salt = secrets.token_bytes(_SALT_BYTES)
-        key = self.authority.auditor_key(len(auditor.record_keys), salt)
-        self.directory = dataclasses.replace(self.directory, auditor=auditor.with_key(key), auditor_salt=salt)
-
-    def list_chain(self, chain: ChainListing) -> None:
-        if chain != self.directory.chain:
-            self.directory = dataclasses.replace(self.directory, chain=chain)
-
-    def end_chain(self) -> None:
-        """The next one counts its intervals from 0 again, so a key that has ended may sign none of them.
-
-        A countersignature names no chain, so the auditor gets a new key.
-        """
-        keys = tuple(
-            tuple(key if key.last_interval is None else key.ending_by(NO_INTERVAL) for key in own)
-            for own in self.directory.record_keys
-        )
-        self.directory = dataclasses.replace(self.directory, record_keys=keys)
-        self.replace_auditor_key()
-        self.revoke_auditor_keys(NO_INTERVAL)
-
-    # Agents.
-
-    def add_agents(self, host: Peer, homes: int, generators: int) -> range:
-        """One new cohort, with no ratings yet: the homes, then the generators. Returns their numbers."""
-        self._require(host)
-        fleet, count = self.directory.fleet, homes + generators
-        if host.role != "host":
-            raise BadInput("only hosts carry agents")
-        if min(homes, generators) < 0 or not 0 < count <= MAX_AGENTS - fleet.agents:
-            raise BadInput(f"give --homes or --generators: from 1 to {MAX_AGENTS - fleet.agents} in all")
-        return self._add_cohort(np.full(count, host.number, np.int32), homes)
-
-    def _add_cohort(self, hosts: Index, homes: int) -> range:
-        """`hosts` has each new agent's. The first so many are homes."""
-        fleet, count = self.directory.fleet, len(hosts)
-        cohort = int(fleet.cohort[-1]) + 1 if fleet.agents else 0
-        self.change_fleet(
-            host=np.append(fleet.host, hosts),
-            generator=np.append(fleet.generator, np.arange(count) >= homes),
-            active=np.append(fleet.active, np.ones(count, np.bool_)),
-            cohort=np.append(fleet.cohort, np.full(count, cohort, np.int32)),
-            rating_kw=np.append(self.rating_kw, np.full(count, np.inf)),
-        )
-        return range(fleet.agents, fleet.agents + count)
-
-    def agents_of(self, host: Peer) -> Index:
-        self._require(host)
-        if host.role != "host":
-            raise BadInput("only hosts carry agents")
-        return self.directory.fleet.agents_of(host.number)
-
-    def retire(self, agents: Index) -> None:
-        active = self.directory.fleet.active.copy()
-        active[agents] = False
-        self.change_fleet(active=active)
-
-    @property
-    def rating_kw(self) -> Floats:
-        """By agent. Infinite for one that has no rating."""
-        fleet = self.directory.fleet
-        return np.full(fleet.agents, np.inf) if fleet.rating_kw is None else fleet.rating_kw
-
-    def rate(self, agents: Index | range, rating_kw: float) -> None:
-        ratings_kw = self.rating_kw.copy()
-        ratings_kw[agents] = rating_kw
-        self.change_fleet(rating_kw=ratings_kw)
 
     # Certificates.
 
     def certificates(self, peer: Peer) -> list[Issued]:
-        """Oldest first."""
-        self._require(peer)
-        return self.issued.of_node(peer_name(peer))
+        """Returns them oldest first."""
+        self.require(peer)
+        return self.issued.of_node(peer)
 
-    def revoked_before_expiry(self, now: float) -> list[int]:
-        """Serial numbers. After `recover`, some may be of certificates that are not known here."""
-        expired = {issued.serial for issued in self.issued if issued.expires_at <= now}
-        return sorted(self.directory.revoked - expired)
+    def is_revoked(self, issued: Issued) -> bool:
+        role, number = parse_peer(issued.node)
+        if role == "host" and (number, issued.serial) in self.hosts.cells[self.hosts.cell_of(number)].revoked:
+            return True
+        return self.servers.has_revoked(issued.serial)
 
-    def issue(self, peer: Peer, keys: PublicKeys, days: float) -> x509.Certificate:
-        return self.issue_all({peer: keys}, days)[0]
+    def hosts_without_exchange_key(self) -> list[Peer]:
+        """Returns those enrolled before format 3, are not revoked, and have sent no request since."""
+        keyless = (
+            Peer("host", host)
+            for cell, own in self.hosts.by_cell(
+                self.issued.hosts_with_one_that_lacks_an_exchange_key()
+            ).items()
+            for host, key in zip(own, self.hosts.cells[cell].exchange_keys(own), strict=True)
+            if key == NO_KEY
+        )
+        return sorted(peer for peer in keyless if not all(map(self.is_revoked, self.issued.of_node(peer))))
 
-    def issue_all(
-        self, requests: Mapping[Peer, PublicKeys], days: float, serials: Mapping[Peer, int] | None = None
-    ) -> list[x509.Certificate]:
+    def admit(self, newcomers: Sequence[Newcomer], expires_at: float) -> list[Issued]:
+        """Gives each a host of its own. Its certificate is signed from its row whenever it asks for one."""
+        hosts = self.hosts.add(np.array([each.rating_kw for each in newcomers]), 1)
+        dates, now = dict(self.servers.charter.revoked_before), int(time.time())
+        counter, joins = self.version * _COUNTERS_A_VERSION + 1, {}
+        for host, (serial, key, exchange_key, _) in zip(hosts, newcomers, strict=True):
+            name = peer_name(Peer("host", host))
+            joins[host] = Issued(
+                name, serial, key, expires_at, exchange_key, max(now, dates.get(name, 0)), counter
+            )
+        self.issued.add(joins.values())
+        for cell, own in self.hosts.by_cell(hosts).items():
+            self.hosts.cells[cell] = self.hosts.cells[cell].with_joins({host: joins[host] for host in own})
+        return [*joins.values()]
+
+    def issue_all(self, requests: Mapping[Peer, PublicKeys], days: float) -> list[x509.Certificate]:
         self._check_requests(requests)
         if not 0 < days <= MOST_CERTIFICATE_DAYS:
             raise BadInput(f"a certificate can last up to {MOST_CERTIFICATE_DAYS} days, not {days:g}")
-
-        counters = {issued.node: issued.counter for issued in self.issued}
-        least = self.directory.fleet.version * _COUNTERS_A_VERSION
+        least, dates = self.version * _COUNTERS_A_VERSION, self._revoked_before(requests)
+        counters = {
+            peer: max([least, *(one.counter for one in self.issued.of_node(peer))]) for peer in requests
+        }
+        revoked_keys = self.servers.charter.auditor.revoked_keys
 
         def certify(peer: Peer) -> tuple[bytes, Issued]:
-            serial, revoked = (serials or {}).get(peer), self.directory.auditor.revoked_keys
-            earliest = self.directory.revoked_before.get(peer_name(peer), 0)
-            key, counter = requests[peer].signing, max(least, counters.get(peer_name(peer), 0)) + 1
-            certificate = self.authority.issue(peer, key, days, serial, revoked, earliest, counter)
-            return certificate_pem(certificate), Issued.of(certificate, requests[peer].exchange)
+            keys, earliest = requests[peer], dates.get(peer_name(peer), 0)
+            made = self.authority.issue(
+                peer, keys.signing, days, None, revoked_keys, earliest, counters[peer] + 1
+            )
+            return certificate_pem(made), Issued.of(made, keys.exchange)
 
         certified = map_in_forks(certify, list(requests))
         for peer, (_, issued) in zip(requests, certified, strict=True):
             if peer.role == "coordinator" and not self.issued.with_key(issued.key):
-                record_keys = list(self.directory.record_keys)
-                record_keys[peer.number] += (RecordKey(issued.key),)
-                self.directory = dataclasses.replace(self.directory, record_keys=tuple(record_keys))
-            self.issued.add(issued)
-        self.directory = publishing.with_exchange_keys(self.directory, self.issued)
-        self.directory = publishing.with_other_keys(self.directory, self.issued)
-        if any(peer.role == "coordinator" for peer in requests):
-            self.directory = publishing.with_expiry(self.directory, self.issued)
+                self.servers.add_record_key(peer.number, issued.key)
+        self.issued.add(issued for _, issued in certified)
+        self.list_keys([*requests])
         return [x509.load_pem_x509_certificate(pem) for pem, _ in certified]
 
     def _check_requests(self, requests: Mapping[Peer, PublicKeys]) -> None:
         holders: dict[bytes, str] = {}
         for peer, keys in requests.items():
-            self._require(peer)
+            self.require(peer)
             raw, name = keys.signing.public_bytes_raw(), peer_name(peer)
             earlier = self.issued.with_key(raw)
             if holders.setdefault(raw, earlier[-1].node if earlier else name) != name:
                 raise BadInput(f"that key is {holders[raw]}'s; {name} needs a key of its own")
-            if earlier and self._is_revoked(raw):
+            if earlier and all(map(self.is_revoked, earlier)):
                 raise BadInput(
                     f"that key of {name} is revoked; renew with --new-key, or with a --csr for a new one"
                 )
 
+    def list_keys(self, peers: Sequence[Peer]) -> None:
+        """Brings the directory into line with the certificates of these nodes, and of every server."""
+        self.hosts.list_keys((peer.number for peer in peers if peer.role == "host"), self.issued)
+        self.servers.list_keys(self.issued.of_servers())
+
     def revoke(self, certificates: list[Issued], last_interval: int) -> None:
         """A coordinator's key that is left with no certificate may sign nothing after `last_interval`."""
-        revoked = self.directory.revoked | {issued.serial for issued in certificates}
-        self.directory = dataclasses.replace(self.directory, revoked=revoked)
-        for node in {issued.node for issued in certificates}:
-            own = self.issued.of_node(node)
-            spared = (one.signed_at for one in own if one.serial not in revoked)
-            dates = [one.signed_at for one in own]
-            latest = max(int(time.time()), self.directory.revoked_before.get(node, 0), *dates)
-            self.revoke_before({node: min(spared, default=latest + 1)})
+        self.list_as_revoked({issued.serial: issued.node for issued in certificates}, {})
+        peers = sorted({parse_peer(issued.node) for issued in certificates})
+        before = self._revoked_before(peers)
+        for peer in peers:
+            name, own = peer_name(peer), self.issued.of_node(peer)
+            spared = (one.signed_at for one in own if not self.is_revoked(one))
+            latest = max(int(time.time()), before.get(name, 0), *(one.signed_at for one in own))
+            self.list_as_revoked({}, {name: min(spared, default=latest + 1)})
         self.end_revoked_keys(certificates, last_interval)
-        self.directory = publishing.with_exchange_keys(self.directory, self.issued)
+        self.list_keys(peers)
 
-    def revoke_before(self, dates: Mapping[str, int]) -> None:
-        """Revokes whatever was signed for each of these nodes before its date, known here or not."""
-        known = self.directory.revoked_before
-        later = {node: at for node, at in dates.items() if at > known.get(node, 0)}
-        self.directory = dataclasses.replace(self.directory, revoked_before=known | later)
+    def list_as_revoked(self, holders: Mapping[int, str | None], dates: Mapping[str, int]) -> None:
+        """Takes nodes by serial number, and dates by node. An enrolled host's are news only to its cell."""
+        peers = {name: parse_peer(name) for name in (*holders.values(), *dates) if name}
+        hosts = {
+            name: peer.number
+            for name, peer in peers.items()
+            if peer.role == "host" and self.is_enrolled(peer)
+        }
+        self.hosts.revoke(
+            [(hosts[name], serial) for serial, name in holders.items() if name in hosts],
+            {hosts[name]: at for name, at in dates.items() if name in hosts},
+        )
+        self.servers.revoke(
+            [serial for serial, name in holders.items() if name not in hosts],
+            {name: at for name, at in dates.items() if name not in hosts},
+        )
 
     def end_revoked_keys(self, certificates: Iterable[Issued], last_interval: int) -> None:
         """Ends each coordinator's key among these that has no standing certificate left."""
-        concerned = {issued.key for issued in certificates}
+        ended = {one.key for one in certificates if all(map(self.is_revoked, self.issued.with_key(one.key)))}
+        self.servers.end_record_keys(lambda key: key.public in ended, last_interval)
 
-        def ended(key: RecordKey) -> RecordKey:
-            if key.public in concerned and self._is_revoked(key.public):
-                return key.ending_by(last_interval)
-            return key
-
-        keys = tuple(tuple(map(ended, own)) for own in self.directory.record_keys)
-        self.directory = dataclasses.replace(self.directory, record_keys=keys)
-
-    def _is_revoked(self, key: bytes) -> bool:
-        return all(issued.serial in self.directory.revoked for issued in self.issued.with_key(key))
+    def _revoked_before(self, peers: Iterable[Peer]) -> dict[str, int]:
+        """Returns dates by name, which include those of these nodes."""
+        dates = dict(self.servers.charter.revoked_before)
+        for cell in self.hosts.by_cell(peer.number for peer in peers if peer.role == "host"):
+            for host, at in self.hosts.cells[cell].revoked_before.items():
+                name = peer_name(Peer("host", host))
+                dates[name] = max(at, dates.get(name, 0))
+        return dates

@@ -3,36 +3,41 @@
 It also hands the newest index to the coordinators, which then ask it for the parts that they lack. That is
 once an interval and between two clearings, so however many homes join, a cell gets one roll an interval and
 no pass is repeated for it.
+
+A command that comes after that is handed over at once, to be in force by the next gate.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
+from hushgrid.authority import hand_over
 from hushgrid.authority.answers import Answerer
-from hushgrid.authority.deployment import serving
+from hushgrid.authority.deployment import authority_folder, opened, serving
 from hushgrid.authority.invitations import broker_authority, require_brokers
+from hushgrid.authority.storage import REGISTER_FILE, Store
 from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS
 from hushgrid.fleet.broker_access import (
     ENROLMENT,
     MOST_REQUEST_BYTES,
+    BrokerAccess,
     answer_subject,
     new_queue_group,
     request_subject,
     subject,
 )
-from hushgrid.fleet.directory.bundle import Bundle, Find
-from hushgrid.fleet.names import peer_name
-from hushgrid.market.timetable import Timetable
+from hushgrid.fleet.directory.bundle import Bundle
 from hushgrid.system.errors import BadInput, Rejected
+from hushgrid.system.files import Watch
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.transport import fetching
 from hushgrid.transport.link_clock import TICK_S
@@ -41,10 +46,10 @@ from hushgrid.transport.parts import split
 
 T = TypeVar("T")
 
-_BATCH_EVERY_S = 0.5  # a batch has one request from each sender, which is all that a flood gets
-_LARGEST_BATCH = 1000
-_QUIET_SHARE = 0.8  # of a period, by when a clearing is over even if its deadline is later
-_HAND_OVER_EVERY_S = 5.0  # with no period
+_BATCH_EVERY_S = 0.2  # a batch has one request from each sender, which is all that a flood gets
+_LARGEST_BATCH = 200
+_MOST_WAITING = 5000
+_LOOK_EVERY_S = 1.0  # for what commands have changed
 _WAIT_FOR_ROOM_S = 0.01
 
 log = logging.getLogger(__name__)
@@ -54,14 +59,13 @@ def serve(folder: Path, days: float) -> None:
     """Runs until SIGTERM or SIGINT. Each certificate lasts so many `days`."""
     if not 0 < days <= MOST_CERTIFICATE_DAYS:
         raise BadInput(f"a certificate can last up to {MOST_CERTIFICATE_DAYS} days, not {days:g}")
-    answerer = Answerer(folder, days)
-    require_brokers(answerer.books().deployment)
+    with opened(folder) as deployment:
+        require_brokers(deployment)
+        access = BrokerAccess(deployment.register.authority)
+        credentials = trusting(broker_authority(deployment, access)), access.enrolment_token()
     log_to_stderr(ENROLMENT, "info")
-    with (
-        serving(folder, "the enrolment service is running already"),
-        ThreadPoolExecutor(1) as worker,
-    ):
-        asyncio.run(_Service(answerer, worker).run())
+    with serving(folder), ThreadPoolExecutor(1) as worker:
+        asyncio.run(_Service(folder, Answerer(folder, days), lambda: credentials, worker).run())
 
 
 @dataclass
@@ -111,7 +115,7 @@ class _Server:
         if sender in self._questions.askers:
             self._questions.waiting[sender] = self, payload
             self._questions.arrived.set()
-        elif len(self._waiting) < _LARGEST_BATCH and len(payload) <= MOST_REQUEST_BYTES:
+        elif len(self._waiting) < _MOST_WAITING and len(payload) <= MOST_REQUEST_BYTES:
             self._waiting.setdefault(sender, (self, payload))
 
     def broker_has_room(self) -> None:
@@ -126,79 +130,91 @@ class _Server:
 
 
 class _Service:
-    def __init__(self, answerer: Answerer, worker: ThreadPoolExecutor) -> None:
+    def __init__(
+        self, folder: Path, answerer: Answerer, credentials: Credentials, worker: ThreadPoolExecutor
+    ) -> None:
+        self._folder = folder
         self._answerer = answerer
+        self._credentials = credentials
         self._worker = worker
+        self._watch = Watch(authority_folder(folder) / REGISTER_FILE)
+        self._layout = hand_over.read_layout(folder)
         self._waiting: dict[str, tuple[_Server, bytes]] = {}
-        self._pairs: list[list[_Server]] = []
+        self._servers: dict[str, _Server] = {}
         self._questions = _Questions()
         self._sending = asyncio.Lock()
         """The pieces of two messages to one coordinator must not get mixed."""
-        self._find: Find = lambda _: None
-        """It gives the parts of the index that was handed over last."""
-        self._taken = b""
-        """The newest directory that the auditor is known to have."""
 
     async def run(self) -> None:
-        books = self._answerer.books()
-        context = trusting(broker_authority(books.deployment, books.access))
-        token = books.access.enrolment_token()
-        for pair in books.register.directory.brokers:
-            self._pairs.append(
-                [
-                    _Server(address, lambda: (context, token), self._waiting, self._questions)
-                    for address in pair
-                ]
-            )
+        self._follow(self._layout)
         stopped = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopped.set)
         async with asyncio.TaskGroup() as group:
-            jobs = (
-                self._tick(),
-                self._answer(),
-                self._give_parts(),
-                self._hand_over(books.deployment.settings.timetable),
-            )
+            jobs = self._tick(), self._answer(), self._give_parts(), self._keep_handing_over()
             tasks = [*map(group.create_task, jobs)]
             await stopped.wait()
             for task in tasks:
                 task.cancel()
 
+    def _follow(self, layout: hand_over.Layout) -> None:
+        """Dials the brokers that are new, and leaves those that are no longer listed."""
+        self._layout = layout
+        listed = {address for pair in layout.brokers for address in pair}
+        for address in self._servers.keys() - listed:
+            self._servers.pop(address).client.close()
+        if layout.coordinators != self._questions.askers:
+            self._questions.askers = layout.coordinators
+            for server in self._servers.values():
+                server.subscribe()
+        for address in listed - self._servers.keys():
+            self._servers[address] = _Server(address, self._credentials, self._waiting, self._questions)
+
     async def _tick(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            for pair in self._pairs:
-                for server in pair:
-                    server.client.check()
-                    server.client.tick()
+            for server in self._servers.values():
+                server.client.check()
+                server.client.tick()
 
     async def _answer(self) -> None:
         while True:
             await asyncio.sleep(_BATCH_EVERY_S)
-            if batch := dict(self._waiting):
-                self._waiting.clear()
+            senders = [*itertools.islice(self._waiting, _LARGEST_BATCH)]
+            if batch := {sender: self._waiting.pop(sender) for sender in senders}:
                 requests = {sender: request for sender, (_, request) in batch.items()}
                 for sender, answer in (await self._work(self._answerer.answer, requests)).items():
                     await batch[sender][0].send(answer_subject(sender), answer)
 
-    async def _hand_over(self, timetable: Timetable) -> None:
+    async def _keep_handing_over(self) -> None:
+        """It does so in every interval, since any coordinator may have missed the last, or lost it since."""
         while True:
-            await asyncio.sleep(_until_quiet_s(timetable, time.time()))
-            try:
-                coordinators, signed_index, self._find = await self._work(self._news)
-            except (BadInput, OSError) as error:
-                log.error("can't hand over the directory", extra={"fields": {"error": str(error)}})
-                continue
-            if coordinators != self._questions.askers:
-                self._questions.askers = coordinators
-                for server in self._pairs[0]:
-                    server.subscribe()
-            if up := [server for server in self._pairs[0] if server.client.up]:
-                server = random.choice(up)  # the pieces of two copies would get mixed
-                async with self._sending:
-                    for name in coordinators:
-                        await server.send(subject(ENROLMENT, name), Bundle(signed_index).encode())
+            quiet_at = time.monotonic() + hand_over.until_quiet_s(self._layout.timetable, time.time())
+            while (left_s := quiet_at - time.monotonic()) > 0:
+                await asyncio.sleep(min(left_s, _LOOK_EVERY_S))
+                with _logging_errors():
+                    is_urgent = self._watch.changed() and await self._has_new_command()
+                    if is_urgent and hand_over.is_quiet(self._layout.timetable, time.time()):
+                        await self._hand_over()
+            with _logging_errors():
+                await self._has_new_command()
+                await self._hand_over()
+
+    async def _has_new_command(self) -> bool:
+        """Reads the register again, and follows it."""
+        before = self._layout.last_command
+        self._follow(await self._work(hand_over.read_layout, self._folder))
+        return self._layout.last_command != before
+
+    async def _hand_over(self) -> None:
+        reached = {address for address, server in self._servers.items() if server.client.up}
+        signed_index = await self._work(hand_over.next_index, self._folder, reached)
+        up = [self._servers[address] for address in reached.intersection(self._layout.brokers[0])]
+        if signed_index and up:
+            server = random.choice(up)  # the pieces of two copies would get mixed
+            async with self._sending:
+                for name in self._layout.coordinators:
+                    await server.send(subject(ENROLMENT, name), Bundle(signed_index).encode())
 
     async def _give_parts(self) -> None:
         questions = self._questions
@@ -208,31 +224,22 @@ class _Service:
             for name, (server, frame) in waiting.items():
                 with contextlib.suppress(Rejected, BadInput, OSError):  # it will ask again
                     if isinstance(question := fetching.decode(frame), fetching.Question):
-                        answer = await self._work(fetching.answer, question, self._find)
+                        answer = await asyncio.to_thread(self._parts_for, question)
                         async with self._sending:
-                            await server.send(subject(ENROLMENT, name), fetching.encode(answer))
+                            await server.send(subject(ENROLMENT, name), answer)
 
-    def _news(self) -> tuple[list[str], bytes, Find]:
-        """Returns who is to be sent which index. Any coordinator may have missed it, or lost it since.
-
-        The auditor is offered it too, as after any `enroll`, so that the operator can't keep it back.
-        """
-        books = self._answerer.books()
-        deployment, published = books.deployment, books.register.published
-        signed_index, find, version = published.signed_index, published.parts.get, published.fleet.version
-        if signed_index != self._taken:
-            replicas = deployment.nodes("auditor")
-            adopted = deployment.enquiry(replicas).offer(signed_index, find)
-            if len(adopted) == len(replicas) and any(each >= version for each in adopted.values()):
-                self._taken = signed_index
-        return [*map(peer_name, deployment.nodes("coordinator"))], signed_index, find
+    def _parts_for(self, question: fetching.Question) -> bytes:
+        """It does not wait for the folder's lock, which a batch of joins may have."""
+        with contextlib.closing(Store.open(authority_folder(self._folder))) as store:
+            return fetching.encode(fetching.answer(question, store.part))
 
     async def _work(self, work: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._worker, work, *arguments)
 
 
-def _until_quiet_s(timetable: Timetable, wall_s: float) -> float:
-    if timetable.period_s is None:
-        return _HAND_OVER_EVERY_S
-    first_at = timetable.first_gate_at + min(timetable.deadline_s, _QUIET_SHARE * timetable.period_s)
-    return (first_at - wall_s) % timetable.period_s
+@contextlib.contextmanager
+def _logging_errors() -> Iterator[None]:
+    try:
+        yield
+    except (BadInput, OSError) as error:
+        log.error("can't hand over the directory", extra={"fields": {"error": str(error)}})

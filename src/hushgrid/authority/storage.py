@@ -1,75 +1,177 @@
-"""How the authority's key and its register lie on the disk. No other module knows the register's file.
+"""How the authority's key and its register lie on the disk. The register is one SQLite file.
 
-The register is one JSON file, which each change replaces. It holds a checksum: with one wrong digit in a
-serial number, a revocation would miss.
+Who is enrolled is kept only as the signed parts of the directory, so damage to that shows. Each certificate's
+row has a checksum. The other tables say which part to open, and can be made again from the parts.
 """
 
-import hashlib
+import contextlib
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import Any, Literal, Self
 
-import msgspec
-
-from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.fleet.authority import Authority, certificate_pem, key_pem
-from hushgrid.fleet.directory import BadDirectory, Directory, open_directory
-from hushgrid.fleet.directory.flat import FlatDirectory, open_flat
+from hushgrid.fleet.directory.bundle import Bundle
+from hushgrid.fleet.directory.index import unchecked_index
+from hushgrid.fleet.directory.parts import BadDirectory, hash_of
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_authority, read_key_of
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import Watch, replace_file, write_key
+from hushgrid.system.files import replace_file, write_key
 
 AUTHORITY_KEY_FILE = "authority.key"
-REGISTER_FILE = "register.json"
+REGISTER_FILE = "register.db"
+LOCK_WAIT_S = 60.0
+
+Fact = Literal["index", "handed_over", "last_command", "held_back"]
+"""The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
+was saved; and the newest version that must wait for steps of the board's."""
+
+_SCHEMA_VERSION = 1
+_SCHEMA = f"""
+    pragma user_version = {_SCHEMA_VERSION};
+    create table facts(name text primary key, value);
+    create table parts(hash blob primary key, part blob);
+    create table versions(version integer primary key, hash blob);
+    create table hosts(host integer primary key, cell integer, address text);
+    create index hosts_by_address on hosts(address) where address is not null;
+    create table agents(agent integer primary key, host integer, active integer);
+    create table revoked(serial integer primary key);
+    create table certificates(
+        role text, number integer, place integer, serial integer, key blob, expires_at real,
+        exchange_key blob, signed_at integer, counter integer, checksum integer,
+        primary key(role, number, place)
+    ) without rowid;
+    create index certificates_by_serial on certificates(serial);
+    create index certificates_by_key on certificates(key);
+    create index certificates_without_exchange_key on certificates(role) where exchange_key = x'';
+"""
+_SETTINGS = "pragma synchronous = extra; pragma secure_delete = off; pragma cache_size = -262144"
+_MOST_BYTES_ALWAYS_CHECKED = 1 << 20
 
 
-class _Saved(msgspec.Struct):
-    issued: list[Issued]
-    directory: bytes
-    sha256: str | None = None
-    """Of `issued`. A register with a directory in format 1 has none."""
-    published: bytes = b""
-    """The directory's parts, as a bundle."""
+class Store:
+    """Everything up to `commit` is one transaction. A new one is in memory until it is first saved."""
+
+    def __init__(self, db: sqlite3.Connection, path: Path | None) -> None:
+        self._db = db
+        self.path = path
+
+    @classmethod
+    def new(cls) -> Self:
+        db = sqlite3.connect(":memory:")
+        db.executescript(_SCHEMA)
+        return cls(db, None)
+
+    @classmethod
+    def open(cls, folder: Path) -> Self:
+        """A small register is checked whole. That takes too long for a large one, whose backups are."""
+        path = folder / REGISTER_FILE
+        with _naming(path):
+            db = sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", LOCK_WAIT_S, uri=True)
+            db.executescript(_SETTINGS)
+        store = cls(db, path)
+        if store.value("pragma user_version") != _SCHEMA_VERSION:
+            raise BadInput(f"{path}: it is from a later release, or damaged; upgrade hushgrid, or restore it")
+        if path.stat().st_size <= _MOST_BYTES_ALWAYS_CHECKED:
+            store.check()
+        return store
+
+    def close(self) -> None:
+        """Drops whatever was not committed."""
+        self._db.close()
+
+    def naming_damage(self) -> contextlib.AbstractContextManager[None]:
+        return _naming(self.path)
+
+    def damaged(self, what: str) -> BadInput:
+        return _damaged(self.path, what)
+
+    def check(self) -> None:
+        if (found := self.value("pragma integrity_check(1)")) != "ok":
+            raise self.damaged(found)
+
+    def rows(self, sql: str, *values: object) -> list[Any]:
+        with _naming(self.path):
+            return self._db.execute(sql, values).fetchall()
+
+    def value(self, sql: str, *values: object) -> Any:
+        """Returns the first column of the first row, or None."""
+        return next((row[0] for row in self.rows(sql, *values)), None)
+
+    def for_each(self, sql: str, rows: Iterable[Sequence[object]]) -> None:
+        with _naming(self.path):
+            self._db.executemany(sql, rows)
+
+    def fact(self, name: Fact) -> Any:
+        return self.value("select value from facts where name = ?", name)
+
+    def note(self, name: Fact, value: bytes | int | None) -> None:
+        self.rows("replace into facts values(?, ?)", name, value)
+
+    def part(self, name: bytes) -> bytes | None:
+        part: bytes | None = self.value("select cast(part as blob) from parts where hash = ?", name)
+        if part is not None and hash_of(part) != name:
+            raise self.damaged("a part of its directory is damaged")
+        return part
+
+    def put(self, bundle: Bundle) -> None:
+        """Makes that the newest index. Only its parts are kept, and those of the one that was handed over."""
+        index = unchecked_index(bundle.index)
+        named = set(index.hashes)
+        if handed_over := self.fact("handed_over"):
+            with _naming(self.path):
+                named.update(unchecked_index(handed_over).hashes)
+        unnamed = [row for row in self.rows("select hash from parts") if row[0] not in named]
+        self.for_each("replace into parts values(?, ?)", bundle.by_hash().items())
+        self.for_each("delete from parts where hash = ?", unnamed)  # last, or their pages go to the journal
+        self.rows("replace into versions values(?, ?)", index.version, hash_of(bundle.index))
+        self.note("index", bundle.index)
+
+    def hash_of_version(self, version: int) -> bytes | None:
+        """Returns that of the index which this register signed as that version, if it signed one."""
+        found: bytes | None = self.value("select hash from versions where version = ?", version)
+        return found
+
+    @contextlib.contextmanager
+    def unchanging(self) -> Iterator[None]:
+        """No other process commits between the reads that are made within it."""
+        self.rows("savepoint reading")
+        try:
+            yield
+        finally:
+            self.rows("release reading")
+
+    def commit(self, folder: Path) -> None:
+        with _naming(self.path):
+            self._db.commit()
+        if self.path is None:
+            replace_file(folder / REGISTER_FILE, self._db.serialize())
+
+    def copy_to(self, folder: Path) -> None:
+        with _naming(self.path), contextlib.closing(sqlite3.connect(folder / REGISTER_FILE)) as copy:
+            self._db.backup(copy)
 
 
-def load(folder: Path) -> tuple[Authority, FlatDirectory, Certificates, Directory | None]:
+def load_authority(folder: Path) -> Authority:
     certificate = read_authority(folder)
-    authority = Authority(read_key_of(certificate, folder / AUTHORITY_KEY_FILE), certificate)
+    return Authority(read_key_of(certificate, folder / AUTHORITY_KEY_FILE), certificate)
+
+
+def save_authority(folder: Path, authority: Authority) -> None:
+    write_key(folder / AUTHORITY_KEY_FILE, key_pem(authority.key))
+    replace_file(folder / AUTHORITY_FILE, certificate_pem(authority.certificate))
+
+
+@contextlib.contextmanager
+def _naming(path: Path | None) -> Iterator[None]:
     try:
-        saved = msgspec.json.decode((folder / REGISTER_FILE).read_bytes(), type=_Saved)
-        directory = open_flat(saved.directory, authority.key.public_key())
-        published = open_directory(saved.published, authority.key.public_key()) if saved.published else None
-        if directory.format > 1 and saved.sha256 != _checksum(saved.issued):
-            raise ValueError("its list of certificates is damaged")
-    except (OSError, ValueError, msgspec.DecodeError, BadDirectory) as error:
-        raise BadInput(f"{folder / REGISTER_FILE}: {error}; restore it from a backup") from error
-    return authority, directory, Certificates(saved.issued), published
+        yield
+    except (sqlite3.Error, BadDirectory, UnicodeDecodeError) as error:
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+        if isinstance(error, sqlite3.OperationalError) and code != sqlite3.SQLITE_ERROR:
+            raise BadInput(f"{path}: {error}. Nothing was changed: fix that, and try again") from error
+        raise _damaged(path, str(error)) from error
 
 
-def save(
-    folder: Path,
-    authority: Authority,
-    signed_directory: bytes,
-    certificates: Certificates,
-    published: Directory,
-) -> None:
-    """Saves all of a change or none of it. The first also writes the authority's key."""
-    if not (folder / REGISTER_FILE).exists():
-        write_key(folder / AUTHORITY_KEY_FILE, key_pem(authority.key))
-        replace_file(folder / AUTHORITY_FILE, certificate_pem(authority.certificate))
-    issued = list(certificates)
-    saved = _Saved(issued, signed_directory, _checksum(issued), published.bundle().encode())
-    replace_file(folder / REGISTER_FILE, msgspec.json.encode(saved))
-
-
-def digest(folder: Path) -> bytes:
-    """Returns a value that every saved change alters."""
-    path = folder / REGISTER_FILE
-    return hashlib.sha256(path.read_bytes() if path.exists() else b"").digest()
-
-
-def watch(folder: Path) -> Watch:
-    """Returns a cheap way to learn that the register has been saved since."""
-    return Watch(folder / REGISTER_FILE)
-
-
-def _checksum(issued: list[Issued]) -> str:
-    return hashlib.sha256(msgspec.msgpack.encode(issued)).hexdigest()
+def _damaged(path: Path | None, what: str) -> BadInput:
+    return BadInput(f"{path}: {what}; restore it from a backup")

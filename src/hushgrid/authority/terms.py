@@ -38,7 +38,7 @@ def change(
         pending = (each for each in earlier if each.first_interval > now)
         earlier = [replace(fleet.terms_at(now), first_interval=0), *pending]
     terms = replace(terms, first_interval=first)
-    deployment.register.change_fleet(terms=(*earlier, terms))
+    deployment.register.hosts.set_terms([*earlier, terms])
     return terms, day
 
 
@@ -69,10 +69,13 @@ def _start(timetable: Timetable, now: int, day: date | None, doubt: str | None) 
 def _read_envelopes(path: Path, fleet: Fleet) -> Floats:
     """Import and export limits by agent. An empty cell, or a home that is not listed, has none."""
     limits_kw = np.full((2, fleet.agents), np.inf)
+    is_home = np.zeros(fleet.agents, np.bool_)
+    for cell in map(fleet.cell, fleet.cells):
+        is_home[cell.agent_numbers] = ~cell.generator
     table, listed = read_csv(path, COLUMNS), set()
     own_kw = np.array([table.numbers(name, empty=math.inf) for name in COLUMNS[1:]])
     for row, agent in enumerate(table.whole_numbers("agent").tolist()):
-        if agent >= fleet.agents or fleet.generator[agent] or agent in listed:
+        if agent >= fleet.agents or not is_home[agent] or agent in listed:
             table.refuse(row, f"agent {agent} is not an enrolled home, or is listed twice")
         if min(own_kw[:, row]) < LEAST_ENVELOPE_KW:
             table.refuse(

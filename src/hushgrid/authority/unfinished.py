@@ -5,12 +5,14 @@ next can finish it. New private keys are in it meanwhile, since they exist nowhe
 """
 
 import hashlib
+import secrets
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from hushgrid.authority import storage
+from hushgrid.authority.older_formats import OLD_REGISTER_FILE
+from hushgrid.authority.storage import Store
 from hushgrid.fleet.names import Peer
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
@@ -40,16 +42,19 @@ class Writes(msgspec.Struct):
 
 class _Saved(msgspec.Struct):
     changes: list[Writes]
-    register_before: bytes
-    """Its digest, before the last of them."""
+    mark: bytes = b""
+    """The register has it too, once the last of them is saved."""
+    register_before: bytes = b""
+    """An earlier release gave instead the hash that its register had until then."""
 
 
-def write_unfinished(authority: Path, changes: list[Writes]) -> None:
-    body = msgspec.msgpack.encode(_Saved(changes, storage.digest(authority)))
+def write_unfinished(authority: Path, changes: list[Writes], store: Store) -> None:
+    store.note("last_command", mark := secrets.token_bytes())
+    body = msgspec.msgpack.encode(_Saved(changes, mark))
     replace_file(authority / UNFINISHED_FILE, hashlib.sha256(body).digest() + body, private=True)
 
 
-def read_unfinished(authority: Path) -> tuple[list[Writes], Writes | None]:
+def read_unfinished(authority: Path, store: Store) -> tuple[list[Writes], Writes | None]:
     """The changes that were made, oldest first, and the last one if it never reached the register."""
     path = authority / UNFINISHED_FILE
     if not path.exists() or not (data := path.read_bytes()):
@@ -60,6 +65,10 @@ def read_unfinished(authority: Path) -> tuple[list[Writes], Writes | None]:
             f"{path} is damaged. Empty it, and renew with --new-key each node that the last command concerned"
         )
     saved = msgspec.msgpack.decode(data[size:], type=_Saved)
-    if saved.register_before == storage.digest(authority):
-        return saved.changes[:-1], saved.changes[-1]
-    return saved.changes, None
+    if saved.mark:
+        was_made = saved.mark == store.fact("last_command")
+    else:
+        was_made = (
+            saved.register_before != hashlib.sha256((authority / OLD_REGISTER_FILE).read_bytes()).digest()
+        )
+    return (saved.changes, None) if was_made else (saved.changes[:-1], saved.changes[-1])

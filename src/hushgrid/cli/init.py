@@ -87,7 +87,7 @@ def main(arguments: argparse.Namespace) -> int:
         arguments.cell_hosts,
     )
     with creating(arguments.folder, register, settings) as deployment:
-        register.list_chain(ChainListing(timetable, place_of(settings.etcd)))
+        register.servers.change_charter(chain=ChainListing(timetable, place_of(settings.etcd)))
         if not arguments.direct:
             deployment.place_brokers(arguments.broker or [_BROKER])
         if etcd := AUDITOR_ETCD.read(arguments):
@@ -111,7 +111,7 @@ def main(arguments: argparse.Namespace) -> int:
         )
     address = "--address HOST:PORT " if arguments.direct else ""
     print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
-    for number in () if arguments.direct else deployment.register.brokers_of(0):
+    for number in () if arguments.direct else deployment.register.servers.brokers_of(0):
         print(f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:
         print(f"Start:      hushgrid {peer.role} {deployment.folders.of_node(peer) / CONFIG_FILE}")

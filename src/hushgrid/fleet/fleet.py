@@ -129,7 +129,7 @@ class Fleet:
         return self.min_share
 
     def _homes_for(self, share: float) -> int:
-        return max(self.min_homes, math.ceil(round(share * self.home_count, 6)))
+        return homes_needed(self.min_homes, share, self.home_count)
 
     @cached_property
     def host_sizes(self) -> Index:
@@ -261,6 +261,10 @@ class Fleet:
     @cached_property
     def _cells(self) -> dict[int, "Fleet"]:
         return {}
+
+
+def homes_needed(min_homes: int, share: float, homes: int) -> int:
+    return max(min_homes, math.ceil(round(share * homes, 6)))
 
 
 def drawn_for_sample(seed: bytes, agents: int, active_agents: int, carrying_hosts: int) -> Flags:

@@ -45,7 +45,7 @@ def name_thread(name: str) -> None:
 
 
 @contextlib.contextmanager
-def locked(folder: Path) -> Iterator[None]:
+def locked(folder: Path, wait_s: float | None = None) -> Iterator[None]:
     """The lock is on the folder itself, so it needs no disk space, and it ends with the process."""
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -54,7 +54,7 @@ def locked(folder: Path) -> Iterator[None]:
         raise BadInput(f"{folder}: can't use this folder: {error.strerror}") from error
     try:
         try:
-            _patiently(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB))
+            _patiently(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB), wait_s)
         except OSError as error:
             raise BadInput(f"{folder}: another process is using this folder; stop it first") from error
         yield
@@ -71,9 +71,9 @@ def take_port(host: str, port: int) -> socket.socket:
         ) from error
 
 
-def _patiently(attempt: Callable[[], T]) -> T:
+def _patiently(attempt: Callable[[], T], wait_s: float | None = None) -> T:
     """A process that was just killed may hold on to things a moment longer."""
-    give_up_at = time.monotonic() + _PREDECESSOR_EXIT_S
+    give_up_at = time.monotonic() + (_PREDECESSOR_EXIT_S if wait_s is None else wait_s)
     while time.monotonic() < give_up_at:
         with contextlib.suppress(OSError):
             return attempt()

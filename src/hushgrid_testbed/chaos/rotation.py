@@ -1,9 +1,13 @@
 """Rotates a running coordinator's key, as `hushgrid enroll renew` and `revoke --superseded` do."""
 
+from dataclasses import replace
+
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.authority.certificates import Certificates, Issued
+from hushgrid.authority.certificates import Issued
+from hushgrid.authority.older_formats import directory_of
 from hushgrid.authority.register import Register
+from hushgrid.authority.storage import Store
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.key_files import write_keys
@@ -16,11 +20,15 @@ class Rotation:
         self._provisioned = provisioned
         directory = provisioned.directory
         issued = [self._first_issued(Peer("coordinator", n)) for n in range(len(directory.coordinators))]
-        self._register = Register(provisioned.authority, directory, Certificates(issued))
+        self._register = Register(provisioned.authority, Store.new())
+        self._register.go_on_from(
+            directory_of(directory, provisioned.authority.key, ()), directory.fleet.version
+        )
+        self._register.issued.add(issued)
 
     def renew(self, name: str) -> None:
         key = Ed25519PrivateKey.generate()
-        certificate = self._register.issue(parse_peer(name), PublicKeys.of(key), CERTIFICATE_DAYS)
+        (certificate,) = self._register.issue_all({parse_peer(name): PublicKeys.of(key)}, CERTIFICATE_DAYS)
         write_keys(self._provisioned.folder / name, self._register.authority, certificate, key)
         self._publish()
 
@@ -35,7 +43,13 @@ class Rotation:
         return Issued(name, identity.credential.serial, key, identity.credential.expires_at)
 
     def _publish(self) -> None:
-        folder = self._provisioned.folder / "authority"
-        folder.mkdir(exist_ok=True)
-        self._register.save(folder)  # which gives the directory its new version
-        self._provisioned.publish(self._register.directory)
+        before, servers = self._provisioned.directory, self._register.servers
+        changed = replace(
+            before,
+            fleet=replace(before.fleet, version=before.fleet.version + 1),
+            record_keys=servers.charter.record_keys,
+            revoked=frozenset(servers.charter.revoked),
+            revoked_before=dict(servers.charter.revoked_before),
+            keys_expire_at=servers.index.keys_expire_at,
+        )
+        self._provisioned.publish(changed)

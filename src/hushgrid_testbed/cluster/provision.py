@@ -20,7 +20,6 @@ import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.authority.cells import divide
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, write_servers
@@ -40,6 +39,7 @@ from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system.files import replace_file
 from hushgrid.system.forks import map_in_forks
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
+from hushgrid_testbed.cluster.cells import divide
 
 
 @dataclass

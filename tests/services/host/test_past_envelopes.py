@@ -36,7 +36,7 @@ class SiteWithAnEnvelope(Site):
         super()._enrol(price)
         with opened(self.folder / "grid") as deployment:  # the command would wait for midnight
             terms = HomeTerms(deployment.register.directory.fleet.version + 1)
-            deployment.register.change_fleet(terms=(terms.with_envelopes(np.full(1, 4.0), np.full(1, 4.0)),))
+            deployment.register.hosts.set_terms([terms.with_envelopes(np.full(1, 4.0), np.full(1, 4.0))])
             deployment.save("terms", "")
 
     def bid(self, *rows):

@@ -4,14 +4,15 @@ These modules read the options and write the reports. `hushgrid.authority` does 
 """
 
 import argparse
+import itertools
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from hushgrid.authority.deployment import Deployment, has_served, opened, serving
+from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.settings import GENERATOR_RATING_KW
-from hushgrid.cli.enroll import certificates, chain, joining, nodes, overview, terms
+from hushgrid.cli.enroll import certificates, chain, joining, nodes, overview, rules, terms, upkeep
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
@@ -19,16 +20,8 @@ from hushgrid.fleet.identity import CERTIFICATE_FILE
 from hushgrid.fleet.names import peer_names
 from hushgrid.transport.config import DIRECTORY_FILE
 
-_FOR_JOINING = {"invite": joining.invite, "serve": joining.serve}
-_TAKE_OTHER_STEPS_FIRST = (
-    "brokers",
-    "chain",
-    "concentrator",
-    "hosts",
-    "move",
-    "new-chain",
-    "replace-auditor-key",
-)
+_SIGNING_NOTHING = {"invite": joining.invite, "serve": joining.serve, "backup": upkeep.back_up}
+_TAKE_OTHER_STEPS_FIRST = ("chain", "hosts", "move", "new-chain", "replace-auditor-key")
 
 Change = Callable[[Deployment, argparse.Namespace], str]
 
@@ -50,12 +43,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     joining.add_serve_arguments(action("serve", None, "answer invitations and renewals, through the brokers"))
     coordinator = action("coordinator", nodes.add_coordinator, "add a coordinator")
-    concentrator = action("concentrator", nodes.add_concentrator, "add a concentrator, to run cells")
+    concentrator = action("concentrator", nodes.add_concentrator, "add concentrators, to run cells")
     auditor = action("auditor", nodes.add_auditor, "add a replica of the auditor")
     agents = action("agents", nodes.add_agents, "add homes or generators to a host")
     retire = action("retire", nodes.retire, "take agents out of the market, or a concentrator out of service")
     rate = action("rate", nodes.rate, "change the most that agents may bid, either way")
-    rules = action("rules", nodes.change_rules, "change the least share of homes that a fresh interval needs")
+    change_rules = action(
+        "rules", rules.change, "change the least share of homes that a fresh interval needs"
+    )
+    rules.add_outage_arguments(action("outage", rules.outage, "lower that share for some hours"))
+    sites = action("sites", nodes.place_servers, "say at which site each server is")
+    sites.add_argument("sites", nargs="+", metavar="SITE=SERVER,...", help="such as north=auditor-0,broker-0")
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
     terms.add_arguments(change_terms)
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
@@ -76,6 +74,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     recover = action(
         "recover", certificates.recover, "after restoring a backup: catch up with the nodes' directory"
     )
+    action("hand-over", upkeep.hand_over, "let the service pass on a change that has waited for other steps")
+    backup = action("backup", None, "copy DIR/authority safely, even while the service runs, and check it")
+    backup.add_argument("--out", type=Path, required=True, metavar="FOLDER")
+    upkeep.add_migrate_arguments(action("migrate", upkeep.migrate, "take over an earlier release's DIR"))
     action("list", None, "show every node")
     request = action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
     # Gains: a key that a thief of the old one lacks (nothing to measure). Off so that a repeated request is
@@ -85,12 +87,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         command.add_argument("node", metavar="NODE", help="such as host-3")
     brokers.add_argument("addresses", nargs="+", metavar="HOST:PORT", help="of every server of the pair")
     brokers.add_argument("--pair", type=int, help="the one to change; default: add one")
+    concentrator.add_argument(
+        "--address", required=True, action="append", metavar="HOST:PORT", help="once for each"
+    )
+    for command in (brokers, concentrator):
+        command.add_argument("--site", action="append", default=[], help="with several sites: once for each")
+    for command in (coordinator, auditor, move):
+        command.add_argument("--site", help="where the server is, if there are several sites")
     how_many = hosts.add_mutually_exclusive_group(required=True).add_argument
     how_many("--count", type=int, help="their keys are made here")
     how_many("--requests", type=Path, metavar="FOLDER", help="a host for each .csr file in it")
     hosts.add_argument("--homes", type=int, default=1, help="on each (default %(default)s)")
     host.add_argument("--address", metavar="HOST:PORT", help="with no broker: where others reach it")
-    for command in (coordinator, concentrator, auditor, move):
+    for command in (coordinator, auditor, move):
         command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
     for command in (host, hosts, agents):
         command.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
@@ -116,7 +125,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for command in (retire, rate):
         command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
     rate.add_argument("--rating-kw", type=parse_rating, required=True)
-    rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
+    change_rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
     # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
     # should shut the node out. Turn it on as the last step of a change of key. See journal/identity.md.
     revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
@@ -144,52 +153,51 @@ def main(arguments: argparse.Namespace) -> int:
     if arguments.action == "request":
         print(certificates.request(arguments.folder, arguments.new_key))
         return 0
-    if arguments.action in _FOR_JOINING:
-        _FOR_JOINING[arguments.action](arguments)
+    if arguments.action in _SIGNING_NOTHING:
+        _SIGNING_NOTHING[arguments.action](arguments)
         return 0
-    if arguments.action in _TAKE_OTHER_STEPS_FIRST and has_served(arguments.folder):
-        why = "the enrolment service would hand this change out at once. Stop it until the nodes are ready"
-        with serving(arguments.folder, why):
-            return _change(arguments)
     return _change(arguments)
 
 
 def _change(arguments: argparse.Namespace) -> int:
-    with opened(arguments.folder) as deployment:
-        register, listing = deployment.register, arguments.action == "list"
-        if arguments.change is not certificates.recover and (
-            register.changed or deployment.is_unfinished or not listing
-        ):
+    action = arguments.action
+    with opened(arguments.folder, to_migrate=action == "migrate") as deployment:
+        register, cells_before = deployment.register, len(deployment.register.hosts.cells)
+        saves = action != "list" or deployment.is_unfinished  # `list` too finishes what was cut short
+        if saves and action not in ("recover", "migrate"):
             _check_against_nodes(deployment)
-        report = overview.listing(deployment) if listing else arguments.change(deployment, arguments)
+        report = "" if action == "list" else arguments.change(deployment, arguments)
+        if action in _TAKE_OTHER_STEPS_FIRST:
+            deployment.hold_back()
         cut_short = [change for change in deployment.cut_short if change.report]
-        changed = register.changed or deployment.is_unfinished  # `list` too upgrades, and finishes
-        cells_before = len(register.directory.fleet.cells)
-        if changed or not listing:
-            deployment.save(arguments.action, "" if listing else report)
-            _tell_auditor(deployment)
+        changed = register.changed or deployment.is_unfinished
+        if saves:
+            deployment.save(action, report)
         else:
             deployment.folders.write_for_members()
-    actions = arguments.action, *(change.action for change in cut_short)
-    if changed and "replace-auditor-key" not in actions:  # which needs the other order
+        if saves and action != "migrate":  # for which the nodes are stopped
+            _tell_auditor(deployment)
+        is_held_back, to_do = bool(deployment.held_back), [*overview.left_to_do(deployment)]
+    actions = action, *(change.action for change in cut_short)
+    if changed and "replace-auditor-key" not in actions and not is_held_back:  # those need another order
         # Said first, because other nodes must know of a node or a key before they meet it.
-        print(
-            f"The directory is now at version {register.directory.fleet.version}. First copy "
-            f"{arguments.folder / DIRECTORY_FILE} over the coordinators' copies, and they will pass it on."
-        )
-    if (cells := len(register.directory.fleet.cells)) > cells_before:
+        print(f"The directory is now at version {register.version}. {overview.how_it_travels(deployment)}")
+    if (cells := len(register.hosts.cells)) > cells_before:
         print(f"The fleet now has {cells} cells. Hosts that have moved are told so by the nodes.")
     if (lost := deployment.not_made) and lost.report and lost.action != arguments.action:
         print(f"An earlier `{lost.action}` was cut short before it had changed anything. Run it again.")
     for change in cut_short:
         print(f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}")
-    print(report, *overview.left_to_upgrade(deployment), *overview.left_to_grow(deployment), sep="\n")
+    for line in itertools.chain(
+        overview.listing(deployment.authority_folder) if action == "list" else [report], to_do
+    ):
+        print(line)
     return 0
 
 
 def _check_against_nodes(deployment: Deployment) -> None:
     if not deployment.check_against_nodes():
-        version = deployment.register.signed_last.fleet.version
+        version = deployment.register.version
         print(
             f"Warning: no node answered, so nothing confirms that version {version} is the newest. "
             "If this folder came from a backup, hand nothing out, and first run `recover`.",
@@ -199,7 +207,7 @@ def _check_against_nodes(deployment: Deployment) -> None:
 
 def _tell_auditor(deployment: Deployment) -> None:
     """Or the operator could keep it on an old directory, whose homes are few, or have since been retired."""
-    if behind := deployment.tell_auditor():
+    if behind := sorted({*deployment.nodes("auditor")} - deployment.tell_auditor().keys()):
         print(
             f"Warning: the directory did not reach {peer_names(behind)}. Copy "
             f"{deployment.folder / DIRECTORY_FILE} there yourself, and don't leave that to the operator.",

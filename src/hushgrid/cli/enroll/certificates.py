@@ -11,7 +11,6 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.cli.enroll.values import named_peer, read_request
 from hushgrid.fleet.authority import key_pem, request_pem
 from hushgrid.fleet.broker_access import TOKEN_FILE
-from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.directory import RecordKey
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, CERTIFICATE_FILE, KEY_FILE
 from hushgrid.fleet.key_files import own_key
@@ -65,7 +64,7 @@ def revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if revoked.keeps_its_key:
         lines.append(keys.same_key_warning(peer))
     if peer.role == "coordinator":
-        lines += _ended(register.directory.record_keys[peer.number])
+        lines += _ended(register.servers.charter.record_keys[peer.number])
         if not arguments.superseded:
             lines.append("Prices and pending controls that were posted through it are void: post them again.")
         if deployment.settings.etcd and not deployment.settings.issues_ledger_keys:
@@ -73,11 +72,6 @@ def revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
                 "It can still hold up the ledger, since coordinators share one key to etcd, or need none. "
                 "Give each its own: see docs/ledger.md, under 'Who may write'."
             )
-    if peer.role != "auditor" and deployment.has_brokers:
-        lines.append(
-            f"Its broker tokens work until you copy {deployment.folders.of_broker(0) / SERVER_CONFIG_FILE} "
-            "and the like to the servers, and restart them one by one."
-        )
     if peer.role == "concentrator" and not arguments.superseded:
         lines.append("Its cells go to the other concentrators. With none left, `retire` it or enrol another.")
     if peer.role == "auditor" and not arguments.superseded:
@@ -100,7 +94,7 @@ def replace_auditor_key(deployment: Deployment, _arguments: argparse.Namespace) 
 
 def revoke_auditor_keys(deployment: Deployment, arguments: argparse.Namespace) -> str:
     keys.revoke_auditor_keys(deployment, arguments.compromised_since)
-    record_keys = deployment.register.directory.auditor.record_keys
+    record_keys = deployment.register.servers.charter.auditor.record_keys
     return "\n".join([f"The auditor now has only its key {len(record_keys)}.", *_ended(record_keys)])
 
 

@@ -32,7 +32,7 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
 def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
     archive = chain.begin(deployment, _wanted(deployment, arguments))
     etcd, log = deployment.settings.etcd, deployment.settings.auditor_etcd
-    listed = deployment.register.directory.chain
+    listed = deployment.register.servers.charter.chain
     assert listed is not None
     new_ledger = "" if etcd else " Move the coordinator's `data_dir`, with its ledger, to the archive."
     new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
@@ -60,7 +60,7 @@ def _what_configs_must_say(deployment: Deployment) -> str:
     def lines(table: dict[str, object]) -> str:
         return "".join(f"\n    {k} = {msgspec.json.encode(v).decode()}" for k, v in table.items() if v)
 
-    chain = deployment.register.directory.chain
+    chain = deployment.register.servers.charter.chain
     assert chain is not None
     log = (
         f"\nUnder [log], each replica of the auditor needs:{lines(chain.log._asdict())}" if chain.log else ""

@@ -32,8 +32,11 @@ def named_agents(register: Register, texts: list[str]) -> Index:
 
 def _agents(register: Register, text: str) -> Index:
     if text.startswith("host-"):
-        return register.agents_of(named_peer(text))
-    span, agents = re.fullmatch(r"([0-9]{1,9})(?:-([0-9]{1,9}))?", text), register.directory.fleet.agents
+        register.require_host(host := named_peer(text))
+        return register.hosts.agents_of(host.number)
+    span, agents = re.fullmatch(r"([0-9]{1,9})(?:-([0-9]{1,9}))?", text), register.hosts.agent_numbers
     if span is None or not int(span[1]) <= int(span[2] or span[1]) < agents:
         raise BadInput(f"{text!r} is not a host's name, or a number or range among agents 0-{agents - 1}")
-    return np.arange(int(span[1]), int(span[2] or span[1]) + 1, dtype=np.int32)
+    if not len(found := register.hosts.enrolled(int(span[1]), int(span[2] or span[1]))):
+        raise BadInput(f"no agent has the number {text}; `hushgrid enroll DIR list` shows each host's")
+    return found

@@ -1,0 +1,52 @@
+"""Copies the authority's folder while it is in use. A plain copy could catch the register in mid-change."""
+
+import collections
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+from hushgrid.authority.deployment import opened
+from hushgrid.authority.register import Register
+from hushgrid.authority.storage import REGISTER_FILE
+from hushgrid.system.errors import BadInput
+from hushgrid.system.files import sync
+
+
+def back_up(folder: Path, out: Path) -> int:
+    """Makes `out`, whole or not at all, and checks all of it. Returns the version of its directory."""
+    if os.path.lexists(out):
+        raise BadInput(f"{out} exists already; choose another name")
+    try:
+        with tempfile.TemporaryDirectory(dir=out.parent, prefix=f".{out.name}.") as scratch:
+            draft = Path(scratch, "authority")
+            _copy(folder, draft)
+            version = _checked_version(draft, folder)
+            for path in (*draft.iterdir(), draft):
+                sync(path)
+            draft.rename(out)
+        sync(out.parent)
+    except OSError as error:
+        raise BadInput(f"{out}: can't be written: {error.strerror or error}") from error
+    return version
+
+
+def _copy(folder: Path, draft: Path) -> None:
+    draft.mkdir(mode=0o700)
+    with opened(folder) as deployment:
+        for path in deployment.authority_folder.iterdir():
+            if path.is_file() and not path.name.startswith(REGISTER_FILE):
+                shutil.copy2(path, draft)
+        deployment.register.store.copy_to(draft)
+
+
+def _checked_version(draft: Path, folder: Path) -> int:
+    try:
+        register = Register.load(draft)
+        with contextlib.closing(register.store):
+            register.store.check()
+            collections.deque(register.issued, 0)
+            return register.directory.fleet.version
+    except BadInput as error:
+        raise BadInput(f"no backup was made, since the register in {folder} is damaged. {error}") from error

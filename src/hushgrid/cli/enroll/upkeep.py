@@ -1,0 +1,48 @@
+"""`hushgrid enroll DIR migrate`, `backup` and `hand-over`."""
+
+import argparse
+from pathlib import Path
+
+from hushgrid.authority import backup, missing_ratings
+from hushgrid.authority.deployment import Deployment, authority_folder
+from hushgrid.cli.ratings import parse_rating
+
+
+def add_migrate_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--rating-kw", type=parse_rating, help="for each home that has no rating")
+    add("--generator-rating-kw", type=parse_rating, help="for each generator that has none")
+    add(
+        "--ratings",
+        type=Path,
+        metavar="FILE",
+        help=f"or one by one: a CSV of {', '.join(missing_ratings.COLUMNS)}",
+    )
+
+
+def migrate(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    if not deployment.register.changed:
+        return f"{deployment.folder} is in this release's format already."
+    rated = missing_ratings.give(
+        deployment, arguments.rating_kw, arguments.generator_rating_kw, arguments.ratings
+    )
+    deployment.touch(*deployment.nodes("concentrator"))
+    return (
+        f"Migrated {len(deployment.register.issued):,} certificates, and gave {rated:,} agents a rating. "
+        "Keys, tokens, invitations and the chain carry on."
+    )
+
+
+def back_up(arguments: argparse.Namespace) -> None:
+    version = backup.back_up(arguments.folder, arguments.out)
+    print(
+        f"Saved and checked version {version} in {arguments.out}, with the authority's key. To restore it, "
+        f"put it in place of {authority_folder(arguments.folder)} and run `recover`."
+    )
+
+
+def hand_over(deployment: Deployment, _arguments: argparse.Namespace) -> str:
+    if not deployment.held_back:
+        return "No change is waiting."
+    deployment.release()
+    return "The enrolment service will pass the directory on before the next gate."
