@@ -91,6 +91,6 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
     assert any(abs(battery_kw - committed) < 0.001 for committed in batteries_kw)
     assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
 
-    assert re.search(r"to host-\d: .*\d+ random seed", output)
+    assert re.search(r"to \w+-\d: .*masked sum", output) and re.search(r"to coordinator-\d: .*proof", output)
     assert re.search(r"Listening on \[\d+90\]", output)
     assert "Traceback" not in "".join(log.read_text() for log in folder.glob("logs/*"))

@@ -110,7 +110,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         phone.type("password", PASSWORD)
         phone.await_text("+0.00 kW setpoint", "#device-car")
         eventually(lambda: home.charger.limit_amps(time.time()) == 0)
-        for text in ("Taking part", "+0.42 kW now", "+1.50 kW now · 55% full", "Agreed.", "random seed"):
+        for text in ("Taking part", "+0.42 kW now", "+1.50 kW now · 55% full", "Agreed.", "masked sum"):
             phone.await_text(text)
         keep_picture(phone, "waiting")
 
