@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from hushgrid.consensus.ratio import Mass
 
 USUAL_FANOUT = 2  # the cheapest in bytes and in CPU: see journal/cheaper-gossip.md
+_ROUNDS_AHEAD = 8
 WEIGHT_A_HOST = 1 << 120
 """It is as large as a masked row, so that rounding disturbs the weight no more than the mass."""
 
@@ -26,9 +27,12 @@ class PushSum:
         """By in-neighbour: the round of its next message."""
 
     @property
-    def has_heard_all(self) -> bool:
-        """Whether every message of the earlier rounds has come. A host with no in-edge has no such sign."""
-        return min(self._due.values(), default=-1) >= self.round
+    def has_heard_enough(self) -> bool:
+        """Whether the messages of the earlier rounds have come, but for one neighbour's last few."""
+        if not self._due:
+            return not self._sent  # a host that only sends has no such sign
+        behind = [self.round - due for due in self._due.values() if due < self.round]
+        return not behind or (len(behind) == 1 < len(self._due) and behind[0] <= _ROUNDS_AHEAD)
 
     def total(self, hosts: int) -> Mass:
         """Returns its estimate of the sum of so many hosts' masses."""

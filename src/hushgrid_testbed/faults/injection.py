@@ -198,7 +198,9 @@ class _ControlWire(Relay):
         return max(1e-4, self._late[0][0] - self.now()) if self._late else np.inf
 
     def _copies_now(self, peer: Peer, message: m.Message) -> int:
-        if peer.role == "auditor":
+        """Between servers a directory is sent once on each connection, which loses nothing."""
+        is_between_servers = "host" not in (peer.role, self._role)
+        if peer.role == "auditor" or (is_between_servers and isinstance(message, m.NewDirectory)):
             return 1
         control = peer.role != self._role
         if control and self._dice.hits("control_loss"):

@@ -207,7 +207,10 @@ class Telling:
 
     def _read(self, record: logging.LogRecord) -> None:
         if (host := named_host(record.getMessage())) is not None:
-            self._named[self.cluster.interval - 1] += self._story.setup.fleet.agents_of(host).tolist()
+            fleet = self._story.setup.fleet
+            self._named[self.cluster.interval - 1] += np.flatnonzero(
+                fleet.homes & (fleet.host == host)
+            ).tolist()
 
     @contextmanager
     def _watching_the_cells(self) -> Iterator[None]:

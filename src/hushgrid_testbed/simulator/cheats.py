@@ -4,6 +4,7 @@ Either can always stop the market, so their intervals are held only to the rules
 honest ones, with what they send and hear altered.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Literal, TypeVar, get_args
 
@@ -205,7 +206,10 @@ class Cheater:
             false = replace(true, generators=lines, homes_kw=true.homes_kw - len(lines))
         else:
             false = replace(true, price=bracket.price + (bracket.price_hi - bracket.price) / 2)
-        if false == true:
+        if (
+            math.isclose(false.price or 0.0, bracket.price, abs_tol=1e-9)
+            and replace(false, price=true.price) == true
+        ):
             return true
         false = self._signed(false)
         self._forged.add(false.signature)

@@ -17,6 +17,8 @@ from hushgrid_testbed.simulator.stories import Severity, Story
 _FOR_WANT_OF_A_NODE = ("deadline", "no_auditor", "auditor_refused")
 _LIMITS_S: dict[Severity, float] = {"mild": 1.0, "standard": 15.0, "harsh": 20.0}
 """Of the clearing time. They are in virtual seconds, so they hold the protocol's waits, and not its work."""
+_OF_THE_LEDGER = ("no_quorum", "cut", "ledger_rollback")
+_TAKEOVER_S = 5.0
 _GOSSIP_S = 2.0
 _HOSTS_FOR_A_TREE = 8
 _BY_TREE = 0.75
@@ -56,12 +58,25 @@ def outside_the_trees(story: Story, totals: Iterable[CellTotal]) -> Iterator[str
 
 def without_their_own_price(cluster: Cluster, record: Record) -> Iterator[str]:
     """This holds in every fresh interval, for the agents that acted and stayed healthy through the next."""
+    faults = (msgspec.convert(note, Fault) for note in cluster.notes)
+    if any(_may_lose_the_masses(fault, record, cluster.setup.timetable.deadline_s) for fault in faults):
+        return
     acts, excuses = _acts(cluster, record), _excuses(cluster, record.interval + 1)
     healthy = _healthy(cluster, record.interval) & excuses.stayed_up_and_healthy(record.interval + 1)[1]
     due = healthy[acts.agent] & ~acts.stale & ~np.isnan(acts.acted_at)
     agents, without = (np.unique(acts.agent[rows]) for rows in (due, due & np.isnan(acts.own_price)))
     if len(without) > (1 - _WITH_THEIR_OWN_PRICE) * len(agents):
         yield f"{len(without)} of {len(agents)} participants did not work out the price, first {without[0]}"
+
+
+def _may_lose_the_masses(fault: Fault, record: Record, deadline_s: float) -> bool:
+    """They are lost with a leader that could not save them, or if no leader is back by the deadline."""
+    if fault.agents or not fault.interval - 1 <= record.interval <= fault.last:
+        return False
+    return (
+        fault.kind in _OF_THE_LEDGER
+        or (fault.over_at or 0.0) + _TAKEOVER_S > record.gate_closed_at + deadline_s
+    )
 
 
 def _acts(cluster: Cluster, record: Record) -> Acts:

@@ -1,8 +1,9 @@
 """Gossip, as the cell runs it once the price is known. It gives every device the ratio by itself.
 
 The hosts gossip on their masked rows, in the record's two columns. One is given the rest of the proved
-total: the generators' rows, and what the absent have left behind. A host that dies takes mass with it, so the
-others start again without it. Nothing here can change the total, or hold up the record beyond its time.
+total: the generators' rows, and what the absent have left behind. A host that dies or falls far behind takes
+mass with it, so the others start again without it. Nothing here can change the total, or hold up the record
+beyond its time.
 """
 
 import math
@@ -36,7 +37,7 @@ class CellGossip:
             context,
             fleet,
             played.setting.pace,
-            lambda host: played.patience(host)._replace(work_s=math.inf),
+            lambda host: played.patience(host)._replace(work_s=_ROUNDS_AT_ONCE * timeouts.GOSSIP_ROUND_S),
             timeouts.ASK_IN_GOSSIP_EVERY_S,
         )
         self._number = self._until_round = 0

@@ -104,6 +104,7 @@ class CellPass:
                 log.error("a total is false, and no host is at fault. Check the auditor, and this machine")
                 return NoTotal.FAILED
             self._examination = Examination(self.tally, self.book.context, self.setting.seed_hashes)
+            self.patience.cache_clear()
         return NoTotal.BROKEN_OFF
 
     def _collect(self, hurry_at: float) -> Work[bool]:
@@ -197,7 +198,11 @@ class CellPass:
     def _patience(self, host: int) -> Patience:
         agents, homes = self._fleet.host_sizes.item(host), self._fleet.host_homes.item(host)
         extra_trip_s = self.setting.extra_trips_s[host]
-        own = self.setting.pace.patience(agents, agents - homes, self.book.context.probes, extra_trip_s)
+        role = self.setting.plan.roles.get(host)
+        rows = 1 + len(role.children) // 2 if role and self._examination else 1  # evidence has their branches
+        own = self.setting.pace.patience(
+            agents, agents - homes, rows * self.book.context.probes, extra_trip_s
+        )
         return own._replace(work_s=own.work_s + self._wait_s(host))
 
     # What it hears.

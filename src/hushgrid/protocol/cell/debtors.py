@@ -51,6 +51,7 @@ class Debt:
     asked_at: float
     asks: int = 0
     """Since it was last heard."""
+    repeated_at: float = 0.0
 
 
 def is_absent(debt: Debt, patience: Patience, clock: float, queue_ends_at: float) -> bool:
@@ -106,7 +107,14 @@ class Debtors:
             if now >= debt.asked_at + self._pause_s(debt):
                 debt.asked_at, debt.asks = now, debt.asks + 1
                 to_ask.append(host)
+            elif self._may_have_been_lost(max(debt.asked_at, debt.repeated_at)):
+                debt.repeated_at = now
+                to_ask.append(host)
         return to_ask, absent
+
+    def _may_have_been_lost(self, asked_at: float) -> bool:
+        """Returns whether half of the hosts have answered later echoes. Such a repeat is not counted."""
+        return self.clock.half_shows > asked_at + self._ask_every_s
 
     def _pause_s(self, debt: Debt) -> float:
         """While the last ask may be in a queue, another would only lengthen that."""

@@ -39,6 +39,8 @@ class EchoClock:
         self.now = 0.0
         """Real seconds since it was made, less those for which this process was paused."""
         self.shows = 0.0
+        self.half_shows = 0.0
+        """When the newest round was sent that half of the hosts have returned."""
         self._context = context
         self._fleet = fleet
         self._draw = random.Random(context.nonce())
@@ -55,6 +57,7 @@ class EchoClock:
             for share, late_s in ((5 / 6, 0.0), (1 / 2, timeouts.HALF_ECHOED_LAG_S)):
                 if before.is_back(share) and last.is_back(share):
                     self._echoed = max(self._echoed, last.sent_at - late_s)
+                    self.half_shows = max(self.half_shows, last.sent_at)
         self._echoed = max(self._echoed, self.now - stands_s * bool(hosts))
         self.shows = min(self._echoed, self.shows + 2 * passed_s)
         if hosts and self.now >= self._sent_at + timeouts.ASK_EVERY_S:

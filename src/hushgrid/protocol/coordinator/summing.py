@@ -52,6 +52,8 @@ class Summing:
         self.totals: dict[int, m.CellTotal] = {}
         """By cell, of that pass. A cell with no participant has none."""
         self._summed: dict[int, m.Summed] = {}
+        self._without_cover: dict[int, int] = {}
+        """By cell, as it last said in this pass. That stands while it is asked again."""
         self._own_passes = 0
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
@@ -70,7 +72,7 @@ class Summing:
             self.reason = "no_certificate"
             return None
         announce, began_at = self._begin_a_pass(standing), self._context.now()
-        late_at = began_at + self._at_most(timeouts.LATE_CELL_S, timeouts.LATE_CELL_SHARE)
+        late_at = self._late_at()
         self._ask(announce)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
         yield from self._await_cells(began_at, late_at)
@@ -80,7 +82,9 @@ class Summing:
                 is_whole = len(proved) == len(self.totals)
                 self.totals = {cell: total for cell, (total, _) in proved.items()}
                 is_good = not self._shortfall() and (is_whole or self._context.now() >= late_at)
-                if is_good and not (yield from self._hold_if_thin()):
+                if is_good and (yield from self._hold_if_thin()):
+                    late_at = self._late_at()  # or a cell that tries to do better would be lost whole
+                elif is_good:
                     self.reason = "deadline"
                     return SealedTotals.of(self._fleet, announce, self._search.window, proved)
             self._note(self._shortfall())
@@ -122,7 +126,7 @@ class Summing:
         blurred_left = rules.openings_left(
             [each.exact for each in standing.openings], fleet.limits, exact=False
         )
-        self.totals, self._summed = {}, {}
+        self.totals, self._summed, self._without_cover = {}, {}, {}
         self.announce = m.Announce(
             interval=self._gate.interval,
             number=self.passes,
@@ -163,6 +167,10 @@ class Summing:
             seconds * self._tuning.silence_s, share * max(0.0, self._gate.deadline_at - self._context.now())
         )
 
+    def _late_at(self) -> float:
+        """Returns when it will do without a cell that is asked now."""
+        return self._context.now() + self._at_most(timeouts.LATE_CELL_S, timeouts.LATE_CELL_SHARE)
+
     def _await_cells(self, began_at: float, late_at: float) -> Work[None]:
         """Returns once all have replied, or the rest are late, or it is time to ask again.
 
@@ -176,6 +184,7 @@ class Summing:
             if is_over or len(summed) != replies:
                 replies, self._summed = len(summed), summed
                 self.totals = {c: each.total for c, each in summed.items() if each.total and self._has_any(c)}
+                self._without_cover |= {cell: each.without_cover for cell, each in summed.items()}
                 rest_at = max(late_at, now() + min(now() - began_at, self._hurry_s()))
                 over_at = ask_again_at if self._shortfall() else rest_at
             if is_over or now() >= over_at:
@@ -233,7 +242,7 @@ class Summing:
         if any(cell.agent_count > cell.home_count for cell in self._unheard()):
             return "deadline"
         homes = sum(map(self._homes, self.totals))
-        without_cover = sum(each.without_cover for each in self._summed.values())
+        without_cover = sum(self._without_cover.values())
         if homes + without_cover >= self._fewest_homes() and without_cover > _MAY_SIT_OUT * (
             homes + without_cover
         ):

@@ -90,9 +90,7 @@ class DevicePass:
         bid, row = yield from self._prove(frozen)
         self._bid, self._row = bid, row
         host, parent = self.wiring.host, self.role.parent
-        is_alone = self._begin.role is not None and parent is None and not self.role.children
-        if not is_alone:
-            self.answer(m.Ask(self.plan, 0, bid=True))
+        self.answer(m.Ask(self.plan, 0, bid=True))
         if self._begin.role is None:
             return
         yield from self._pause(self._begin.wait_s, is_for_children=True)
@@ -101,7 +99,7 @@ class DevicePass:
         summed = Row.sum(self._proofs.probes, [row, *(Row(branch.row) for branch in given)])
         self._branches[host] = branch = m.Branch(self.plan, hosts, summed.data)
         if parent is None:
-            self.answer(m.Ask(self.plan, 0, bid=True, branches=[host]))
+            self.answer(m.Ask(self.plan, 0, branches=[host]))
         else:
             self._context.send(
                 peers(self._fleet, [parent]), sign_branch(branch, self._proofs, self._membership)

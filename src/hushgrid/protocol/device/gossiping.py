@@ -41,7 +41,7 @@ class Gossiping:
         push_sum, request, now = self._push_sum, self.request, self._context.now()
         if push_sum.round >= request.rounds:
             return math.inf
-        if now < self._play_by and not push_sum.has_heard_all:
+        if now < self._play_by and not push_sum.has_heard_enough:
             return self._play_by - now
         self._play_by, played = now + timeouts.GOSSIP_ROUND_S, push_sum.round
         for neighbour, next_round, running_sum in push_sum.play():

@@ -8,7 +8,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import numpy as np
 
@@ -43,7 +43,8 @@ class Passes:
         self._membership = membership
         self._admit = admit
         self._wirings: deque[Wiring] = deque(maxlen=2)
-        self._exchanges: dict[Peer, SeedExchange] = {}
+        self._exchanges: dict[Peer, list[SeedExchange]] = {}
+        """The last two of each, since a late `Prepare` may be for an earlier one that this host never saw."""
         self._running: dict[Peer, DevicePass] = {}
         self._ended: deque[int] = deque(maxlen=m.MAX_PLANS_JOINED)
         """The newest preparations that others have replaced. A late copy must not bring one back."""
@@ -122,7 +123,9 @@ class Passes:
     def _deliver(self, host: int, message: FromNeighbour) -> bool:
         """Returns False if this host has not yet begun what the message is for."""
         if isinstance(message, m.Seed):
-            exchanges = [each for each in self._exchanges.values() if each.preparation == message.preparation]
+            exchanges = [
+                each for each in chain(*self._exchanges.values()) if each.preparation == message.preparation
+            ]
             for exchange in exchanges:
                 exchange.hear(host, message.seed)
             return bool(exchanges)
@@ -142,16 +145,16 @@ class Passes:
     def _prepare(self, cell: Peer, prepare: m.Prepare) -> None:
         if prepare.preparation in self._ended:
             return
-        exchange = self._exchanges.get(cell)
-        if exchange is None or exchange.preparation != prepare.preparation:
+        kept = self._exchanges.get(cell, [])
+        exchange = next((each for each in kept if each.preparation == prepare.preparation), None)
+        if exchange is None:
             if prepare.version < self.fleet.version and not self.fleet.part:
                 self._context.send([cell], m.NewDirectory(self._membership.signed))
-            self._exchanges[cell] = SeedExchange(
-                self._context, cell, prepare.preparation, self._wiring_for(prepare)
-            )
-            self._ended.extend([exchange.preparation] if exchange else [])
+            exchange = SeedExchange(self._context, cell, prepare.preparation, self._wiring_for(prepare))
+            self._exchanges[cell] = [*kept[-1:], exchange]
+            self._ended.extend(each.preparation for each in kept[:-1])
             self._hear_the_early()
-        self._exchanges[cell].answer(prepare, self._has_a_slow_disk)
+        exchange.answer(prepare, self._has_a_slow_disk)
 
     def _wiring_for(self, prepare: m.Prepare) -> Wiring:
         usual = next((each for each in self._wirings if each.fleet.version == prepare.version), None)
@@ -163,10 +166,12 @@ class Passes:
 
     def _join(self, cell: Peer, begin: m.Begin) -> None:
         """A host has one row for each plan, so it never joins the same one twice."""
-        exchange = self._exchanges.get(cell)
+        exchange = next(
+            (each for each in self._exchanges.get(cell, []) if each.number == begin.exchange), None
+        )
         if begin.plan in self._plans:
             return
-        if exchange is None or exchange.number != begin.exchange:
+        if exchange is None:
             return self._refuse(cell, begin, "not_prepared")
         if len(self._plans) >= m.MAX_PLANS_JOINED:
             return self._refuse(cell, begin, "too_many_passes")

@@ -50,7 +50,7 @@ class PriceChecks:
             self._give_up_at = self._context.now() + self._wait_s
 
     def tick(self, cell: Peer) -> float:
-        """`cell` has sent the last record. Returns the seconds until the next tick is due."""
+        """`cell` is whom to ask for the masses. Returns the seconds until the next tick is due."""
         if self._pending and (self._pending.has_come or self._context.now() >= self._give_up_at):
             self._finish(self._pending)
         return self._pending.ask_if_due(cell) if self._pending else math.inf
