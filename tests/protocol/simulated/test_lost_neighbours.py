@@ -101,7 +101,7 @@ def test_the_neighbours_of_a_large_host_that_cuts_itself_off_are_not_left_out(it
 @pytest.mark.parametrize("cells", [{}, in_cells(10, 10)], ids=["one cell", "cells"])
 @pytest.mark.parametrize("repeat", ["fails", "is too slow"])
 def test_a_thin_total_is_opened_if_the_pass_that_was_to_better_it_comes_to_nothing(repeat, cells):
-    """Half of the homes never hear of the pass, and yet seem to be back. Then nobody hears of a later plan."""
+    """Half of the homes never hear of the pass, yet seem to be back. Then nobody hears of a later plan."""
     first_plans = {}
 
     def send(world, peer, message):

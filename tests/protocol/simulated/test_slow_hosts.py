@@ -43,7 +43,7 @@ def on_a_slow_line(homes, delay_s):
     return cluster
 
 
-@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 2.3)])
+@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 5.0)])
 def test_a_host_on_a_slow_line_is_never_left_out(homes, delay_s):
     assert outcomes(on_a_slow_line(homes, delay_s)) == [ALL_IN] * INTERVALS
 

@@ -24,7 +24,7 @@ PERIOD_S = 300.0
 
 
 def second_interval(homes):
-    """All that is sent from its preparation to the next. The first would also show the hosts being summoned."""
+    """All that is sent from its preparation to the next. The first would also show the summonses."""
     agents, entries = np.arange(homes + 1), []
     fleet = make_fleet(agents == homes, agents, PRICE_FLOOR, PRICE_CAP)
     bids = list(sample_bids(Recipe(homes, 1, intervals=2)))
