@@ -11,13 +11,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from benchmarks.alternatives.two_scalar import Method, play
-from benchmarks.transport.lock_step import Case, LockStep, optimum_of
-from hushgrid.consensus.masks import SECRET_ROUNDS
+from benchmarks.alternatives.two_scalar import Devices, Method, optimum_of
+from hushgrid.consensus.masks import SEED_BYTES, SecretEdge
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import LAYERS, Edges, draw_edges
+from hushgrid.fleet.graph import Edges, draw_edges
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import UNITS_PER_KW, Flags, Floats
+from hushgrid.market.units import Flags, Floats
+from hushgrid.proof import UNITS_PER_KW, Context
 from hushgrid_testbed.faults.injection import Faults
 
 SURROUNDING = (
@@ -25,6 +25,7 @@ SURROUNDING = (
     "summed flows: every neighbour (control)",
 )
 _SMALLEST_VICTIM_KW = 0.1
+_MASKS_SHRUNK_BY = 2**20  # so that floats can add them up
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,27 +40,27 @@ class Transcript:
 
 
 def overhear_two_scalar(fleet: Fleet, bids: Bids, method: Method) -> Transcript:
-    edges, (host,) = draw_edges(fleet), play(fleet, bids, method, Faults(), one_host=True)
+    devices = Devices(fleet, bids, method, Faults())
+    edges = devices.edges
     first_kw, last_kw = np.zeros((2, fleet.agents))
     shares = (np.bincount(edges.src) + 1)[edges.src]
-    first_kw[edges.src] = host.first_said_kw * shares
-    last_kw[edges.src] = host.last_said_kw * shares
-    return Transcript(edges, first_kw, host.all_said_kw, last_kw)
+    first_kw[edges.src] = devices.first_said_kw * shares
+    last_kw[edges.src] = devices.last_said_kw * shares
+    return Transcript(edges, first_kw, devices.all_said_kw, last_kw)
 
 
-def overhear_hushgrid(case: Case, bids: Bids) -> Transcript:
-    """The secret rounds and the masked inputs, of a pass that probes the clearing price itself.
+def overhear_hushgrid(fleet: Fleet, bids: Bids) -> Transcript:
+    """Returns the real masks, and the rows under them, at the clearing price itself.
 
     The attacker is given the seals, so that it is the masks that are compared.
     """
-    run = LockStep(case, bids)
-    edges, seals = draw_edges(run.fleet), run.seals[:, 0]
-    first_round = np.flatnonzero(edges.layer < LAYERS // SECRET_ROUNDS)
-    senders = edges.src[first_round]
-    guess = np.zeros(run.fleet.agents)
-    guess[senders] = run.secret_messages[first_round, 0] * (np.bincount(senders) + 1)[senders]
-    heard = guess - seals, run.secret_sent[:, 0], run.masked_inputs[:, 0] - seals
-    return Transcript(edges, *(column / UNITS_PER_KW for column in heard))
+    edges, draw, price = draw_edges(fleet), np.random.default_rng(0), optimum_of(bids).middle
+    context = Context(b"", (price,), b"", b"")
+    secrets = (SecretEdge(n, layer, draw.bytes(SEED_BYTES)) for n, layer in enumerate(edges.layer.tolist()))
+    masks_kw = np.array([each.mask(context).cell(0) / UNITS_PER_KW / _MASKS_SHRUNK_BY for each in secrets])
+    heard_kw, sent_kw = (np.bincount(ends, masks_kw, fleet.agents) for ends in (edges.dst, edges.src))
+    rows_kw = np.bincount(bids.agent, bids.power_kw(price)) + heard_kw - sent_kw
+    return Transcript(edges, rows_kw, masks_kw, rows_kw)
 
 
 def attacks(heard: Transcript, draw: np.random.Generator) -> Iterator[tuple[str, Floats]]:

@@ -10,6 +10,7 @@ price, while hushgrid starts knowing nothing.
 import argparse
 import itertools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cache
 from typing import NamedTuple
@@ -17,17 +18,20 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.alternatives import two_scalar_leak as leak
-from benchmarks.alternatives.two_scalar import Method, TwoScalarHost, play
-from benchmarks.privacy.masking import Table, show
-from benchmarks.transport.lock_step import Case, optimum_of, sample_market
+from benchmarks.alternatives.two_scalar import Devices, Method, optimum_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Floats, price_tolerance
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.messages import Consensus
+from hushgrid_testbed.attack.markdown import table
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.simulator.cluster import Cluster, Setup
+from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
+
+Table = Iterator[tuple[object, ...]]
 
 HOSTS, SEEDS = 12, range(5)
 MASKS_KW = {"no masks": 0.0, "1 MW masks": 1000.0}
@@ -52,7 +56,9 @@ class Market:
     """The method assumes strictly convex costs, so widen every step and steep row into a ramp."""
 
     def build(self) -> tuple[Fleet, Bids]:
-        fleet, bids = sample_market(self.homes, HOSTS, self.seed)
+        recipe = Recipe(self.homes, intervals=1, seed=self.seed)
+        generator, bids = np.arange(self.homes + recipe.generators) >= self.homes, next(sample_bids(recipe))
+        fleet = make_fleet(generator, spread(generator, HOSTS), PRICE_FLOOR, PRICE_CAP, self.seed)
         wider = np.maximum(0, _NARROWEST_RAMP - (bids.price_hi - bids.price_lo)) / 2 * self.smooth
         return fleet, replace(bids, price_lo=bids.price_lo - wider, price_hi=bids.price_hi + wider)
 
@@ -62,11 +68,10 @@ def _price_error(prices: Floats, bids: Bids) -> Floats:
     return np.abs(prices - np.clip(prices, optimum.lowest, optimum.highest)) / price_tolerance(optimum.middle)
 
 
-def _course(hosts: list[TwoScalarHost], bids: Bids) -> Floats:
+def _course(devices: Devices, bids: Bids) -> Floats:
     """After each round, the worse of the two errors among the live agents."""
-    history = np.array([host.history for host in hosts])
-    prices = np.stack([history[:, :, 0].min(axis=0), history[:, :, 1].max(axis=0)])
-    net_kw, demand_kw = history[:, :, 2:].sum(axis=0).T
+    lowest, highest, net_kw, demand_kw = np.array(devices.history).T
+    prices = np.stack([lowest, highest])
     return np.maximum(_price_error(prices, bids).max(axis=0), np.abs(net_kw) / demand_kw / BALANCE_TOLERANCE)
 
 
@@ -76,21 +81,17 @@ def _rounds(course: Floats) -> float:
     return int(right_from) if right_from <= len(course) - 50 else math.inf
 
 
-def by_two_scalar(market: Market, method: Method, faults: Faults, one_host: bool = False) -> Outcome:
+def by_two_scalar(market: Market, method: Method, faults: Faults) -> Outcome:
     """Homes that crashed are counted in at the others' price, or left out, whichever balances better."""
     fleet, bids = market.build()
-    hosts = play(fleet, bids, method, faults, one_host)
-    parts = [host.devices for host in hosts]
-    prices = np.concatenate([part.price[part.alive] for part in parts])
-    alive, power_kw = np.zeros(fleet.agents, np.bool_), np.zeros((2, fleet.agents))
-    for part in parts:
-        alive[part.wiring.agents] = part.alive
-        power_kw[:, part.wiring.agents] = part.respond(np.where(part.alive, part.price, np.median(prices)))
+    devices = Devices(fleet, bids, method, faults)
+    alive, prices = devices.alive, devices.price[devices.alive]
+    power_kw = np.array(devices.respond(np.where(alive, devices.price, np.median(prices))))
 
     def judged(counted: Flags) -> Outcome:
         theirs, (net_kw, demand_kw) = bids.select(counted[bids.agent]), power_kw[:, counted].sum(axis=1)
         errors = _price_error(prices, theirs).max(), abs(net_kw) / demand_kw / BALANCE_TOLERANCE
-        return Outcome(*errors, _rounds(_course(hosts, theirs)))
+        return Outcome(*errors, _rounds(_course(devices, theirs)))
 
     return min(judged(alive), judged(fleet.active), key=lambda outcome: outcome.balance_error)
 
@@ -117,7 +118,7 @@ def tuned(market: Market, mask_kw: float = 0.0) -> Method:
 
     @cache
     def score(step: float) -> tuple[float, float]:
-        course = _course(play(fleet, bids, replace(method, step=step), Faults(), one_host=True), bids)
+        course = _course(Devices(fleet, bids, replace(method, step=step), Faults()), bids)
         return _rounds(course), course[-rounds // 10 :].mean()
 
     best = min(400 / fleet.agents / 2.0 ** np.arange(4 if market.smooth else 7), key=score)
@@ -132,7 +133,7 @@ def rounds() -> Table:
     markets += [Market(4940, 0), *(Market(940, seed, smooth=False) for seed in SEEDS)]
     for market in markets:
         methods = [tuned(market, kw) for kw in MASKS_KW.values()]
-        theirs = [by_two_scalar(market, method, Faults(), one_host=True) for method in methods]
+        theirs = [by_two_scalar(market, method, Faults()) for method in methods]
         head = "ramps" if market.smooth else "steps", market.homes + 60, market.seed, f"{methods[0].step:.3f}"
         errors = f"{theirs[0].price_error:.1f}, {theirs[0].balance_error:.1f}"
         ours = [by_hushgrid(market, mode, Faults()).rounds for mode in ("gossip", "tree")]
@@ -149,7 +150,7 @@ def faults() -> Table:
             outcomes = []
             for market, hit in runs:
                 method = replace(tuned(market, MASKS_KW[masks]), repaired=repaired)
-                outcomes.append(by_two_scalar(market, method, hit, one_host=True))
+                outcomes.append(by_two_scalar(market, method, hit))
             yield kind, f"{'repaired' if repaired else 'published'}, {masks}", *_summary(outcomes)
         for name in ("gossip", "tree"):
             outcomes = [by_hushgrid(market, name, hit) for market, hit in runs]
@@ -170,7 +171,7 @@ def leakage() -> Table:
         _rates([leak.overhear_two_scalar(*m.build(), tuned(m, kw)) for m in markets], truth_kw)
         for kw in MASKS_KW.values()
     ]
-    heard = [leak.overhear_hushgrid(Case(m.homes, HOSTS, seed=m.seed), m.build()[1]) for m in markets]
+    heard = [leak.overhear_hushgrid(*m.build()) for m in markets]
     columns.append(_rates(heard, truth_kw))
     for attack, (_, baseline, victims) in columns[0].items():
         yield attack, victims, f"{baseline:.1%}", *(f"{column[attack][0]:.1%}" for column in columns)
@@ -187,4 +188,4 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("studies", nargs="+", choices=studies)
     for name in parser.parse_args().studies:
-        show(studies[name]())
+        print(*table([[*map(str, row)] for row in studies[name]()]), sep="\n")
