@@ -18,7 +18,13 @@ STOPPED_BY_THE_DEVICE = {
     "ladder of its own",
     "off the grid",
 }
-ONE_HONEST_PASS = {"unrecorded absence", "old directory", "cell on an old directory", "last bits"}
+ONE_HONEST_PASS = {
+    "unrecorded absence",
+    "old directory",
+    "cell on an old directory",
+    "last bits",
+    "wiped log",
+}
 GAMES = [(name, 0) for name in NAMED] + [(name, 2) for name in NAMED | NAMED_IN_CELLS]
 
 

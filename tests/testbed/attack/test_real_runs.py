@@ -55,6 +55,10 @@ def test_runs_whose_homes_crash_are_recorded_whole_with_fresh_masks_and_hold(tmp
     scenario, runs = tmp_path / "scenario", [tmp_path / "first", tmp_path / "second"]
     faults = Faults(seed=1, agent_churn=0.04, loss=0.01, duplicate=0.01)
     generate(scenario, Recipe(100, 4, intervals=2, faults=faults))
+    settings = (scenario / "scenario.toml").read_text()
+    for key, price in ("price_floor", 10.0), ("price_cap", 160.0):  # a short grid is cheaper to prove
+        settings = re.sub(f"{key} = .*", f"{key} = {price}", settings)
+    (scenario / "scenario.toml").write_text(settings)
     masks, seeds = [], []
     for run in runs:
         assert hushgrid("run", scenario, "--out", run, "--field", "--record-transcripts").returncode == 0

@@ -23,6 +23,7 @@ from hushgrid_testbed.transcripts.recorder import Entry
 Strategy = Callable[[Operator, int], None]
 
 _LEVEL_PRICES = 10
+_A_PERIOD_S = 300.0
 
 
 def on_grid(operator: Operator, *prices: float, steps: int = 0) -> list[float]:
@@ -286,9 +287,16 @@ def second_half(operator: Operator, victim: int) -> None:
     honest = np.flatnonzero(operator.fleet.homes & ~colluding)
     for absent in (honest[::2], honest[1::2]):
         played = operator.play(_long_ladder(operator), operator.flags(absent), backups=True)
-        operator.open(played, played.present | colluding, range(MAX_EXACT))
+        operator.open(played, columns=range(MAX_EXACT))
         operator.game.lose_audit_log(kept=None)
         operator.take_token()
+
+
+def after_the_deadline(operator: Operator, victim: int) -> None:
+    """It has a pass opened once no record can come of it, so that no ledger shows who was left out."""
+    played = operator.play(_ladder(operator), operator.flags([victim]))
+    operator.game.wait(_A_PERIOD_S)
+    operator.open(played)
 
 
 def restored_backup(operator: Operator, victim: int, kept: int = 0) -> None:
@@ -453,6 +461,7 @@ NAMED: dict[str, Strategy] = {
     "second exact pass": second_exact_pass,
     "old directory": old_directory,
     "new directory": new_directory,
+    "wiped log": second_half,
     "blurred difference": blurred_difference,
     "blurred over passes": blurred_over_passes,
     "blurred over sets": blurred_over_sets,

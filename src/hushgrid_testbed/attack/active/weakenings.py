@@ -16,7 +16,7 @@ from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.protocol.auditor import proofs, rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.log import IntervalLog
-from hushgrid.protocol.device import admission, device
+from hushgrid.protocol.device import admission
 from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.attack.active import strategies
@@ -58,13 +58,6 @@ def _only_the_newest(auditor: AuditorMachine) -> None:
     auditor._directories = dict.fromkeys(
         auditor._directories, auditor._directories[max(auditor._directories)]
     )
-
-
-@contextmanager
-def _any_time() -> Iterator[None]:
-    """Hosts would refuse a second token."""
-    with patch.object(rules, "check_time"), patch.object(device, "objection", return_value=None):
-        yield
 
 
 @contextmanager
@@ -126,7 +119,7 @@ def _half(fleet: Fleet) -> int:
 
 
 WEAKENINGS = {
-    "check_time": Weakening(strategies.second_half, "openings", _any_time),
+    "check_time": Weakening(strategies.after_the_deadline, "openings"),
     "check_token": Weakening(strategies.restored_backup, "read", _instead(rules, "check_token", _any_token)),
     "check_directory": Weakening(strategies.old_directory, "narrowed_by"),
     "check_outlook": Weakening(strategies.old_outlook, "read", min_share=0.9),
