@@ -4,9 +4,7 @@ import numpy as np
 import pytest
 
 from hushgrid.proof import UNITS_PER_KW
-from hushgrid.protocol.auditor.proofs import CellProofs
-from hushgrid_testbed.simulator.stores import FixedAuditorKeys
-from tests.protocol.auditor.support import fleet_of, without
+from tests.protocol.auditor.support import fleet_of, seals_of, without
 
 HOMES, VICTIM = 3000, 7
 FLEET = fleet_of(HOMES, min_share=0.75)
@@ -30,6 +28,6 @@ def check_not_read(guess_kw, power):
 
 def total_kw(auditor, announce, participants, column=0, exact=True, power=POWER):
     """Returns what the operator makes of an opening."""
-    seals = CellProofs(announce, FLEET, FixedAuditorKeys().secrets()).seals_of(participants)
+    seals = seals_of(FLEET, announce, participants).cell(column)
     opened = int.from_bytes(auditor.open(announce, participants, column, exact).total, "little", signed=True)
-    return power[participants].sum() + (sum(row.cell(column) for row in seals) - opened) / UNITS_PER_KW
+    return power[participants].sum() + (seals - opened) / UNITS_PER_KW

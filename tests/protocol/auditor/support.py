@@ -7,19 +7,25 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.consensus.seals import FleetSeals
+from hushgrid.consensus.members import members_of
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
+from hushgrid.proof import Commitment, Row, verify_all
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import pass_context
 from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.jobs import AppendToLog, ReadPages
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
+from hushgrid.protocol.auditor.proofs import CellProofs
 from hushgrid.protocol.ledger import Conflict, Unavailable
+from hushgrid.protocol.opened import digest_of_inputs
 from hushgrid.protocol.record import Record, pack_flags, parse_header
 from hushgrid.protocol.step import Done, Received
 from hushgrid_testbed.attack.active.game import take_any_totals
+from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership, SharedAuditLog
 from tests.records import with_lists
 from tests.signed import committed, requested
@@ -47,6 +53,7 @@ def fleet_of(homes: int, version: int = 1, gone=(), min_share: float = 0.5) -> F
         active=~np.isin(agents, gone),
         cohort=np.zeros_like(agents),
         min_share=min_share,
+        rating_kw=np.full(len(agents), 100.0),
     )
 
 
@@ -130,21 +137,21 @@ class Replica:
             pass_id=100 + number,
             version=self.fleet.version,
             gate_closed_at=0.0,
-            off_roster=[],
-            backups=False,
             probes=probes,
-            fanout=0,
-            silence_s=1.0,
             token=self.standing(interval).token,
         )
 
     def open(self, announce: m.Announce, participants, column: int = 0, exact: bool = True):
-        return self.ask(opening(announce, participants, column, exact))
+        return self.ask(self.opening(announce, participants, column, exact))
+
+    def opening(self, announce: m.Announce, participants, column: int = 0, exact: bool = True):
+        """Gives the replica the proofs of a set, and returns the request to open it."""
+        proofs, inputs = proofs_of(self.fleet, announce, participants)
+        self.receive(proofs)
+        return replace(opening(announce, participants, column, exact), inputs=inputs)
 
     def open_generators(self, announce: m.Announce, participants, columns=(0, 1)):
-        return self.ask(
-            m.AskGeneratorSeals(1, announce.interval, announce, pack_flags(participants), columns)
-        )
+        return self.ask(m.AskSealsShown(1, announce.interval, announce, pack_flags(participants), columns))
 
     def request_for(self, record: Record) -> m.AskCountersignature:
         """Takes a term, and returns the request for this record as the next. Any before it were stale."""
@@ -166,8 +173,26 @@ def opening(announce: m.Announce, participants, column: int = 0, exact: bool = T
     return m.AskOpening(1, announce.interval, announce, pack_flags(participants), column, exact)
 
 
-def seals_of(fleet: Fleet, announce: m.Announce, participants) -> FleetSeals:
-    return FleetSeals(fleet, FixedAuditorKeys().seal_key, announce.digest, participants)
+def proofs_of(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.Proofs, bytes]:
+    """Returns the proofs of a set in which all bid zero, and the digest of their commitments."""
+    context, bids, proofs = pass_context.of_a_plan(announce, fleet, 1), {}, []
+    for host in sorted(fleet.carrying):
+        membership, down = FixedMembership(fleet, host), to_bitmap(~participants[fleet.agents_of(host)])
+        members = members_of(fleet, host, membership.exchange_key_of(host), down).all
+        own = [
+            prove_openly(context, each, membership.proof_secret, 0 * announce.ladder, b"") for each in members
+        ]
+        bids[host] = m.Bid(down, [each.proof for each in own])
+        proofs += zip(members, bids[host].proofs, strict=True)
+    inputs = sorted(verify_all(context, proofs).items())
+    homes = Commitment.sum([point for number, point in inputs if not fleet.generator[number]])
+    points = [homes, *(point for number, point in inputs if fleet.generator[number])]
+    return m.Proofs(announce, 0, 1, bids), digest_of_inputs(point.data for point in points)
+
+
+def seals_of(fleet: Fleet, announce: m.Announce, participants) -> Row:
+    rows = CellProofs(announce, fleet, FixedAuditorKeys().secrets()).seals_of(participants)
+    return Row.sum(len(announce.probes), rows)
 
 
 def without(participants, *agents: int):
@@ -204,7 +229,7 @@ def log_of(interval: int, *sets, prices=(LADDER[0],), bracket=None, blurred=(), 
         packed = pack_flags(agents), pack_flags(~agents)
         entries.append(SetFixed(interval, number, number, b"", *packed, int(agents.sum()), len(agents)))
         if fleet:
-            announce = m.Announce(interval, number, number, fleet.version, 0.0, [], False, [0.0], 0, 1.0)
+            announce = m.Announce(interval, number, number, fleet.version, 0.0, [0.0])
             entries[-1] = SetFixed.of(fleet, announce, agents)
         is_last = number == len(sets)
         entries += [Opened(interval, number, price, False) for price in (blurred if is_last else prices[:1])]
