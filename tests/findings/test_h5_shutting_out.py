@@ -5,8 +5,9 @@ from contextlib import ExitStack, closing
 import numpy as np
 import pytest
 
-from hushgrid.fleet.graph import draw_edges, possible_neighbours, to_bitmap
+from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import host_edges
 from hushgrid.services.host.config import HostConfig
 from hushgrid.transport.session import RESET
 from hushgrid_testbed.cluster.provision import provision, write_nodes
@@ -45,8 +46,8 @@ def start(net, peer):
 
 
 def neighbours(fleet, host, *absent):
-    edges = draw_edges(fleet, *absent)
-    src, dst = fleet.host[edges.src], fleet.host[edges.dst]
+    edges = host_edges(fleet, *absent)
+    src, dst = edges.src, edges.dst
     return {*src[dst == host].tolist(), *dst[src == host].tolist()} - {host}
 
 
@@ -103,9 +104,9 @@ def test_no_graph_gives_a_host_a_neighbour_that_it_did_not_allow_for(seed, impos
         links=draw.integers(300, size=(900, 2), dtype=np.int32) if imposed else None,
     )
     for share in (0.0, 0.3, 0.6, 0.9):
-        absent = np.flatnonzero(draw.random(300) < share).tolist(), to_bitmap(draw.random(len(host)) < share)
+        absent = np.flatnonzero(draw.random(300) < share).tolist()
         for number in range(10):
-            assert neighbours(fleet, number, *absent) <= possible_neighbours(fleet, number)
+            assert neighbours(fleet, number, absent) <= possible_neighbours(fleet, number)
 
 
 def test_a_home_cannot_fill_a_coordinators_line_but_may_answer_any_number_of_passes(tmp_path):

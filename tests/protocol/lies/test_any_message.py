@@ -9,13 +9,11 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.timeouts import SPARE_SHARE
 from tests.protocol.lies.support import adding, only
 from tests.protocol.street import GENERATORS, Street
 
 HOMES, BAD, OTHER, DEAD = 8, 4, 5, 6
 LIMITS = 50.0, 70.0
-DEADLINE_S = 19.0
 ITS_OWN_LOSS = f"has no row (1 in all; first 'base' of agent {BAD})"
 MOST_S = 5.5
 """Virtual: a home's time for its work and its silence, and then the silence of a dead neighbour."""
@@ -40,21 +38,21 @@ for_every_kind = pytest.mark.parametrize("kind", KINDS, ids=lambda kind: kind.__
 def drawing_every_question(kind, intervals=1) -> Street:
     """A neighbour dies and another spoils the total, so the bad home is asked for all that it has."""
     form = "gossip" if kind in (m.Share, m.Estimate) else "tree"
+    deadline_s = 240.0 if intervals == 1 else 14.0  # the period follows it, and idle time is costly
     first_gate_s = 11.0 if kind in (m.Hello, m.AskHead, object) else 3.0  # a new leader waits 10 s for hellos
     street = Street(
-        form, HOMES, None, intervals, DEADLINE_S, first_gate_s, LIMITS, prover=only({OTHER}, adding())
+        form, HOMES, None, intervals, deadline_s, first_gate_s, LIMITS, prover=only({OTHER}, adding())
     )
     street.silence_at_the_gate(DEAD)
     return street
 
 
 def harm(street, at_fault=(BAD, OTHER, DEAD)) -> list[str]:
-    """Returns what it has cost others. Gossip may take its share of the deadline as well."""
-    most_s = MOST_S + SPARE_SHARE * DEADLINE_S * (street.cluster.setup.tuning.consensus == "gossip")
+    """Returns what it has cost others."""
     found = [line for line in street.findings(*at_fault) if ITS_OWN_LOSS not in line]
     struck = {*street.named}.union(*(left_out for _, left_out in street.outcomes))
     found += [f"host {host} is left out or named" for host in struck - {*at_fault}]
-    return found + [f"it took {seconds:.1f} s" for seconds in street.clearing_s if seconds > most_s]
+    return found + [f"it took {seconds:.1f} s" for seconds in street.clearing_s if seconds > MOST_S]
 
 
 def lies_for(value):
