@@ -29,8 +29,8 @@ A host of several agents now has as long for them as for its work. It could alre
 
 ## What costs more than it did
 
-- **In gossip, one home can hold up the record for a quarter of the time to the deadline,** by withholding or delaying its shares. With a deadline of 59 s that was 14 s, where it had been about a patience. Nobody loses a place, and every device gets the price.
-  A round waits up to 0.15 s for a neighbour, which is also what lets gossip converge with a far home. We thought of not waiting for a neighbour that is behind, and of a limit from the usual round trip. Either would make gossip give way to the sum beside a far home or on a loaded machine, so we built neither. The tree, which is the default, has no such wait.
+- **In gossip, one home can hold up the record for a quarter of the time to the deadline,** by delaying its shares. A delay of 0.5 s cost 22 s, and one of 1.3 s cost 58, where it had been about a patience. Nobody loses a place.
+  Gossip then still converges, slowly, as it does on a long chain of imposed links. A limit on its rate, or one from the usual round trip, would also end it on such links or on a loaded machine, so we built neither. Withheld or false shares stay within 5.5 s. The tree, which is the default, has no such wait.
 - **A dead large host costs 1.8 s, and not under 1.5.** That is the price of the fourth closed case.
 - **If too many hosts stay stalled, the stale record comes near the deadline,** and not within 90 s. The leader keeps asking, so a stall of 180 s now clears. Devices hold either way.
 

@@ -22,7 +22,7 @@
 | `test_h7_h8_*`: withheld rounds, holding up neighbours, false restarts | They cost nobody a place | `lies/test_relays.py`, where the second is still expected to fail. `lies/test_false_restarts.py` |
 | `test_h12_*`, both files | Faulty memory gives no wrong record, and mostly costs nothing | `lies/test_faulty_memory.py`, `lies/test_auditor.py` |
 | `test_h12_*`: the two on the checksum's masks | The checksum shows no bid | There is no checksum. tests/proof and tests/privacy cover what is sent now |
-| `test_s16_*` | Whatever one home sends, it costs a bounded time, no pass and nobody's place | `lies/test_any_message.py`, always beside a dead home and a liar. The bound is 5.5 s for the interval, and not a patience for each step. **Weaker in gossip** |
+| `test_s16_*` | Whatever one home sends, it costs a bounded time, no pass and nobody's place | `lies/test_any_message.py`, always beside a dead home and a liar. The bound is 5.5 s for the interval, and not a patience for each step. **Weaker:** in gossip, two cases of late shares are expected to fail on time alone |
 | `test_s16_*`: honest gossip that outlasts a patience; a replayed announcement | Gossip converges. A false refusal costs one pass at most | `all_far_apart` in `timing/test_slow_homes.py`; `refuses_for_any_reason`, which allows none |
 | `test_s2_s3_s5_*` | A home that hangs, spoils or has a thin uplink makes no interval stale or slow | `timing/test_silent_homes.py`, `slow_only_towards_its_neighbours`, `other_seeds_than_it_reports`. **Weaker:** 4.1 s for 3.6, and it is named `silent`. One of three expected failures now passes |
 | `test_n172_*`, `test_n581_*`, `test_n582_*`, `test_n411_*` (three were expected to fail) | Far homes, thin lines and lagging hosts take part | `timing/test_slow_homes.py`, from their first interval. `never_gives_its_total` in `timing/test_silent_homes.py`. The auditor's long digests are gone |
