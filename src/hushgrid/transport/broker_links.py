@@ -27,6 +27,7 @@ from hushgrid.fleet.broker_access import (
     subscriptions_allowed,
 )
 from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.protocol.messages import Announce
@@ -126,6 +127,8 @@ class BrokerLinks:
         self._byte_limit = ByteLimit(runs_cells=self.me.runs_cells)
         self._failures: dict[str, str] = {}
         self._group = QueueGroup(config.data_dir, is_host=self.me.role == "host")
+        self._followed: dict[int, Fleet] = {}
+        """The cells that it serves, as they were when it last went through their hosts."""
         self._hand_over = None
         if self.me.role == "coordinator":
             self._hand_over = HandOver(membership, self._ask_enrolment, lambda why: events.drop(why, None))
@@ -409,7 +412,12 @@ class BrokerLinks:
         self._may_become_neighbours = None
         self._tick_soon()
         fleet, me = directory.fleet, self.me
-        for contact in list(self._contacts.values()):
+        served = {cell: fleet.cell(cell) for cell in self._cells} if me.runs_cells else {}
+        unchanged = {cell for cell, own in served.items() if self._followed.get(cell) is own}
+        self._followed = served
+        for peer, contact in list(self._contacts.items()):
+            if unchanged and peer.number < fleet.hosts and fleet.cell_of(peer.number) in unchanged:
+                continue
             contact.follow_directory()
             if not may_be_enrolled(directory, contact.peer):
                 self._forget(contact)
@@ -418,7 +426,9 @@ class BrokerLinks:
         self._client.redial_within_s = 0.0 if self.outbox.speaks_for_many else redial_s
         self._coordinators_run_it = not (fleet.cell_number and self.membership.concentrators)
         if me.runs_cells:
-            peers = [Peer("host", host) for cell in self._cells for host in fleet.cell(cell).host_numbers]
+            peers = [
+                Peer("host", host) for cell in served.keys() - unchanged for host in served[cell].host_numbers
+            ]
         else:
             self._cells = [fleet.cell_number]
             peers = [Peer("coordinator", number) for number in range(len(directory.coordinators))]

@@ -19,7 +19,6 @@ _LARGEST_BYTES = 2**31 - 1
 
 def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiver: Peer) -> int:
     row_bytes = widest_row_bytes(fleet.limits)
-    record_bytes = _record_bytes(fleet)
     if fleet.host_cell is not None and sender.role == "host":
         fleet = fleet.cell(fleet.cell_of(sender.number))
     if fleet.part:
@@ -34,7 +33,7 @@ def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiv
         agents = int(fleet.ever_on_host[sender.number])
         rows = _ROWS_AN_AGENT * agents + _ROWS_AN_EDGE * most_edges_of(fleet, sender.number)
         reply = 3 * row_bytes * rows // 2  # each has a receipt, of half its size
-        hello = HELLO_RECORDS_BYTES + record_bytes + 4 * agents
+        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + 4 * agents
         passes_directories_on = len(fleet.cells) == 1 and not fleet.part
         largest = max(reply, hello, _DIRECTORY_GROWTH * directory_bytes * passes_directories_on)
     return min(SMALL_FIELDS_BYTES + largest, _LARGEST_BYTES)
