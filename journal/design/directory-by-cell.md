@@ -34,6 +34,11 @@ What still grows is the index, at 80 bytes a cell, and one copy of the array tha
 Each revoked a home and changed every roll, and three changed the charter. A concentrator, the auditor and the leader were each killed as a change was on its way.
 All nine intervals were fresh, no other home was left out, each revocation held by the next gate, and `check` passed. That was one run, with the pass of 2374d0c.
 
+One more run had a real broker, enrolment service, auditor, coordinator and two concentrators, which started with no homes. The authority had 2,000,000, none of them running.
+The auditor adopted that directory 2 s after the coordinator, and the concentrators 4.5 s after it. A join or a revocation then reached the auditor within 0.5 s of the coordinator.
+The concentrators lagged by up to minutes, since each was given 400 cells or more, and made a contact for every host. That showed that each directory made them go through all their hosts.
+For a real share of 15,000, with no sessions, that took 160 to 250 ms. They now skip the cells that are unchanged, which takes 13 ms. The run was not repeated.
+
 ## Decisions
 
 **One integer names a charter and a roll together.** All versions come from the index's counter, and a cell's is the higher of the two. The plan had each roll name its oldest charter.
@@ -71,5 +76,6 @@ Such a fleet has at most 4,000 hosts, unless its links are imposed, and they hel
 - **Every server holds every roll and all keys,** which is 90 MB at 2,000,000 before the authority's notes. With 134 concentrators, the leader would send about 210 MB for an interval's churn, and 12 GB if every cell changed.
   A concentrator needs only its own cells, but must then fetch a cell when it takes one over.
 - **The whole fleet's arrays by agent** are joined when first read, in 0.1 to 0.16 s for each directory at 2,000,000. The leader and the auditor still read them.
+- **Every live session is still held against each directory,** whether or not its cell has changed.
 - **A change to every cell** is parsed and saved on the node's own thread, in the seconds that the table gives.
 - **Without `enroll serve`,** somebody still copies the file to the coordinators. The auditor could pass on each offer, but boards rely on holding back a change until new hosts or brokers are running.

@@ -16,8 +16,9 @@ from hushgrid.authority.storage import Store, load_authority
 from hushgrid.fleet.authority import Authority, PublicKeys
 from hushgrid.fleet.directory import NO_INTERVAL, BadDirectory, Directory, RecordKey
 from hushgrid.fleet.directory.drafts import CellDraft, Draft, sign_next
-from hushgrid.fleet.directory.flat import FlatDirectory, open_flat
+from hushgrid.fleet.directory.flat import FlatDirectory
 from hushgrid.fleet.directory.held import open_bundle
+from hushgrid.fleet.directory.older_formats import open_flat
 from hushgrid.fleet.directory.splitting import draft_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_issued, read_key

@@ -18,7 +18,7 @@ from hushgrid.fleet.authority import counter_of
 from hushgrid.fleet.chain_listing import age_of
 from hushgrid.fleet.directory import FORMAT, BadDirectory, Directory, RecordKey
 from hushgrid.fleet.directory.files import read_directory
-from hushgrid.fleet.directory.flat import open_flat
+from hushgrid.fleet.directory.older_formats import open_flat
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.fleet.names import Peer, parse_peer, peer_name, peer_names

@@ -17,13 +17,10 @@ from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll, encode_keys
 from hushgrid.fleet.names import Peer, parse_peer
 
 
-def publish(
-    flat: FlatDirectory, key: Ed25519PrivateKey, last: Directory | None = None, notes: bytes = b""
-) -> Directory:
+def publish(flat: FlatDirectory, key: Ed25519PrivateKey, last: Directory | None = None) -> Directory:
     """Signs it under its fleet's version. Parts that are as they were in `last` keep their bytes."""
     before = (last.signed_index, last.parts.get) if last else ()
     draft = draft_of(flat)
-    draft = draft._replace(head=replace(draft.head, notes=notes))
     return open_bundle(sign_next(key, draft, flat.fleet.version, *before), key.public_key(), last)
 
 
