@@ -183,9 +183,9 @@ class Trial:
 
     def _start_server(self) -> None:
         self._server = psutil.Popen(broker_argv(self._folder / "broker-0/nats.conf"), stderr=self._log)
-        while not self._server.children():
+        while len(self._server.children(recursive=True)) < 2:
             time.sleep(_STEP_S)
-        (self._guard,) = self._server.children()
+        _, self._guard = self._server.children(recursive=True)
 
 
 async def _run(folder: Path, homes: int, seconds: float) -> None:

@@ -3,10 +3,13 @@
 import argparse
 import asyncio
 import logging
+import multiprocessing
 import os
 import shutil
 import signal
 import sysconfig
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 from hushgrid.system.errors import BadInput
@@ -15,10 +18,14 @@ from hushgrid.system.process import allow_open_files
 from hushgrid.transport.guard import Guard
 
 _PROGRAM = "nats-server"
+_LOOK_EVERY_S = 0.25
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("config", type=Path, metavar="CONFIG", help="a nats.conf; see docs/deployment.md")
+    parser.add_argument(
+        "--guard-only", action="store_true", help="run only the guard, beside a NATS server of your own"
+    )
 
 
 def find_server() -> str:
@@ -32,25 +39,53 @@ def find_server() -> str:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    program, config = find_server(), arguments.config
+    config = arguments.config.absolute()
     if not config.is_file():
-        raise BadInput(f"{config}: there is no such file; `hushgrid init` writes one for each broker")
+        raise BadInput(
+            f"{arguments.config}: there is no such file; `hushgrid init` writes one for each broker"
+        )
+    log_to_stderr("guard", "info")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    if arguments.guard_only:
+        asyncio.run(_guard(config, lambda: True))
+        return 0
+    program = find_server()
     allow_open_files()
     os.chdir(config.parent)
     server = os.getpid()
     if os.fork() == 0:
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
-        asyncio.run(_guard(Path(config.name), server))
+        _keep_a_guard(config, server)
         os._exit(0)
     os.execv(program, [program, "--config", config.name])
 
 
-async def _guard(config: Path, server: int) -> None:
-    """It is the server's child, and ends with it. The server works without it."""
-    log_to_stderr("guard", "info")
+def _keep_a_guard(config: Path, server: int) -> None:
+    """Runs as the server's child, and ends with it. It replaces a guard that dies."""
+    while os.getppid() == server:
+        guard = multiprocessing.get_context("fork").Process(target=_guard_beside, args=(config, os.getpid()))
+        guard.start()
+        while guard.is_alive() and os.getppid() == server:
+            time.sleep(_LOOK_EVERY_S)
+        if guard.exitcode == 0:
+            return
+        guard.kill()
+        guard.join()
+
+
+def _guard_beside(config: Path, parent: int) -> None:
+    """The server goes on even if its folder lacks what a guard needs."""
+    try:
+        asyncio.run(_guard(config, lambda: os.getppid() == parent))
+    except BadInput as error:
+        logging.getLogger(__name__).error("%s", error)
+
+
+async def _guard(config: Path, is_wanted: Callable[[], bool]) -> None:
     try:
         guard = Guard(asyncio.get_running_loop(), config)
     except (OSError, ValueError, KeyError) as error:
-        advice = "this broker can't cut off floods; copy its folder again, as `hushgrid enroll` wrote it"
-        return logging.getLogger(__name__).error(advice, extra={"fields": {"error": repr(error)}})
-    await guard.run_while(lambda: os.getppid() == server)
+        raise BadInput(
+            "this broker can't cut off floods or revoked tokens; "
+            f"copy its folder again, as `hushgrid enroll` wrote it: {error!r}"
+        ) from error
+    await guard.run_while(is_wanted)

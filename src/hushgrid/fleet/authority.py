@@ -107,8 +107,11 @@ class Authority:
         return self.derived_key(b"auditor key 1 number %d" % number + salt)
 
     def derived_key(self, purpose: bytes) -> Ed25519PrivateKey:
-        seed = derive_key(self.key.private_bytes_raw(), b"hushgrid " + purpose)
-        return Ed25519PrivateKey.from_private_bytes(seed)
+        return derived_key(self.key, purpose)
+
+
+def derived_key(key: Ed25519PrivateKey, purpose: bytes) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(derive_key(key.private_bytes_raw(), b"hushgrid " + purpose))
 
 
 def key_pem(key: Ed25519PrivateKey) -> bytes:

@@ -13,7 +13,7 @@ Tokens are bearer tokens: otherwise a node would sign whatever challenge a broke
 from the authority's, so its backup covers them.
 
 Each server also trusts one key of its own, its guard's, with which that can revoke tokens there and nowhere
-else. See `transport.guard`.
+else. So a server's config lists no member and no revocation, and never changes. See `transport.guard`.
 """
 
 import base64
@@ -22,13 +22,13 @@ import hashlib
 import json
 import secrets
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.fleet.authority import Authority, certificate_pem
+from hushgrid.fleet.authority import Authority, certificate_pem, derived_key
 from hushgrid.fleet.graph import BACKUPS, LAYERS
 from hushgrid.fleet.invitations import invited_name
 from hushgrid.fleet.names import Peer, Role, peer_name
@@ -44,6 +44,10 @@ QUEUE_GROUPS = 8
 group, where it would make one for each subscription, and NATS can't limit a host's connections."""
 ENROLMENT = "enrolment"
 """The enrolment service's name."""
+GUARD = "guard"
+"""The name that all guards share."""
+MOST_REFUSED = 2000
+"""So many revoked users fit the one message that updates a server's account."""
 MOST_REQUEST_BYTES = 2048
 """Of a message to that service."""
 
@@ -99,17 +103,30 @@ def subscriptions_allowed(token: str) -> int:
 
 def guard_subject(server: str) -> str:
     """On which a guard names the hosts that it has cut off."""
-    return beacon_subject("guard", server)
+    return beacon_subject(GUARD, server)
+
+
+def operator_key(authority: Ed25519PrivateKey) -> Ed25519PrivateKey:
+    return derived_key(authority, b"broker operator")
+
+
+def user_key(authority: Ed25519PrivateKey, serial: int | str) -> bytes:
+    """Returns the public key by which servers know the token that goes with a certificate."""
+    return derived_key(authority, f"broker user {serial}".encode()).public_key().public_bytes_raw()
+
+
+def key_in(nkey: str) -> bytes:
+    """Returns the public key that NATS spells so."""
+    return base64.b32decode(nkey)[1:-2]
 
 
 class BrokerAccess:
-    def __init__(self, authority: Authority, revoked: Iterable[int] = ()) -> None:
-        """A token goes with a certificate, and is `revoked` with it, by its serial number."""
+    def __init__(self, authority: Authority) -> None:
+        self._key = authority.key
         self._derived_key = authority.derived_key
-        self._revoked = sorted(revoked)
         self.authority = Authority.of(authority.derived_key(b"broker authority"))
         """The one that certifies servers."""
-        self._operator = authority.derived_key(b"broker operator")
+        self._operator = operator_key(authority.key)
         self._account = authority.derived_key(b"broker account")
         self.account = _nkey(_ACCOUNT, self._account)
 
@@ -122,13 +139,12 @@ class BrokerAccess:
         system = _nkey(_ACCOUNT, self._derived_key(f"broker system {pair}".encode()))
         operator = {"type": "operator", "signing_keys": [_nkey(_OPERATOR, guard)], "system_account": system}
         claims = {"sub": _nkey(_OPERATOR, self._operator), "name": "hushgrid"}
-        revoked = [self._user(serial) for serial in self._revoked]
         return {
             "operator": _jwt(_OPERATOR, self._operator, claims, operator),
             "system_account": system,
             "resolver": "MEMORY",
             "resolver_preload": {
-                self.account: _account_jwt(self._operator, self.account, guard, revoked),
+                self.account: _account_jwt(self._operator, self.account, guard, []),
                 system: _account_jwt(self._operator, system, guard, []),
             },
         }
@@ -176,7 +192,7 @@ class BrokerAccess:
         return _jwt(_ACCOUNT, self._account, claims, _BEARER | rights)
 
     def _user(self, serial: int | str) -> str:
-        return _nkey(_USER, self._derived_key(f"broker user {serial}".encode()))
+        return _spelt(_USER, user_key(self._key, serial))
 
 
 class GuardAccess:
@@ -186,7 +202,9 @@ class GuardAccess:
         self._key = Ed25519PrivateKey.from_private_bytes(key)
         self._system: str = config["system_account"]
         self.account: str = next(each for each in config["resolver_preload"] if each != self._system)
-        self._revoked = [*_claims(config["resolver_preload"][self.account])["nats"]["revocations"]]
+        self.operator = Ed25519PublicKey.from_public_bytes(key_in(_claims(config["operator"])["sub"]))
+        self.revoked_in_config = [*_claims(config["resolver_preload"][self.account])["nats"]["revocations"]]
+        """Only the config of an earlier release names any."""
 
     def system_token(self) -> str:
         return self._token(self._system)
@@ -195,16 +213,16 @@ class GuardAccess:
         return self._token(self.account)
 
     def account_jwt(self, revoked: Iterable[str]) -> str:
-        """With these users revoked, besides those that the authority has."""
-        return _account_jwt(self._key, self.account, self._key, [*self._revoked, *revoked])
+        """Returns the account with these users revoked, and no others."""
+        return _account_jwt(self._key, self.account, self._key, revoked)
 
     def _token(self, account: str) -> str:
-        claims = {"sub": _nkey(_USER, self._key), "name": "guard"}
+        claims = {"sub": _nkey(_USER, self._key), "name": GUARD}
         return _jwt(_ACCOUNT, self._key, claims, _BEARER | {"issuer_account": account})
 
 
 def _account_jwt(
-    issuer: Ed25519PrivateKey, account: str, guard: Ed25519PrivateKey, revoked: Sequence[str]
+    issuer: Ed25519PrivateKey, account: str, guard: Ed25519PrivateKey, revoked: Iterable[str]
 ) -> str:
     details = {
         "type": "account",
@@ -238,8 +256,12 @@ def _claims(token: str) -> Any:
 
 
 def _nkey(kind: int, key: Ed25519PrivateKey) -> str:
-    """How NATS spells a public key."""
-    body = bytes([kind]) + key.public_key().public_bytes_raw()
+    return _spelt(kind, key.public_key().public_bytes_raw())
+
+
+def _spelt(kind: int, public: bytes) -> str:
+    """Returns a public key as NATS spells it."""
+    body = bytes([kind]) + public
     return base64.b32encode(body + binascii.crc_hqx(body, 0).to_bytes(2, "little")).decode()
 
 

@@ -48,22 +48,15 @@ def server_name(number: int) -> str:
 
 def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server], first: int = 0) -> None:
     """One pair. Paths in a config are relative to its folder, so a server must be started there."""
-    for number, server in enumerate(servers, first):
+    for number, own in enumerate(servers, first):
         folder = parent / server_name(number)
         folder.mkdir(parents=True, exist_ok=True)
         key = Ed25519PrivateKey.generate()
-        host, _ = parse_address(server.address)
+        host, _ = parse_address(own.address)
         certificate = access.authority.issue_to_service(server_name(number), key.public_key(), host)
         write_key(folder / _KEY_FILE, key_pem(key))
         replace_file(folder / _CERTIFICATE_FILE, certificate_pem(certificate))
         replace_file(folder / BROKER_AUTHORITY_FILE, certificate_pem(access.authority.certificate))
-    write_configs(parent, access, servers, first)
-
-
-def write_configs(parent: Path, access: BrokerAccess, servers: Sequence[Server], first: int = 0) -> None:
-    for number, own in enumerate(servers, first):
-        folder = parent / server_name(number)
-        folder.mkdir(parents=True, exist_ok=True)
         config = _config(servers, own, number) | access.server_settings(own.address, first)
         replace_file(folder / SERVER_CONFIG_FILE, json.dumps(config, indent=2).encode())
         write_key(folder / GUARD_KEY_FILE, access.guard_key(own.address).private_bytes_raw())

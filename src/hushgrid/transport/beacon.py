@@ -13,13 +13,14 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 import msgspec
 
-from hushgrid.fleet.broker_access import beacon_subject, guard_subject
+from hushgrid.fleet.broker_access import beacon_subject, guard_subject, new_queue_group
 from hushgrid.transport.nats import Credentials, NatsClient
+from hushgrid.transport.revocations import GuardFeed
 
 BEACONS = beacon_subject("", "").encode()[:-1]
 """How their subjects start."""
@@ -34,6 +35,7 @@ _NAMED_FOR_S = 10.0  # a guard repeats itself at each look
 _LOOK_AGAIN_S = 2.0
 _LEADER_STAYS_LONGER = 4  # times, at a useless broker; or it and the hosts could keep changing places
 
+NewFeed = Callable[[NatsClient], GuardFeed]
 BrokerState = Literal["up", "down", "cut_off"]
 """Cut off: it takes connections, but the leader's beacon does not come through it."""
 
@@ -105,17 +107,24 @@ class BrokerTrial:
 class BrokerWatch:
     """A coordinator listens for one cell's beacon at each broker of a pair, to say which is at fault.
 
-    It also hears whom their guards have cut off.
+    It also hears whom their guards have cut off, and tells them which tokens are revoked.
     """
 
     def __init__(
-        self, loop: asyncio.AbstractEventLoop, addresses: Sequence[str], cell: int, credentials: Credentials
+        self,
+        loop: asyncio.AbstractEventLoop,
+        addresses: Sequence[str],
+        cell: int,
+        credentials: Credentials,
+        new_feed: NewFeed,
     ) -> None:
         self._listeners: dict[str, _Listener] = {}
+        group = new_queue_group()  # so that only one of them answers a guard
         for address in dict.fromkeys(addresses):
-            self._listeners[address] = _Listener(loop, address, credentials, self._listeners)
-            self._listeners[address].client.subscribe_to(
-                {beacon_subject(cell, "*").encode(), _FROM_A_GUARD + b"*"}
+            listener = _Listener(loop, address, credentials, new_feed, self._listeners)
+            self._listeners[address] = listener
+            listener.client.subscribe_to(
+                {beacon_subject(cell, "*").encode(), _FROM_A_GUARD + b"*", listener.feed.inbox + b" " + group}
             )
 
     def states(self) -> dict[str, BrokerState]:
@@ -134,6 +143,7 @@ class BrokerWatch:
         for listener in self._listeners.values():
             listener.client.check()
             listener.client.tick()
+            listener.feed.tick()
 
     def close(self) -> None:
         for listener in self._listeners.values():
@@ -146,6 +156,7 @@ class _Listener:
         loop: asyncio.AbstractEventLoop,
         address: str,
         credentials: Credentials,
+        new_feed: NewFeed,
         listeners: dict[str, "_Listener"],
     ) -> None:
         self._listeners = listeners
@@ -154,6 +165,7 @@ class _Listener:
         self.guards: dict[bytes, tuple[float, dict[int, str]]] = {}
         """When each last spoke, and whom it named."""
         self.client = NatsClient(loop, [address], 0, credentials, self)
+        self.feed = new_feed(self.client)
 
     def state(self) -> BrokerState:
         """Each of the others may hear one beacon just before this one does."""
@@ -168,6 +180,9 @@ class _Listener:
         """`state` asks the client."""
 
     def broker_message(self, subject: bytes, payload: bytes) -> None:
+        if subject == self.feed.inbox:
+            self.feed.hear(payload)
+            return
         if subject.startswith(_FROM_A_GUARD):
             with contextlib.suppress(msgspec.DecodeError):
                 self.guards[subject] = time.monotonic(), msgspec.json.decode(payload, type=dict[int, str])

@@ -20,6 +20,7 @@ import msgspec
 from hushgrid.fleet.broker_access import (
     BROKER_AUTHORITY_FILE,
     ENROLMENT,
+    GUARD,
     MOST_SUBSCRIPTIONS,
     TOKEN_FILE,
     beacon_subject,
@@ -293,6 +294,8 @@ class BrokerLinks:
             return self._hear_beacon(subject, payload)
         if contact is None and self._hand_over and subject == self._subject_from(ENROLMENT):
             return self._hand_over.hear(payload)
+        if contact is None and subject == self._subject_from(GUARD):
+            return None  # it is for the coordinator's `BrokerWatch`
         if (contact := contact or self._sender(subject)) is None:
             if stranger := _sender_in(subject):
                 self._count(stranger, payload, SMALL_FIELDS_BYTES, 0)

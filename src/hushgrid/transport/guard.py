@@ -1,4 +1,4 @@
-"""A broker's *guard*: a small process beside each NATS server, which cuts off hosts that abuse that server.
+"""A broker's *guard*: a small process beside each NATS server, which cuts off revoked tokens and floods.
 
 NATS has no rate limit, and limits connections only for a whole account. But it tells its system account of
 each connection, and says on request which have sent most. So the guard keeps a debt for each host's token,
@@ -7,6 +7,10 @@ alone. The limits grow with the agents that the token names, and are far lower f
 
 A host that does not read may be the victim of a flood, and one with many connections may be on a bad line.
 So those only lose a connection, and can dial again at once.
+
+The coordinators tell it which tokens the authority has revoked. There are too many to pass on to the server,
+which also checks all its connections at each change. So the guard closes any connection that such a token
+makes, and from then on has the server refuse that one.
 """
 
 import asyncio
@@ -22,14 +26,22 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, QUEUE_GROUPS, GuardAccess, guard_subject
+from hushgrid.fleet.broker_access import (
+    BROKER_AUTHORITY_FILE,
+    MOST_REFUSED,
+    QUEUE_GROUPS,
+    GuardAccess,
+    guard_subject,
+)
 from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
 from hushgrid.system import tcp
 from hushgrid.transport.budget import Offence
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.nats import NatsClient
+from hushgrid.transport.revocations import RevokedTokens
 
 CUT_OFF = "cut off a host"
+SHUT_OUT = "shut out a revoked token"
 CUT_OFF_FOR_S = 3600.0
 INVITED = -1
 """In place of a host's number, for the holder of an invitation."""
@@ -43,6 +55,8 @@ _CONNECTION_AS_MESSAGES = 1000  # for each agent, so that any host may dial five
 _MOST_UNREAD_BYTES = 16 << 20
 _UNREAD_BYTES_AN_AGENT = 1 << 20
 _BUSIEST = 16
+_NAMED_AT_ONCE = 256  # with their tokens, they fit the largest message that a client takes
+_BEYOND_ALL = 1 << 30
 _LOOK_EVERY_S = 0.25
 _LOOK_EVERY_S_A_CONNECTION = 1e-4  # of which the server needs about a twentieth to answer
 _LIST_LOST_AFTER_S = 10.0
@@ -131,7 +145,7 @@ class Debts:
 
 
 class Guard:
-    """It has one connection to hear and steer the server, and one to tell the coordinators."""
+    """It has one connection to hear and steer the server, and one to talk with the coordinators."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop, config_path: Path) -> None:
         config = json.loads(config_path.read_bytes())
@@ -143,12 +157,23 @@ class Guard:
         tcp.tune_tls(context)
         address = [config["listen"].replace("0.0.0.0:", "127.0.0.1:")]
         self._system = NatsClient(loop, address, 0, lambda: (context, access.system_token()), self)
-        self._fleet = NatsClient(loop, address, 0, lambda: (context, access.fleet_token()), self)
+        self._fleet = NatsClient(
+            loop, address, 0, lambda: (context, access.fleet_token()), _Inbox(self._hear_coordinator)
+        )
+        self._revoked = RevokedTokens(self._fleet, access, config_path.parent)
         self._replies = f"{_REPLIES}.{self._name}"
         events = (f"$SYS.ACCOUNT.{access.account}.{event}" for event in ("CONNECT", "DISCONNECT"))
         self._system.subscribe_to({subject.encode() for subject in (self._replies, *events)})
         self._debts = Debts()
-        self._revoked: set[str] = set()
+        self._refused: set[str] = set()
+        """The users that the server was last told to refuse."""
+        self._caught: dict[str, None] = {}
+        """The revoked users that have connected, the latest last."""
+        self._to_refuse: list[str] = []
+        """The latest of those at the last look, so that many cost the server one change."""
+        self._server_id = ""
+        self._users: dict[int, str] = {}
+        self._has_named_all = False
         self._whose: dict[int, Reading | None] = {}
         """By connection. Naming all their users would cost the server a signature check for each."""
         self._connections = 0
@@ -161,6 +186,11 @@ class Guard:
         while is_wanted():
             self._system.tick()
             self._fleet.tick()
+            if self._system.up and not self._has_named_all:
+                self._has_named_all = True
+                self._list(offset=_BEYOND_ALL, limit=_NAMED_AT_ONCE)
+            if self._revoked.tick():
+                self._close({each for each in self._users if self._catch(each)})
             if (now := time.monotonic()) >= look_at:
                 look_at = now + max(_LOOK_EVERY_S, _LOOK_EVERY_S_A_CONNECTION * self._connections)
                 self._look()
@@ -171,6 +201,11 @@ class Guard:
 
     def broker_down(self, address: str, why: str) -> None:
         log.debug("can't reach the server", extra={"fields": {"error": why}})
+        if not self._system.up:  # it will miss events, and the server may start afresh
+            self._has_named_all = False
+            self._refused.clear()
+            self._users.clear()
+            self._whose.clear()
 
     def broker_has_room(self) -> None:
         """If a revocation is lost, each connection of that host is still closed as it comes."""
@@ -180,23 +215,47 @@ class Guard:
         said = json.loads(payload)
         if said["server"]["name"] != self._name:
             return
+        self._server_id = said["server"]["id"]
         now = datetime.fromisoformat(said["server"]["time"]).timestamp()
         closing: set[int] = set()
         if "client" in said:
             closing.update(self._hear_event(said, subject.endswith(b".CONNECT"), now))
         if "data" in said:
             closing.update(self._hear_list(said["data"], now))
-        self._revoke()  # first, since a flooded server takes its time over each request
-        for connection in closing:
-            self._ask(f"$SYS.REQ.SERVER.{said['server']['id']}.KICK", {"cid": connection})
+        self._close(closing)
+
+    def _hear_coordinator(self, subject: bytes, payload: bytes) -> None:
+        self._revoked.hear(subject, payload)
+
+    def _close(self, connections: set[int]) -> None:
+        if connections:
+            self._update_refused()  # first, since a flooded server takes its time over each request
+        for connection in connections:
+            self._ask(f"$SYS.REQ.SERVER.{self._server_id}.KICK", {"cid": connection})
+
+    def _note(self, connection: int, user: str, tags: list[str] | None) -> Iterator[int]:
+        """Notes whose a connection is, and yields it if that token is revoked."""
+        self._users[connection] = user
+        self._whose[connection] = _reading(connection, user, tags)
+        if self._catch(connection):
+            yield connection
+
+    def _catch(self, connection: int) -> bool:
+        user = self._users[connection]
+        if user not in self._revoked:
+            return False
+        if user not in self._caught:
+            reading = self._whose[connection]
+            log.warning(SHUT_OUT, extra={"fields": {"peer": _name(reading.host) if reading else "a server"}})
+        self._caught[user] = self._caught.pop(user, None)
+        return True
 
     def _hear_event(self, event: dict[str, Any], is_new: bool, now: float) -> Iterator[int]:
         client, sent = event["client"], event.get("sent", {})
-        reading = self._whose[client["id"]] = _reading(
-            client["id"], client.get("user", ""), client.get("tags")
-        )
+        yield from self._note(client["id"], client.get("user", ""), client.get("tags"))
+        reading = self._whose[client["id"]]
         if not is_new:
-            del self._whose[client["id"]]
+            del self._whose[client["id"]], self._users[client["id"]]
         if reading:
             reading = reading._replace(messages=sent.get("msgs", 0), sent_bytes=sent.get("bytes", 0))
             yield from (self._debts.connected if is_new else self._debts.disconnected)(reading, now)
@@ -204,15 +263,16 @@ class Guard:
     def _hear_list(self, listed: dict[str, Any], now: float) -> Iterator[int]:
         if listed.get("limit") == _BUSIEST:
             self._connections, self._ask_again_at = listed["total"], 0.0
+        if listed.get("limit") == _NAMED_AT_ONCE and (end := min(listed["offset"], listed["total"])):
+            # It goes from the newest to the oldest, so that none is skipped when others close meanwhile.
+            self._list(offset=max(0, end - _NAMED_AT_ONCE), limit=_NAMED_AT_ONCE, auth=True)
         for each in listed.get("connections", []):
             connection = each["cid"]
             if user := each.get("authorized_user"):
-                self._whose[connection] = _reading(connection, user, each.get("tags"))
+                yield from self._note(connection, user, each.get("tags"))
             if reading := self._whose.get(connection):
                 sizes = {"sent_bytes": each["in_bytes"], "unread_bytes": each["pending_bytes"]}
                 yield from self._debts.read(reading._replace(messages=each["in_msgs"], **sizes), now)
-            elif connection not in self._whose and each["in_msgs"] + each["pending_bytes"]:
-                self._list(cid=connection, auth=True)  # it came before the guard did
 
     def _list(self, **wanted: Any) -> None:
         self._ask("$SYS.REQ.SERVER.PING.CONNZ", wanted | {"server_name": self._name, "exact_match": True})
@@ -222,27 +282,48 @@ class Guard:
             self._ask_again_at = time.monotonic() + _LIST_LOST_AFTER_S
             self._list(sort=next(self._orders), limit=_BUSIEST)
         self._debts.forgive(time.time())
-        self._revoke()
+        self._to_refuse = [*itertools.islice(reversed(self._caught), MOST_REFUSED)]
+        self._update_refused()
         if named := {cut.host: cut.offence for cut in self._debts.cut_off.values() if cut.host != INVITED}:
             self._fleet.publish(guard_subject(self._name).encode(), json.dumps(named).encode())
 
     def _ask(self, subject: str, request: dict[str, Any]) -> None:
         self._system.publish(f"{subject} {self._replies}".encode(), json.dumps(request).encode())
 
-    def _revoke(self) -> None:
+    def _update_refused(self) -> None:
         cut_off = self._debts.cut_off
-        if cut_off.keys() == self._revoked or not self._system.up:
+        refused = set([*cut_off, *self._to_refuse][:MOST_REFUSED])
+        if refused == self._refused or not self._system.up:
             return
-        for user in cut_off.keys() - self._revoked:
-            host = cut_off[user].host
-            fields = {
-                "peer": "an invitation" if host == INVITED else f"host-{host}",
-                "reason": cut_off[user].offence,
-            }
+        for user in (refused - self._refused) & cut_off.keys():
+            fields = {"peer": _name(cut_off[user].host), "reason": cut_off[user].offence}
             log.warning(CUT_OFF, extra={"fields": fields | {"for_s": CUT_OFF_FOR_S}})
-        self._revoked = set(cut_off)
+        self._refused = refused
         update = f"$SYS.REQ.ACCOUNT.{self._access.account}.CLAIMS.UPDATE"
-        self._system.publish(update.encode(), self._access.account_jwt(self._revoked).encode())
+        self._system.publish(update.encode(), self._access.account_jwt(refused).encode())
+
+
+class _Inbox:
+    """The owner of a connection of which only the messages matter."""
+
+    def __init__(self, hear: Callable[[bytes, bytes], None]) -> None:
+        self._hear = hear
+
+    def broker_message(self, subject: bytes, payload: bytes) -> None:
+        self._hear(subject, payload)
+
+    def broker_up(self, address: str) -> None:
+        """The guard's other connection reports on the server."""
+
+    def broker_down(self, address: str, why: str) -> None:
+        """The guard's other connection reports on the server."""
+
+    def broker_has_room(self) -> None:
+        """All that is sent on it is repeated."""
+
+
+def _name(host: int) -> str:
+    return "an invitation" if host == INVITED else f"host-{host}"
 
 
 def _reading(connection: int, user: str, tags: list[str] | None) -> Reading | None:

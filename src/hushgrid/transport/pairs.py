@@ -12,6 +12,7 @@ from hushgrid.transport.broker_links import BrokerLinks, brokers_of, check_crede
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import Events
+from hushgrid.transport.revocations import GuardFeed, OfferedPages
 
 
 class Pairs:
@@ -30,6 +31,7 @@ class Pairs:
         """By which each host last connected. One that has been moved may be on either of two."""
         self._watches: dict[tuple[tuple[str, ...], int], BrokerWatch] = {}
         self._watched: object = None
+        self._revoked = OfferedPages()
         self.serve([0] if config.role == "coordinator" else [])
 
     def serve(self, cells: Iterable[int]) -> None:
@@ -88,6 +90,8 @@ class Pairs:
 
     def _watch_every_pair(self) -> None:
         self._watched = directory = self._membership.directory
+        self._revoked.follow(directory)
+        new_feed = partial(GuardFeed, me=self._config.peer, pages=self._revoked)
         first_cells = dict.fromkeys(directory.brokers if not self._config.broker else (), -1)
         first_cells |= {
             brokers_of(self._config, directory, cell): cell for cell in reversed(directory.fleet.cells)
@@ -95,7 +99,9 @@ class Pairs:
         for unwanted in self._watches.keys() - first_cells.items():
             self._watches.pop(unwanted).close()
         for addresses, cell in first_cells.items() - self._watches.keys():
-            watch = BrokerWatch(self._loop, addresses, cell, partial(credentials, self._config.keys))
+            watch = BrokerWatch(
+                self._loop, addresses, cell, partial(credentials, self._config.keys), new_feed
+            )
             self._watches[addresses, cell] = watch
 
 

@@ -76,5 +76,5 @@ def assert_checks_clean(scenario: Path, out: Path) -> None:
 def callers(broker: psutil.Process) -> list[Any]:
     """Its ends of all its connections but its guard's."""
     ends = [end for end in broker.net_connections() if end.status == "ESTABLISHED"]
-    guards = {end.laddr for guard in broker.children() for end in guard.net_connections()}
+    guards = {end.laddr for guard in broker.children(recursive=True) for end in guard.net_connections()}
     return [end for end in ends if end.raddr not in guards]

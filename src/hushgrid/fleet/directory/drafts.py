@@ -15,7 +15,16 @@ from hushgrid.fleet.directory.bundle import Bundle, Find
 from hushgrid.fleet.directory.charter import Charter, open_charter, sign_charter
 from hushgrid.fleet.directory.index import CellRow, DirectoryIndex, open_index, sign_index
 from hushgrid.fleet.directory.parts import hash_of
-from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll, encode_keys, open_roll, sign_roll
+from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, sign_pages
+from hushgrid.fleet.directory.roll import (
+    Envelopes,
+    Keys,
+    Roll,
+    decode_keys,
+    encode_keys,
+    open_roll,
+    sign_roll,
+)
 from hushgrid.fleet.exchange import KEY_BYTES
 
 
@@ -63,7 +72,10 @@ def sign_next(
         # An undivided fleet has only one version, so its roll changes whenever the index does.
         found = find(rows[roll.cell].roll) if roll.cell is not None and roll.cell in rows else None
         roll, signed_roll = _signed_roll(roll, found, charter, key)
-        keys = encode_keys(cell.keys)
+        last_keys = find(rows[roll.number].keys) if roll.number in rows else None
+        last_pages = decode_keys(last_keys).revoked_tokens if last_keys else ()
+        pages = sign_pages(key, roll.number, [serial for _, serial in roll.revoked], version, last_pages)
+        keys = encode_keys(replace(cell.keys, revoked_tokens=pages))
         rows[roll.number] = row = row_of(cell._replace(roll=roll), hash_of(signed_roll), hash_of(keys))
         made |= {row.roll: signed_roll, row.keys: keys}
         hosts = max(hosts, int(roll.hosts.max(initial=-1)) + 1)
@@ -87,6 +99,7 @@ def sign_next(
         agents=agents,
         is_divided=is_divided,
         cells=cells,
+        revoked_tokens=sign_pages(key, OF_THE_CHARTER, charter.revoked, version, last.revoked_tokens),
     )
     made[index.charter] = signed_charter
     named = set(last.hashes)

@@ -49,6 +49,8 @@ class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True)
     """By coordinator: when its newest key's last certificate ends, in Unix seconds."""
     notes: bytes = b""
     """What a restored authority must learn of the servers and of itself. No node reads it."""
+    revoked_tokens: tuple[bytes, ...] = ()
+    """`sign_next` makes these pages from the charter's revocations."""
 
     def __post_init__(self) -> None:
         for address in filter(None, (*self.concentrators, *(each for pair in self.brokers for each in pair))):

@@ -160,6 +160,8 @@ class Keys(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """End to end, by place in the roll's hosts."""
     notes: bytes = b""
     """What a restored authority must learn of this cell, such as serial numbers. No node reads it."""
+    revoked_tokens: tuple[bytes, ...] = ()
+    """`sign_next` makes these pages from the roll's revocations."""
 
     def __post_init__(self) -> None:
         if len(self.exchange_keys) % KEY_BYTES:

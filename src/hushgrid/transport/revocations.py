@@ -1,0 +1,173 @@
+"""How the directory's pages of revoked tokens get from the coordinators to the brokers' guards.
+
+    coordinator -> guard    DIGEST and the hash of its pages' versions, at each change and every few seconds
+    guard -> coordinator    the versions of its own pages, if they have another hash
+    coordinator -> guard    PAGE and one page, for each that is newer
+
+Every coordinator does this at every broker, leading or not, and remembers nothing of any guard. So what is
+lost is sent again, and a guard with an old or empty disk catches up. A guard takes only a signed page that is
+newer than its own, so a coordinator can neither revoke a token nor revive one.
+"""
+
+import contextlib
+import logging
+import math
+import time
+from functools import lru_cache
+from pathlib import Path
+
+import msgspec
+
+from hushgrid.fleet.broker_access import GUARD, GuardAccess, key_in, subject
+from hushgrid.fleet.directory import BadDirectory, Directory
+from hushgrid.fleet.directory.parts import hash_of
+from hushgrid.fleet.directory.revoked_tokens import Place, open_page, unchecked_page
+from hushgrid.fleet.directory.roll import decode_keys
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.system.errors import Rejected
+from hushgrid.system.kept_file import KeptFile
+from hushgrid.transport.nats import NatsClient
+
+DIGEST, PAGE = b"D", b"P"
+KEPT_FILE = "revoked-tokens.signed"
+TOOK_REVOCATIONS = "took revoked tokens"
+
+_OFFER_EVERY_S = 5.0
+_BATCH_BYTES = 1 << 19  # a client drops what is published beyond a backlog of twice that
+_MOST_COORDINATORS = 256
+
+Pages = dict[Place, tuple[int, bytes]]
+"""Each page's version, and the signed page."""
+
+log = logging.getLogger(__name__)
+
+
+def _versions(pages: Pages) -> bytes:
+    return msgspec.msgpack.encode(sorted((place, version) for place, (version, _) in pages.items()))
+
+
+def _by_place(signed_pages: tuple[bytes, ...]) -> Pages:
+    pages = zip(map(unchecked_page, signed_pages), signed_pages, strict=True)
+    return {page.place: (page.version, signed) for page, signed in pages}
+
+
+class OfferedPages:
+    """The pages of a coordinator's directory."""
+
+    def __init__(self) -> None:
+        self.offer = b""
+        """It is empty while there are no pages."""
+        self._pages: Pages = {}
+        self._by_keys: dict[bytes, Pages] = {}
+        self.answer = lru_cache(maxsize=4)(self._answer)  # hundreds of guards ask the same
+
+    def follow(self, directory: Directory) -> None:
+        """Reads only those cells whose keys have changed."""
+        assert directory.index
+        known, self._by_keys = self._by_keys, {}
+        self._pages = _by_place(directory.index.revoked_tokens)
+        for number, row in enumerate(directory.index.cells):
+            if row.keys not in known:
+                known[row.keys] = _by_place(decode_keys(directory.cells[number].encoded_keys).revoked_tokens)
+            self._by_keys[row.keys] = known[row.keys]
+            self._pages |= known[row.keys]
+        self.offer = DIGEST + hash_of(_versions(self._pages)) if self._pages else b""
+        self.answer.cache_clear()
+
+    def _answer(self, versions: bytes) -> list[bytes]:
+        """Returns the messages for a guard. If it lacks more than these, the last makes it ask again."""
+        try:
+            held = dict(msgspec.msgpack.decode(versions, type=list[tuple[Place, int]]))
+        except msgspec.DecodeError:
+            return []
+        messages: list[bytes] = []
+        size = 0
+        for place, (version, signed) in self._pages.items():
+            if size > _BATCH_BYTES:
+                return [*messages, self.offer]
+            if version > held.get(place, -1):
+                messages.append(PAGE + signed)
+                size += len(signed)
+        return messages
+
+
+class GuardFeed:
+    """A coordinator's side of the exchange, on its connection to one broker."""
+
+    def __init__(self, client: NatsClient, me: Peer, pages: OfferedPages) -> None:
+        self.inbox = subject(GUARD, peer_name(me)).encode()
+        self._subject = subject(peer_name(me), GUARD).encode()
+        self._client = client
+        self._pages = pages
+        self._offered = b""
+        self._offer_at = -math.inf
+
+    def tick(self) -> None:
+        offer = self._pages.offer if self._client.up else b""
+        if offer and (offer != self._offered or time.monotonic() >= self._offer_at):
+            self._client.publish(self._subject, offer)
+            self._offer_at = time.monotonic() + _OFFER_EVERY_S
+        self._offered = offer
+
+    def hear(self, versions: bytes) -> None:
+        for message in self._pages.answer(versions):
+            self._client.publish(self._subject, message)
+
+
+class RevokedTokens:
+    """A guard's side of the exchange. It keeps its pages on disk, so that they hold as soon as it starts."""
+
+    def __init__(self, client: NatsClient, access: GuardAccess, folder: Path) -> None:
+        self._client = client
+        self._access = access
+        self._pages: Pages = {}
+        self._users = set(map(key_in, access.revoked_in_config))
+        self._has_news = False
+        self._to_ask: set[bytes] = set()
+        self._kept = KeptFile(folder / KEPT_FILE)
+        self._kept.load(self._read)
+        self._digest = hash_of(_versions(self._pages))
+        # A wildcard would also match hosts, which may write to any name.
+        names = [peer_name(Peer("coordinator", number)) for number in range(_MOST_COORDINATORS)]
+        self._reply_to = {subject(name, GUARD).encode(): subject(GUARD, name).encode() for name in names}
+        client.subscribe_to(set(self._reply_to))
+
+    def __contains__(self, user: str) -> bool:
+        return key_in(user) in self._users
+
+    def hear(self, sent_on: bytes, message: bytes) -> None:
+        kind, body = message[:1], message[1:]
+        if kind == DIGEST and sent_on in self._reply_to and body != self._digest:
+            self._to_ask.add(self._reply_to[sent_on])
+        elif kind == PAGE:
+            with contextlib.suppress(BadDirectory):
+                self._has_news |= self._take(body)
+
+    def tick(self) -> bool:
+        """Returns whether any page has come since the last call."""
+        while self._to_ask:
+            self._client.publish(self._to_ask.pop(), _versions(self._pages))
+        if not self._has_news:
+            self._kept.retry()
+            return False
+        self._has_news = False
+        self._digest = hash_of(_versions(self._pages))
+        self._kept.save(msgspec.msgpack.encode([signed for _, signed in self._pages.values()]))
+        fields = {"version": max(version for version, _ in self._pages.values()), "tokens": len(self._users)}
+        log.info(TOOK_REVOCATIONS, extra={"fields": fields})
+        return True
+
+    def _take(self, signed: bytes) -> bool:
+        page = open_page(signed, self._access.operator)
+        if page.place in self._pages and page.version <= self._pages[page.place][0]:
+            return False
+        self._pages[page.place] = page.version, signed
+        self._users.update(page.users)
+        return True
+
+    def _read(self, path: Path) -> None:
+        try:
+            for signed in msgspec.msgpack.decode(path.read_bytes(), type=list[bytes]):
+                self._take(signed)
+        except (msgspec.DecodeError, BadDirectory) as error:
+            raise Rejected(str(error)) from error

@@ -1,0 +1,218 @@
+"""A revocation reaches every running broker through the coordinators, and no broker's files are touched."""
+
+import json
+import subprocess
+import time
+from contextlib import closing
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from hushgrid.cli.broker import find_server
+from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.broker_access import (
+    BROKER_AUTHORITY_FILE,
+    GUARD,
+    MAX_PAYLOAD_BYTES,
+    MOST_REFUSED,
+    TOKEN_FILE,
+    BrokerAccess,
+    GuardAccess,
+    subject,
+)
+from hushgrid.fleet.directory.revoked_tokens import PAGE_TOKENS, sign_pages, unchecked_page
+from hushgrid.fleet.names import Peer
+from hushgrid.transport.nats import NatsClient, trusting
+from hushgrid.transport.pairs import Pairs
+from hushgrid.transport.revocations import KEPT_FILE, PAGE, RevokedTokens
+from hushgrid_testbed.cluster.brokers import broker_argv
+from tests.findings.enrolled import Enrolled
+from tests.support import eventually
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, Network, config_of, next_version
+from tests.transport.test_broker_links import Brokered
+
+OTHER_COORDINATOR = Peer("coordinator", 1)
+
+
+class Holder:
+    """It has a token, and keeps dialling one server."""
+
+    def __init__(self, net, keys, address, token=None):
+        self.errors, self.connections = [], 0
+        token = token or (keys / TOKEN_FILE).read_text()
+        credentials = trusting((keys / BROKER_AUTHORITY_FILE).read_text()), token
+        self.nats = NatsClient(net.loop, [address], 0, lambda: credentials, self)
+        net.closing.append(self.nats)
+
+    def broker_up(self, address):
+        self.connections += 1
+        self.errors.clear()
+
+    def broker_down(self, address, why):
+        self.errors.append(why)
+
+    @property
+    def is_refused(self):
+        return not self.nats.up and any("Authorization Violation" in error for error in self.errors)
+
+
+class Revoking(Brokered):
+    def start(self, peer):
+        """A coordinator watches every broker, as a real one does."""
+        end = super().start(peer)
+        if peer.role == "coordinator":
+            end.links.close()
+            end.links = Pairs(self.loop, config_of(self.made, peer), end.membership, end)
+        return end
+
+    def holders(self, peer):
+        """Returns one with this node's token at each server."""
+        return [Holder(self, self.keys(peer), server.address) for server in self.servers]
+
+    def connected(self, holders):
+        self.until(lambda: all(each.nats.up for each in holders))
+        return holders
+
+    def refuses(self, holders):
+        return self.until(lambda: all(each.is_refused for each in holders))
+
+    def serial(self, peer):
+        end = self.start(peer)
+        end.close()
+        return end.membership.identity.credential.serial
+
+    def revoke(self, *serials):
+        self.made.publish(next_version(self.made.directory, revoked=self.made.directory.revoked | {*serials}))
+
+    def folder(self, number):
+        return self.made.folder / f"broker-{number}"
+
+    def stop_broker(self, number):
+        helpers = psutil.Process(self.brokers[number].pid).children(recursive=True)
+        self.brokers[number].kill()
+        self.brokers[number].wait()
+        self.until(lambda: not any(map(is_alive, helpers)))
+
+
+def is_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.fixture
+def net(tmp_path):
+    with closing(Revoking(tmp_path, coordinators=2)) as network:
+        yield network
+
+
+def test_each_revocation_ends_that_tokens_connections_at_both_brokers_and_no_others(net):
+    coordinator, innocent = net.start(COORDINATOR), net.connected(net.holders(HOST_1))
+    for peer in HOST_0, OTHER_COORDINATOR, Peer("host", 2):
+        thieves = net.connected(net.holders(peer))
+        net.revoke(net.serial(peer))
+        assert net.refuses(thieves)
+    assert [(each.connections, each.errors) for each in innocent] == [(1, [])] * 2
+    assert "unknown_peer" not in coordinator.dropped
+
+
+def test_a_broker_that_restarts_remembers_with_no_coordinator_up(net):
+    coordinator = net.start(COORDINATOR)
+    net.revoke(net.serial(HOST_0))
+    net.until((net.folder(0) / KEPT_FILE).exists)
+    coordinator.close()
+    net.stop_broker(0)
+    net.brokers[0] = net.start_broker(0)
+    assert net.refuses(net.holders(HOST_0)[:1])
+
+
+def test_a_broker_that_was_down_and_has_a_damaged_file_catches_up_on_many_pages(net):
+    net.stop_broker(0)
+    (net.folder(0) / KEPT_FILE).write_bytes(b"\x91\xc4\x03bad")
+    serials = range(1, 6 * PAGE_TOKENS)
+    net.revoke(*serials)
+    net.start(COORDINATOR)
+    net.brokers[0] = net.start_broker(0)
+    access = BrokerAccess(net.made.authority)
+    tokens = [access.token(HOST_0, serial, time.time() + 3600, 1) for serial in serials[::PAGE_TOKENS]]
+    assert net.refuses([Holder(net, net.keys(HOST_0), net.servers[0].address, token) for token in tokens])
+
+
+def test_a_guard_that_is_killed_is_replaced_and_finds_the_connections_from_before(net):
+    access, address = BrokerAccess(net.made.authority), net.servers[0].address
+
+    def connect(serials):
+        tokens = [access.token(Peer("host", serial), serial, time.time() + 3600, 1) for serial in serials]
+        return net.connected([Holder(net, net.keys(HOST_0), address, token) for token in tokens])
+
+    first, innocent, last = connect([1]), connect(range(3, 303)), connect([2])
+    _, guard = psutil.Process(net.brokers[0].pid).children(recursive=True)
+    guard.kill()
+    net.revoke(1, 2)
+    net.start(COORDINATOR)
+    assert net.refuses(first + last)
+    assert all(each.connections == 1 and each.nats.up for each in innocent)
+
+
+def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_restart(net):
+    def start_bare_server():
+        net.stop_broker(0)
+        argv = [find_server(), "--config", "nats.conf"]
+        net.brokers[0] = subprocess.Popen(argv, cwd=net.folder(0), stderr=subprocess.DEVNULL)
+
+    start_bare_server()
+    net.brokers.append(subprocess.Popen([*broker_argv(net.folder(0) / "nats.conf"), "--guard-only"]))
+    net.revoke(net.serial(HOST_0))
+    net.start(COORDINATOR)
+    assert net.refuses(net.holders(HOST_0)[:1])
+    start_bare_server()
+    assert net.refuses(net.holders(HOST_0)[:1])
+
+
+def test_a_guard_takes_no_forged_altered_or_older_page(net):
+    net.stop_broker(0)
+    folder, key = net.folder(0), net.made.authority.key
+    access = GuardAccess(json.loads((folder / "nats.conf").read_text()), (folder / "guard.key").read_bytes())
+    revoked = RevokedTokens(SimpleNamespace(subscribe_to=len), access, folder)
+    users = [BrokerAccess(net.made.authority)._user(serial) for serial in range(4)]
+    (true,), (older,) = sign_pages(key, 0, [0], 5, ()), sign_pages(key, 0, [1], 4, ())
+    (forged,), (altered,) = (
+        sign_pages(Authority.create().key, 0, [2], 6, ()),
+        sign_pages(key, 0, [3, 9], 6, ()),
+    )
+    for page in true, older, forged, altered[:-1] + bytes([altered[-1] ^ 1]), b"":
+        revoked.hear(subject("coordinator-0", GUARD).encode(), PAGE + page)
+    assert [user in revoked for user in users] == [True, False, False, False]
+    assert len(access.account_jwt(f"{n:056}" for n in range(MOST_REFUSED))) < MAX_PAYLOAD_BYTES
+
+
+def test_a_page_changes_only_with_its_serial_numbers():
+    key = Authority.create().key
+    first = sign_pages(key, 3, [7, 8], 5, ())
+    assert sign_pages(key, 3, [], 5, ()) == () and sign_pages(key, 3, [7, 8], 6, first) == first
+    for serials in [7, 9], []:
+        (page,) = map(unchecked_page, sign_pages(key, 3, serials, 6, first))
+        assert (page.version, len(page.users)) == (6, len(serials))
+
+
+def test_the_revoke_command_ends_a_stolen_token_and_the_market_goes_on_with_its_successor(tmp_path):
+    with (
+        Enrolled(tmp_path, 2, "--period-s", 3, broker=True) as market,
+        closing(Network(tmp_path / "thief")) as net,
+    ):
+        config = market.grid / "nodes/broker-0/nats.conf"
+        written = config.stat().st_mtime_ns
+        market.start()
+        ((address,),) = market.membership("host-1").directory.brokers
+        thief = Holder(net, market.machine("host-1"), address)
+        net.until(lambda: thief.nats.up)
+        market.enroll("renew host-1 --new-key")
+        for file in "node.key", "node.crt", TOKEN_FILE:
+            market.copy(file, "host-1")
+        assert "restart" not in market.enroll("revoke host-1 --superseded")
+        market.copy("directory.signed")
+        eventually(lambda: thief.is_refused, 60, net.step)
+        market.await_fresh(20.0)
+        assert config.stat().st_mtime_ns == written and market.exit_code("broker-0") is None
