@@ -1,6 +1,6 @@
 """What a broker's guard costs, and whether it cuts off honest homes.
 
-    python -m benchmarks.transport.guard [--homes 15000] [--seconds 30]
+    python -m benchmarks.transport.guard [--homes 15000] [--seconds 30] [--no-floods]
 
 One server, and the product's client for each home. Prints a JSON line for each of these, in turn:
 
@@ -9,6 +9,8 @@ One server, and the product's client for each home. Prints a JSON line for each 
 - `bad_lines`: 20 homes lose each connection as soon as they have it;
 - `bad_lines_with_the_guard_paused`, after which the guard hears of all those at once;
 - `flood`: one more home floods as fast as loopback lets it; `crowd`: another does so on 200 connections;
+- `revoking`: a coordinator adopts a directory that revokes 20 connected homes and 20,000 other tokens, and it
+  ends when the last of the 20 has lost its connection; `refusing`: they keep dialling;
 - `restart`: the server is killed and started again, and all connect at once.
 
 `cut_off` lists whom the guard named and how soon.
@@ -23,6 +25,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -36,13 +39,25 @@ from hushgrid.system.process import allow_open_files
 from hushgrid.transport.broker_links import credentials
 from hushgrid.transport.guard import CUT_OFF
 from hushgrid.transport.nats import NatsClient
+from hushgrid.transport.pairs import Pairs
 from hushgrid_testbed.cluster.brokers import broker_argv
-from tests.transport.support import HOST_0, HOST_1, config_of, free_addresses, provision_small
+from tests.transport.support import (
+    COORDINATOR,
+    HOST_0,
+    HOST_1,
+    End,
+    config_of,
+    free_addresses,
+    next_version,
+    provision_small,
+)
 
 ROOT = Path(__file__).parents[2]
 
 _FIRST_HOME = 10
 _BAD_LINES = 20
+_REVOKED = 20
+_REVOKED_ELSEWHERE = range(10**9, 10**9 + 20_000)
 _REDIAL_WITHIN_S = 2.5  # as in a cell of the usual size
 _STEP_S = 0.1
 _START_S = 3.0
@@ -95,7 +110,6 @@ class Trial:
     def close(self) -> None:
         for home in self._homes:
             home.client.close()
-        self._guard.kill()
         self._server.kill()
         self._server.wait()
         self._log.close()
@@ -172,6 +186,23 @@ class Trial:
                 self._flooded_s += self._server.cpu_percent() > _FLOODED_PERCENT
             flooder.kill()
 
+    def sign_revocations(self) -> None:
+        serials = {*range(_FIRST_HOME, _FIRST_HOME + _REVOKED), *_REVOKED_ELSEWHERE}
+        self._made.publish(next_version(self._made.directory, revoked=frozenset(serials)))
+
+    async def revoking(self) -> None:
+        revoked, self._homes = self._homes[:_REVOKED], self._homes[_REVOKED:]
+        loop, config = asyncio.get_running_loop(), config_of(self._made, COORDINATOR)
+        coordinator = End(loop, config)
+        coordinator.close()
+        with closing(Pairs(loop, config, coordinator.membership, coordinator)) as links:
+            while revoked := [home for home in revoked if home.client.up]:
+                links.tick()
+                await asyncio.sleep(_STEP_S / 10)
+
+    async def refusing(self) -> None:
+        await self.idle()
+
     async def restart(self) -> None:
         await asyncio.sleep(1)
         await self.dialling()
@@ -188,18 +219,20 @@ class Trial:
         _, self._guard = self._server.children(recursive=True)
 
 
-async def _run(folder: Path, homes: int, seconds: float) -> None:
+async def _run(folder: Path, homes: int, seconds: float, no_floods: bool) -> None:
     commit = subprocess.check_output(["git", "describe", "--always", "--dirty"], cwd=ROOT, text=True).strip()
     trial = Trial(folder, homes, seconds)
     try:
+        trial.sign_revocations()
         for case in (
             trial.dialling,
             trial.idle,
             trial.idle_with_the_guard_paused,
             trial.bad_lines,
             trial.bad_lines_with_the_guard_paused,
-            trial.flood,
-            trial.crowd,
+            *(() if no_floods else (trial.flood, trial.crowd)),
+            trial.revoking,
+            trial.refusing,
             trial.restart,
         ):
             if case == trial.restart:
@@ -213,6 +246,7 @@ def main() -> None:
     parser = argparse.ArgumentParser()
     parser.add_argument("--homes", type=int, default=15_000)
     parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--no-floods", action="store_true", help="they take many cores")
     settings = vars(parser.parse_args())
     allow_open_files()
     with tempfile.TemporaryDirectory() as folder:

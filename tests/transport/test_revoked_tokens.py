@@ -118,6 +118,21 @@ def test_each_revocation_ends_that_tokens_connections_at_both_brokers_and_no_oth
     assert "unknown_peer" not in coordinator.dropped
 
 
+def test_a_host_of_any_cell_is_refused_though_the_coordinator_runs_only_the_first(tmp_path):
+    with closing(Revoking(tmp_path, hosts=12, agents=24, cell_hosts=4)) as net:
+        net.start(COORDINATOR)
+        hosts = {net.made.directory.fleet.cell_of(host): Peer("host", host) for host in range(12)}
+        assert len(hosts) > 2
+        owners = {}
+        for host in hosts.values():
+            thieves = net.connected(net.holders(host))
+            owners[net.serial(host)] = host.number
+            net.made.publish(
+                next_version(net.made.directory, revoked=frozenset(owners), revoked_hosts=owners)
+            )
+            assert net.refuses(thieves) and not net.made.published.index.revoked_tokens
+
+
 def test_a_broker_that_restarts_remembers_with_no_coordinator_up(net):
     coordinator = net.start(COORDINATOR)
     net.revoke(net.serial(HOST_0))
@@ -205,6 +220,7 @@ def test_the_revoke_command_ends_a_stolen_token_and_the_market_goes_on_with_its_
         config = market.grid / "nodes/broker-0/nats.conf"
         written = config.stat().st_mtime_ns
         market.start()
+        market.await_fresh(20.0)
         ((address,),) = market.membership("host-1").directory.brokers
         thief = Holder(net, market.machine("host-1"), address)
         net.until(lambda: thief.nats.up)

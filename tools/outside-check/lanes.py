@@ -744,12 +744,6 @@ def new_key(rig, node, revokes=True):
 
 @lane("D10 D23 D24", auditors=1)
 def operations(rig):
-    def restart_brokers():
-        for broker in rig.B:
-            broker.copy("nats.conf")
-            strike(rig, "sigterm", [broker])()
-            time.sleep(3)
-
     host = rig.enroll(10)
     host.start()
     with case(rig, "enrol a host", [host], "kill", "clearing", free="D24"):
@@ -779,7 +773,9 @@ def operations(rig):
             set(host.homes) <= set(rig.clients.records[rig.interval()]["left_out"]),
             "a revoked host is left out",
         )
-        restart_brokers()
+        for broker in rig.B:
+            strike(rig, "sigterm", [broker])()
+            time.sleep(3)
         new_key(rig, host)
 
 

@@ -99,7 +99,7 @@ def may_read_the_ledger(member, key):
 
 @lane("D10 D22 D23", auditors=1, brokers=1, real=1)
 def stolen_keys(rig):
-    """Thieves run a host and a coordinator. Broker tokens stay good, since no broker is restarted."""
+    """Thieves run a host and a coordinator. They are given good broker tokens, so the nodes must refuse them."""
     host, other = rig.H[5], rig.out / "other-grid"
     addresses = ["--coordinator", f"{rig.C[0].ip}:{PORT}", "--auditor", f"{rig.A[0].ip}:{PORT}"]
     timetable = ["--period-s", rig.period, "--deadline-s", rig.deadline, "--first-gate-at", rig.t0]
@@ -124,6 +124,7 @@ def stolen_keys(rig):
         rig.push()
         time.sleep(2)
         mend = strike(rig, "wipe", [host])  # so that it has not heard
+        host.copy("broker.jwt")
         mend()
         is_left_out(rig, host, "D23", "a stolen key is refused, though its node has a new one")
         for node in rig.C:
@@ -145,6 +146,8 @@ def stolen_keys(rig):
         time.sleep(rig.period)
         rig.settle(now())
         rig.expect("D23", not any(may_read_the_ledger(m, key) for m in rig.M), "a revoked key is refused")
+        rig.authority("renew", thief.source.name, "--new-key")
+        thief.copy("broker.jwt")
         rig.at_gate(5)
         kill(honest)
         since = now()
