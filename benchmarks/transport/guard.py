@@ -98,6 +98,7 @@ class Trial:
         self._made = provision_small(folder, [server])
         self._log = (folder / "log").open("a")
         self._logged_bytes = self._flooded_s = 0
+        self._first_standing = 0
         self._began_at = time.time()
         self._start_server()
         context, _ = credentials(config_of(self._made, HOST_0).keys)
@@ -137,7 +138,7 @@ class Trial:
         }
 
     async def dialling(self) -> None:
-        while not all(home.client.up for home in self._homes):
+        while not all(home.client.up for home in self._homes[self._first_standing :]):
             await asyncio.sleep(_STEP_S)
         await asyncio.sleep(2)  # for the guard to catch up
 
@@ -191,7 +192,8 @@ class Trial:
         self._made.publish(next_version(self._made.directory, revoked=frozenset(serials)))
 
     async def revoking(self) -> None:
-        revoked, self._homes = self._homes[:_REVOKED], self._homes[_REVOKED:]
+        revoked = self._homes[:_REVOKED]
+        self._first_standing = _REVOKED
         loop, config = asyncio.get_running_loop(), config_of(self._made, COORDINATOR)
         coordinator = End(loop, config)
         coordinator.close()

@@ -5,3 +5,8 @@
 | the `is_key` lines of `test_a_key_that_anybody_could_sign_for_is_refused` | a point of small order is no member's key | `tests/proof/test_keys.py::test_what_is_no_key_gives_none`. The old test still holds both verifiers to it |
 | the two digests of `test_the_format_is_the_same_on_every_machine` | every machine makes the same proof | the same test. Its secret now gives another key, so the digests are new |
 | the cases of `native.draw_scalar`, which is gone | 64 bytes are reduced rightly modulo `q` | the same cases, through `native.draw_row` |
+| `test_a_real_broker_refuses_the_token_of_a_revoked_certificate_and_takes_its_successors` | a broker refuses a revoked token, and takes its successor | `tests/transport/test_revoked_tokens.py`, above all its last test. The server is not restarted. A token's first connection after a start is now closed, and only later ones are refused |
+| the `nats.conf` case of `test_a_revocation_that_was_cut_short_is_finished_before_list_shows_it` | a revocation that was cut short still reaches the brokers | the same test's other cases, since brokers now learn of it from the directory |
+| one step of `test_a_home_says_why_it_is_not_taking_part` | a revoked home says why it is out | the same step, which now expects the broker's refusal at once |
+| the lane `stolen_keys`, in which thieves kept their tokens | nodes refuse a revoked certificate, even if a broker lets it in | the same lane, which hands each thief a good token |
+| the lane `operations`, which copied each `nats.conf` | a revoked host can be brought back | the same lane, with the same restarts and no copy |

@@ -186,6 +186,19 @@ def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_rest
     assert net.refuses(net.holders(HOST_0)[:1])
 
 
+def test_a_revocation_in_the_config_of_an_earlier_release_outlasts_the_guards_own(net):
+    net.stop_broker(0)
+    path = net.folder(0) / "nats.conf"
+    config, user = json.loads(path.read_text()), BrokerAccess(net.made.authority)._user(net.serial(HOST_0))
+    access = GuardAccess(config, (net.folder(0) / "guard.key").read_bytes())
+    config["resolver_preload"][access.account] = access.account_jwt([user])
+    path.write_text(json.dumps(config))
+    net.brokers[0] = net.start_broker(0)
+    net.revoke(net.serial(HOST_1))
+    net.start(COORDINATOR)
+    assert net.refuses(net.holders(HOST_1)[:1]) and net.refuses(net.holders(HOST_0)[:1])
+
+
 def test_a_guard_takes_no_forged_altered_or_older_page(net):
     net.stop_broker(0)
     folder, key = net.folder(0), net.made.authority.key
@@ -231,4 +244,5 @@ def test_the_revoke_command_ends_a_stolen_token_and_the_market_goes_on_with_its_
         market.copy("directory.signed")
         eventually(lambda: thief.is_refused, 60, net.step)
         market.await_fresh(20.0)
+        market.enroll("host --homes 1")
         assert config.stat().st_mtime_ns == written and market.exit_code("broker-0") is None

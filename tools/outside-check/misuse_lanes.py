@@ -99,7 +99,7 @@ def may_read_the_ledger(member, key):
 
 @lane("D10 D22 D23", auditors=1, brokers=1, real=1)
 def stolen_keys(rig):
-    """Thieves run a host and a coordinator. They are given good broker tokens, so the nodes must refuse them."""
+    """Thieves run a host and a coordinator. They get good broker tokens, so the nodes must refuse them."""
     host, other = rig.H[5], rig.out / "other-grid"
     addresses = ["--coordinator", f"{rig.C[0].ip}:{PORT}", "--auditor", f"{rig.A[0].ip}:{PORT}"]
     timetable = ["--period-s", rig.period, "--deadline-s", rig.deadline, "--first-gate-at", rig.t0]
