@@ -10,3 +10,4 @@
 | one step of `test_a_home_says_why_it_is_not_taking_part` | a revoked home says why it is out | the same step, which now expects the broker's refusal at once |
 | the lane `stolen_keys`, in which thieves kept their tokens | nodes refuse a revoked certificate, even if a broker lets it in | the same lane, which hands each thief a good token |
 | the lane `operations`, which copied each `nats.conf` | a revoked host can be brought back | the same lane, with the same restarts and no copy |
+| `hostile_broker.py`, which gave all of a node's messages to its latest subscription, whatever sender that named | a hostile broker learns nothing, and causes no wrong answer | the same test, with the same faults. The mock now skips the coordinator's subscription to guards, which had taken its whole inbox |

@@ -163,7 +163,7 @@ def test_a_reader_skips_fields_that_it_does_not_know_but_not_a_later_format(kind
 
 
 def test_keys_gain_fields_too():
-    assert decode_keys(msgspec.msgpack.encode([parts.FORMAT, bytes(32), b"", 5])) == Keys(
+    assert decode_keys(msgspec.msgpack.encode([parts.FORMAT, bytes(32), b"", [], 5])) == Keys(
         exchange_keys=bytes(32)
     )
 

@@ -35,7 +35,7 @@ class HostileBroker:
             while words := (await reader.readline()).split():
                 if words[0] == b"PING":
                     writer.write(b"PONG\r\n")
-                elif words[0] == b"SUB":
+                elif words[0] == b"SUB" and not words[1].endswith(b".guard"):  # it has no guard
                     self._inboxes[words[1].split(b".")[1]] = writer
                 elif words[0] == b"PUB":
                     self._carry(words[1], (await reader.readexactly(int(words[2]) + 2))[:-2])
