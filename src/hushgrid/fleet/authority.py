@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from hushgrid.fleet.exchange import KEY_BYTES, ExchangeKey, derive_key
+from hushgrid.fleet.exchange import KEY_BYTES, ExchangeKey, derived_key
 from hushgrid.fleet.names import Peer, peer_name
 
 CERTIFICATE_DAYS = 365
@@ -108,10 +108,6 @@ class Authority:
 
     def derived_key(self, purpose: bytes) -> Ed25519PrivateKey:
         return derived_key(self.key, purpose)
-
-
-def derived_key(key: Ed25519PrivateKey, purpose: bytes) -> Ed25519PrivateKey:
-    return Ed25519PrivateKey.from_private_bytes(derive_key(key.private_bytes_raw(), b"hushgrid " + purpose))
 
 
 def key_pem(key: Ed25519PrivateKey) -> bytes:

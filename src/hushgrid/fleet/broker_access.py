@@ -28,7 +28,8 @@ from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.fleet.authority import Authority, certificate_pem, derived_key
+from hushgrid.fleet.authority import Authority, certificate_pem
+from hushgrid.fleet.broker_keys import operator_key, user_key
 from hushgrid.fleet.graph import BACKUPS, LAYERS
 from hushgrid.fleet.invitations import invited_name
 from hushgrid.fleet.names import Peer, Role, peer_name
@@ -104,15 +105,6 @@ def subscriptions_allowed(token: str) -> int:
 def guard_subject(server: str) -> str:
     """On which a guard names the hosts that it has cut off."""
     return beacon_subject(GUARD, server)
-
-
-def operator_key(authority: Ed25519PrivateKey) -> Ed25519PrivateKey:
-    return derived_key(authority, b"broker operator")
-
-
-def user_key(authority: Ed25519PrivateKey, serial: int | str) -> bytes:
-    """Returns the public key by which servers know the token that goes with a certificate."""
-    return derived_key(authority, f"broker user {serial}".encode()).public_key().public_bytes_raw()
 
 
 def key_in(nkey: str) -> bytes:

@@ -43,3 +43,7 @@ def encrypt_to(public: bytes, data: bytes, purpose: bytes) -> bytes:
 def derive_key(secret: bytes, purpose: bytes) -> bytes:
     """It says nothing about `secret`, or about the key for any other purpose."""
     return HKDF(SHA256(), KEY_BYTES, salt=None, info=purpose).derive(secret)
+
+
+def derived_key(key: Ed25519PrivateKey, purpose: bytes) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(derive_key(key.private_bytes_raw(), b"hushgrid " + purpose))

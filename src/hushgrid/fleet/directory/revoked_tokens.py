@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hushgrid.fleet.broker_access import operator_key, user_key
+from hushgrid.fleet.broker_keys import operator_key, user_key
 from hushgrid.fleet.directory import parts
 from hushgrid.fleet.directory.parts import FORMAT, Count
 
