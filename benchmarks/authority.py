@@ -7,7 +7,8 @@ auditor, the enrolment service and the broker that invitations name run, and no 
 home joins a second, and then a hundred, which is the rush. Each is timed from when it dials until it has its
 answer. The service's CPU time and writes are given for one join, and include its dialling of the brokers that
 do not run. A revocation is timed as its whole command, beside the service, so until the auditor has the
-directory. DIR is left as a deployment that `hushgrid enroll` can open.
+directory. DIR is left as a deployment that `hushgrid enroll` can open. If it is there already,
+it is only timed.
 """
 
 import argparse
@@ -136,7 +137,8 @@ def main() -> None:
     parser.add_argument("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()
     grid, ports, began = arguments.out, Ports(), time.monotonic()
-    make(grid, arguments.homes, ports)
+    if not grid.exists():
+        make(grid, arguments.homes, ports)
     figures: dict[str, float] = {
         "homes": arguments.homes,
         "cores": len(os.sched_getaffinity(0)),

@@ -49,10 +49,12 @@ class Cells:
         self.outlines = list(outlines)
         self.is_divided = is_divided
         self.changed: set[int] = set()
+        self.grown: set[int] = set()
+        """Those of the changed cells that have gained an agent."""
         self.arrivals: list[tuple[Index, int]] = []
         """Hosts, and the cell that they have come to, oldest first. Its reader empties it."""
         self._open_cell = open_cell
-        self._opened: dict[int, Members] = {}
+        self.opened: dict[int, Members] = {}
         self._usual = usual
         self._lot = lot
 
@@ -60,15 +62,15 @@ class Cells:
         return len(self.outlines)
 
     def __getitem__(self, cell: int) -> Members:
-        if cell not in self._opened:
-            self._opened[cell] = self._open_cell(cell)
-        return self._opened[cell]
+        if cell not in self.opened:
+            self.opened[cell] = self._open_cell(cell)
+        return self.opened[cell]
 
     def __setitem__(self, cell: int, members: Members) -> None:
-        if cell not in self._opened or members.agents is not self._opened[cell].agents:
+        if cell not in self.opened or members.agents is not self.opened[cell].agents:
             generators = np.count_nonzero(members.agents["generator"] & members.agents["active"])
             self.outlines[cell] = Outline(self.outlines[cell].pair, members.size, int(generators))
-        self._opened[cell] = members
+        self.opened[cell] = members
         self.changed.add(cell)
 
     def settle(self, newcomers: Members, pairs: Sequence[int], grown: Sequence[int] = ()) -> None:
@@ -107,6 +109,7 @@ class Cells:
             first = int(old[-1]) + 1 if len(old) else 0
             if first != first_unused and (len(new) > -first % block or is_taken(first)):
                 first = first_unused + -first_unused % block
+            self.grown.add(cell)
             given[cell] = range(first, first + len(new))
             first_unused = max(first_unused, first + len(new))
             cohort = int(agents["cohort"][: len(old)].max(initial=-1)) + 1

@@ -68,10 +68,7 @@ class Hosts:
         for cell, number in self._store.rows(sql, json.dumps(numbers)):
             found[cell].append(number)
         for cell, own in found.items():
-            if (
-                cell not in range(len(self.cells))
-                or not np.isin(own, table(self.cells[cell])["number"]).all()
-            ):
+            if cell not in range(len(self.cells)) or not _has_all(table(self.cells[cell]), own):
                 raise self._store.damaged("its list of hosts is damaged")
         return found
 
@@ -275,6 +272,11 @@ class Hosts:
 
     def _note_revoked(self, revoked: Iterable[tuple[int, int]]) -> None:
         self._store.for_each("replace into revoked values(?)", ((serial,) for _, serial in revoked))
+
+
+def _has_all(table: Table, numbers: list[int]) -> bool:
+    listed = table["number"]
+    return len(listed) > 0 and listed.take(listed.searchsorted(numbers), mode="clip").tolist() == numbers
 
 
 def _require_ratings(rating_kw: Floats) -> None:

@@ -151,13 +151,18 @@ class Register:
         servers.change_index(signed_at=time.time(), sample=hosts.sample())
         draft = Draft(servers.charter, servers.index, hosts.drafts())
         last_index = b"" if self._signs_all else self.signed_index
+        outdated = {row.roll for cell, row in enumerate(servers.index.cells) if cell in hosts.cells.grown}
+
+        def last_part(name: bytes) -> bytes | None:
+            """Comparing a roll with its draft is slow, so one that is sure to differ is left out."""
+            return None if name in outdated else self.store.part(name)
+
         try:
-            self.store.put(
-                sign_next(self.authority.key, draft, self.version + 1, last_index, self.store.part)
-            )
+            self.store.put(sign_next(self.authority.key, draft, self.version + 1, last_index, last_part))
         except ValueError as error:
             raise BadInput(str(error)) from error
         self._read()
+        self.hosts.cells.opened.update(hosts.cells.opened)
 
     def save(self, folder: Path) -> None:
         """Saves all of a change or none of it. The first also writes the authority's key."""

@@ -47,6 +47,7 @@ from hushgrid.transport.parts import split
 T = TypeVar("T")
 
 _BATCH_EVERY_S = 0.2  # a batch has one request from each sender, which is all that a flood gets
+_BETWEEN_BATCHES_S = 0.05  # in which a command can take the folder
 _LARGEST_BATCH = 200
 _MOST_WAITING = 5000
 _LOOK_EVERY_S = 1.0  # for what commands have changed
@@ -178,8 +179,10 @@ class _Service:
                 server.client.tick()
 
     async def _answer(self) -> None:
+        began = 0.0
         while True:
-            await asyncio.sleep(_BATCH_EVERY_S)
+            await asyncio.sleep(max(began + _BATCH_EVERY_S - time.monotonic(), _BETWEEN_BATCHES_S))
+            began = time.monotonic()
             senders = [*itertools.islice(self._waiting, _LARGEST_BATCH)]
             if batch := {sender: self._waiting.pop(sender) for sender in senders}:
                 requests = {sender: request for sender, (_, request) in batch.items()}

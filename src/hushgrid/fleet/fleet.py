@@ -8,7 +8,7 @@ import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -270,4 +270,10 @@ def homes_needed(min_homes: int, share: float, homes: int) -> int:
 def drawn_for_sample(seed: bytes, agents: int, active_agents: int, carrying_hosts: int) -> Flags:
     """Returns by agent number whether it is in the sample, provided that it is active."""
     share = SAMPLE_SIZE / active_agents if carrying_hosts > SAMPLE_SIZE else 1.0
-    return np.random.PCG64(int.from_bytes(seed)).random_raw(agents) / 2.0**64 <= share
+    return _lots(seed, 1 << agents.bit_length())[:agents] <= share
+
+
+@lru_cache(maxsize=1)
+def _lots(seed: bytes, agents: int) -> Floats:
+    """They are kept, with room to grow, since the authority draws the sample again after every join."""
+    return np.random.PCG64(int.from_bytes(seed)).random_raw(agents) / 2.0**64

@@ -217,7 +217,7 @@ class FileMembership(ListedKeys):
     def take_offer(self, signed: bytes) -> None:
         """Raises `Rejected` or `OSError` unless the authority's directory is kept, or is no news."""
         with contextlib.suppress(_Outdated):
-            directory = self._open_genuine(signed, self.part)
+            directory = self._open_genuine(signed, self.part, self._offer.directory)
             if directory.fleet.version > self.fleet.version and directory.parts:
                 self._offer.take(directory)
 
@@ -415,9 +415,10 @@ class FileMembership(ListedKeys):
         self.conflict = conflict
         raise ConflictingDirectory("conflicting_directory")
 
-    def _open_genuine(self, signed: bytes, find: Find) -> Directory:
+    def _open_genuine(self, signed: bytes, find: Find, nearest: Directory | None = None) -> Directory:
+        """It parses only the parts that differ from `nearest`, or else from the adopted directory."""
         try:
-            directory = self._open(signed, self.directory, find)
+            directory = self._open(signed, nearest or self.directory, find)
         except LacksParts as error:
             is_news = error.version > self.fleet.version
             raise Rejected("incomplete_directory") if is_news else _Outdated(error.version) from error
