@@ -20,7 +20,6 @@ _LARGEST_BYTES = 2**31 - 1
 
 def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiver: Peer) -> int:
     """`directory_bytes` is zero if the sender passes no directory to this receiver."""
-    record_bytes = _record_bytes(fleet)
     if fleet.host_cell is not None and sender.role == "host":
         fleet = fleet.cell(fleet.cell_of(sender.number))
     if fleet.part:
@@ -33,7 +32,7 @@ def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiv
         largest = widest_row_bytes(fleet.limits)
     else:
         agents = int(fleet.ever_on_host[sender.number])
-        hello = HELLO_RECORDS_BYTES + record_bytes + 4 * agents
+        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + 4 * agents
         largest = max(_hand_in_bytes(fleet, sender.number), hello + copy_sizes(agents)[-1])
     if sender.role == "host" and len(fleet.cells) == 1 and not fleet.part:
         largest = max(largest, _DIRECTORY_GROWTH * directory_bytes)
