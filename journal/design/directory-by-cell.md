@@ -32,7 +32,7 @@ What still grows is the index, at 80 bytes a cell, and one copy of the array tha
 
 `python -m benchmarks.field.changes` ran 1,200 homes on their own connections, in six cells with two concentrators. Only the leader was given each of eight directories.
 Each revoked a home and changed every roll, and three changed the charter. A concentrator, the auditor and the leader were each killed as a change was on its way.
-All nine intervals were fresh, no other home was left out, each revocation held by the next gate, and `check` passed. That was one run, with the pass of 2374d0c.
+All nine intervals were fresh, no other home was left out, each revocation held by the next gate, and `check` passed. That was so in both runs, which had the pass of 2374d0c.
 
 One more run had a real broker, enrolment service, auditor, coordinator and two concentrators, which started with no homes. The authority had 2,000,000, none of them running.
 The auditor adopted that directory 2 s after the coordinator, and the concentrators 4.5 s after it. A join or a revocation then reached the auditor within 0.5 s of the coordinator.
