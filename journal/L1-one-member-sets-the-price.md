@@ -6,7 +6,7 @@ Status: partly fixed
 
 **Cause.** Only a home's own host held its bid to its rating. Everyone else sees the input under masks and a seal. The liar's canaries are true, and it makes [a checksum](H12-damage-that-spares-the-canaries.md) to match.
 
-**Fix.** [The inspection](../docs/protocol.md#the-inspection), at the third attempt. A home that has a rating and its own host proves that its input is within that rating, by the second attempt's proof, which shows nothing.
+**Fix.** The inspection, at the third attempt. A home that has a rating and its own host proves that its input is within that rating, by the second attempt's proof, which shows nothing.
 It does so before the open rounds, so one that is silent by then has left no copy, and is evicted as safely as before. One that falls silent later is recovered, and devices keep their check of the price.
 
 A proof alone would not do, since a liar could prove one input and pass on another. So every agent also hands in its masked input, encrypted, and the total must be their sum. The key goes with its copy.

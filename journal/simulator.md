@@ -90,7 +90,7 @@ No seed puts a generator outside cell 0, so none could find [N430](N430-a-slow-l
 
 ## With ratings
 
-`--ratings` rates nine agents in ten at their largest bid, and gives a tenth, half or all of the agents a host of their own. So passes are [inspected](../docs/protocol.md#the-inspection). These were played after the fixes for N410 and N107:
+`--ratings` rates nine agents in ten at their largest bid, and gives a tenth, half or all of the agents a host of their own. So passes are inspected. These were played after the fixes for N410 and N107:
 
 | first seed | seeds | also | failed |
 |---|---|---|---|
