@@ -16,7 +16,7 @@ from hushgrid.proof import UNITS_PER_KW, Context, Member, Proved, Row, commit_se
 from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.proof.rows import CELL_BYTES
 from hushgrid.protocol.device.jobs import ProveBids
-from hushgrid.protocol.device.proving import Prover, prove_bids
+from hushgrid.protocol.device.proving import ForEach, Prover, prove_bids
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import lie_at
 
@@ -29,7 +29,7 @@ def lying(liars: Collection[int], lie_kw: float) -> Iterator[Counter[int]]:
     """
     lies, everyone = Counter[int](), frozenset(liars)
 
-    def prove_false_bids(job: ProveBids, honest: Prover) -> list[Proved]:
+    def prove_false_bids(job: ProveBids, honest: Prover, for_each: ForEach = map) -> list[Proved]:
         def prove(context: Context, member: Member, secret: bytes, bid_kw: Floats, fresh: bytes) -> Proved:
             own = everyone.intersection(member.agents)
             lies.update(own)
@@ -37,7 +37,7 @@ def lying(liars: Collection[int], lie_kw: float) -> Iterator[Counter[int]]:
             prover = forge if own and np.abs(claim_kw).max() > member.rating_kw else honest
             return prover(context, member, secret, claim_kw, fresh)
 
-        return prove_bids(job, prove)
+        return prove_bids(job, prove, for_each)
 
     with patch("hushgrid.services.host.host.prove_bids", prove_false_bids):
         yield lies

@@ -1,13 +1,15 @@
 """A host: the devices' state machine, wired to a journal and to equipment."""
 
 import logging
+import os
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from hushgrid.fleet.wiring import peers
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.proof import prove
+from hushgrid.proof import Proved, prove
 from hushgrid.protocol.device import jobs
 from hushgrid.protocol.device.device import Device
 from hushgrid.protocol.device.proving import Prover, prove_bids
@@ -26,6 +28,8 @@ from hushgrid.services.host.last_told import LastTold
 from hushgrid.services.host.store import Store
 
 log = logging.getLogger(__name__)
+
+_MOST_PROVING_THREADS = 8
 
 _RETRY_S = 0.5
 
@@ -126,6 +130,13 @@ class Host(Driver):
             log.error("the equipment or the journal failed: %r", error)
             raise
 
+    def _prove(self, job: jobs.ProveBids) -> list[Proved]:
+        """Each generator has its own proof. The real prover frees the GIL, so they are made side by side."""
+        if len(job.members) < 2 or self._prover is not prove:
+            return prove_bids(job, self._prover)
+        with ThreadPoolExecutor(min(_MOST_PROVING_THREADS, len(os.sched_getaffinity(0)))) as threads:
+            return prove_bids(job, prove, threads.map)
+
     def _run_job(self, job: Job[Any]) -> Any:
         store, bidding, head = self._store, self._bidding, self._store.state.memory.head
         match job:
@@ -138,7 +149,7 @@ class Host(Driver):
             case jobs.NotePass(announce, agents, fleet):
                 return bidding.note(announce, agents, fleet)
             case jobs.ProveBids():
-                return prove_bids(job, self._prover)
+                return self._prove(job)
             case jobs.FollowRecord():
                 return store.follow(job, is_last_queued=job is self._last_record)
             case jobs.Hold():
