@@ -15,11 +15,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from hushgrid.fleet.graph import draw_edges
-from hushgrid.protocol.device.judged import NotedPass
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.chaos.campaign import Campaign
@@ -38,7 +36,6 @@ _UNTIL_HEALED_S = 1e9
 class Outcome:
     record: Record
     hosts_left_out: set[str]
-    on_backups: bool
 
 
 def drills(campaign: Campaign) -> Iterator[tuple[str, Blow]]:
@@ -66,12 +63,9 @@ def drill(campaign: Campaign, blow: Blow) -> Outcome:
         campaign.await_recovery()
         if record.committed_at > struck.at:  # otherwise it came too late to be a drill
             break
-    passes = msgspec.msgpack.decode(journal.load("passes", interval) or b"", type=list[NotedPass])
     left_out = np.bincount(launcher.host[record.left_out], minlength=launcher.hosts)
     absent = {f"host-{host}" for host in np.flatnonzero(left_out == np.bincount(launcher.host))}
-    return Outcome(
-        record, absent, any(one.announce.backups for one in passes if one.announce.pass_id == record.pass_id)
-    )
+    return Outcome(record, absent)
 
 
 def main(folder: Path, homes: int = 50_000, hosts: int = 50, repeats: int = 3) -> int:
@@ -93,7 +87,6 @@ def main(folder: Path, homes: int = 50_000, hosts: int = 50, repeats: int = 3) -
         print(
             f"{name:25} {record.reason or record.status:9} {clearing_s[record.interval]:6.2f} s, "
             f"{record.passes} passes, {len(outcome.hosts_left_out)} hosts left out"
-            + (", on backup neighbours" if outcome.on_backups else "")
         )
     return int(not kept)
 

@@ -9,3 +9,5 @@
 | `test_in_gossip_a_home_may_send_a_row_on_so_many_edges_a_round_and_little_more` | Gossip raises the limit by what it needs, and no more | `test_gossip_may_be_long_and_start_again_and_a_neighbour_may_be_ahead` |
 | `price_disputed` in `tests/console/test_diagnosis.py` and `test_page.py` | The operator sees it if most devices don't find the record's totals | The same tests, with `price_unchecked`, since such a device now can't tell |
 | The moments `sending Announce` and `sending RollCall` in `tests/services/host/test_clock_jumps.py` and `test_suspension.py` | A jump or a suspension before a host joins a pass, and after | The same tests, at `sending Begin` and `sending Branch` |
+| `a false alarm` in `tests/testbed/chaos/test_judge.py`, by the line about differing totals | The judge notices a device that doubts an honest record | The same case, by the line about a refused record |
+| `malformed` in `tests/testbed/chaos/test_aimed.py` | The misdeed reached the leader, and was refused | The same line, with the reason `impossible_bid` |

@@ -314,7 +314,7 @@ def _concentrator_problems(report: Report) -> Iterator[Problem]:
     effect = "No other is, so cells go unheard." if is_needed else "Cells go to any that is."
     message = (
         f"Concentrators are not connected: {_some(concentrators.gone)}. {effect} "
-        "Start them, mend the path to them, or retire them."
+        "Start them, mend their paths to this coordinator and to the auditor, or retire them."
     )
     yield Problem(
         code="concentrator_down",

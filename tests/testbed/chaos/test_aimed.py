@@ -54,7 +54,7 @@ def test_damage_a_misdeed_and_a_new_key_cost_no_interval(tmp_path: Path) -> None
     assert report.ok, report.findings
     assert report.check.feasible_but_stale == []
     dropped = [line for line in read_lines(launcher.run.log("coordinator-0")) if line["event"] == "dropped"]
-    assert ("malformed", liar) in {(line["reason"], line["peer"]) for line in dropped}
+    assert ("impossible_bid", liar) in {(line["reason"], line["peer"]) for line in dropped}
     assert len(launcher.prepared.provisioned.directory.revoked) == 1
     assert any(damaged.values())
 

@@ -146,9 +146,7 @@ _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     ),
     "a false alarm": (
         "no_false_alarm",
-        lambda c: c.history.errors.update(
-            {"host-1": ["the totals of interval 3 are not those that 9 agents worked out"]}
-        ),
+        lambda c: c.history.errors.update({"host-1": ["the record of interval 3 is refused"]}),
     ),
     "a crash": ("no_failures", lambda c: c.history.failures.append("host-0 exited with status 1")),
 }

@@ -83,7 +83,7 @@ class Concentrator:
         for cell in self.served:
             cover_in(self._fleet.cell(cell))
 
-    def states(self, with_health: bool) -> m.CellStates:
+    def states(self, with_health: bool, has_an_auditor: bool = True) -> m.CellStates:
         return m.CellStates(
             spell=self._orders.spell if self._orders else 0,
             life=self.life,
@@ -93,6 +93,7 @@ class Concentrator:
             cells={number: cell.state(with_health) for number, cell in self.cells.items()},
             moves=self._moves,
             is_behind=self._is_behind,
+            has_an_auditor=has_an_auditor,
         )
 
     def step(self, event: Connected | Disconnected | Received) -> None:
@@ -173,6 +174,8 @@ class ConcentratorMachine:
         self._offset_s = -math.inf
         """Of the market's time, by the last orders that it obeyed."""
         self._leader: Peer | None = None
+        self._replicas: set[int] = set()
+        """The auditor's that are connected."""
         self._ordered_at = self._reported_at = -math.inf
         self._versions_sent: dict[Peer, int] = {}
         """Of the directory, by coordinator, on its present link. Copies would hold up the cells' states."""
@@ -201,6 +204,10 @@ class ConcentratorMachine:
                     self.concentrator.follow_directory()
                 case Received(Peer("host")) | Connected(Peer("host")) | Disconnected(Peer("host")):
                     self.concentrator.step(event)
+                case Connected(Peer("auditor", replica)):
+                    self._replicas.add(replica)
+                case Disconnected(Peer("auditor", replica)):
+                    self._replicas.discard(replica)
                 case Disconnected(peer):
                     self._versions_sent.pop(peer, None)
                 case Received():
@@ -235,4 +242,5 @@ class ConcentratorMachine:
         has_replied = self.concentrator.tick()
         if self._leader and (has_replied or now - self._reported_at >= timeouts.ORDERS_EVERY_S):
             self._reported_at = now
-            self._context.send([self._leader], self.concentrator.states(with_health=True))
+            states = self.concentrator.states(with_health=True, has_an_auditor=bool(self._replicas))
+            self._context.send([self._leader], states)

@@ -102,7 +102,7 @@ class CoordinatorMachine:
             problem = f"host {min(forked)} is on another chain; see the runbook, under 'A fork'"
         hosts = [host for each in healths.values() for host in each.listed] if cells else self._own_hosts()
         guilty = (host.host for host in hosts if host.complaint in m.PROVEN)
-        connected = self._election.connected["concentrator"]
+        connected = self._election.connected["concentrator"] - (cells.unusable() if cells else set())
         of_clearing = self._auditor.health()
         return Health(
             coordinator=self._resources.number,

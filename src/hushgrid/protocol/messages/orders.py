@@ -237,3 +237,5 @@ class CellStates(BaseMessage, frozen=True, tag="CellStates"):
     """As in the last orders that it obeyed, whoever gave them."""
     is_behind: bool = False
     """As in `Acted`, of the last `Orders.uptime_s`."""
+    has_an_auditor: bool = True
+    """Whether any replica is connected to it. Without one, its cells can have no total."""
