@@ -34,6 +34,16 @@ def weigh_rows(probes: int, rows: tuple[bytes, ...], weights: bytes, /) -> bytes
 
 def draw_row(probes: int, random: bytes, bits: int, /) -> bytes: ...
 def commit_row(shape: Shape, row: bytes, /) -> bytes: ...
+def commit_public(generators: bytes, row: bytes, cell_bytes: int, portable: bool, /) -> bytes:
+    """Returns Com(row) in a time that depends on it. Its cells are signed and of 16 bytes, or scalars."""
+
+def draw_scalars(random: bytes, /) -> bytes:
+    """Returns a uniform scalar for each 64 bytes."""
+
+def add_multiple(first: bytes, factor: bytes, second: bytes, /) -> bytes:
+    """Returns `first + factor * second` modulo q, for two lists of scalars."""
+
+def are_under_q(scalars: bytes, /) -> bool: ...
 def round_bid(shape: Shape, rating: int, bid: bytes, /) -> bytes:
     """Returns the roots. The bid is an int64 for each probe, within the rating."""
 

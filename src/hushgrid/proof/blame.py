@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from hushgrid.proof import curve
 from hushgrid.proof.curve import native
-from hushgrid.proof.rows import Commitment, Row, factors_of, points_of_rows
+from hushgrid.proof.rows import Commitment, Row, commit_scalars
 
 WEIGHT_BYTES = 8
 """A batch with a false equation passes once in 2^64."""
@@ -39,15 +39,13 @@ def false_rows(claims: Mapping[Name, tuple[Row, Commitment]]) -> list[Name]:
     if not claims:
         return []
     probes = next(iter(claims.values()))[0].probes
-    generators = points_of_rows(probes)
     weight_of = {name: secrets.token_bytes(WEIGHT_BYTES) for name in claims}
 
     def residue_of(names: Sequence[Name]) -> bytes:
         rows = tuple([claims[name][0].data for name in names])
         points = b"".join([claims[name][1].data for name in names])
         weights = b"".join([weight_of[name] for name in names])
-        *cells, blinding = curve.numbers_in(native.weigh_rows(probes, rows, weights), curve.SCALAR_BYTES)
-        opposites = [-factor for factor in factors_of(cells, blinding)]
-        return curve.public_sum(points + generators, curve.numbers_in(weights, WEIGHT_BYTES) + opposites)
+        claimed = Commitment(curve.public_sum(points, curve.numbers_in(weights, WEIGHT_BYTES)))
+        return (claimed - commit_scalars(native.weigh_rows(probes, rows, weights))).data
 
     return culprits([*claims], residue_of([*claims]), residue_of)

@@ -14,8 +14,8 @@ import hmac
 from collections.abc import Sequence
 
 from hushgrid.proof import curve
-from hushgrid.proof.curve import POINT_BYTES, SCALAR_BYTES, SCALAR_DRAW_BYTES, Q, native
-from hushgrid.proof.rows import CELL_BYTES, Commitment, Row, factors_of, points_of_rows
+from hushgrid.proof.curve import POINT_BYTES, SCALAR_BYTES, SCALAR_DRAW_BYTES, native
+from hushgrid.proof.rows import CELL_BYTES, Commitment, Row, commit_scalars
 from hushgrid.proof.statement import Context, check_ascending, digest_of
 from hushgrid.system.errors import Rejected
 
@@ -34,17 +34,14 @@ def open_columns(
     values = b"".join([each[CELL_BYTES * k : CELL_BYTES * (k + 1)] for each in data for k in columns])
     statement = _statement(context, [commitment for _, commitment in rows], columns, values)
     low, high = (
-        curve.numbers_in(native.weigh_rows(context.probes, data, half), SCALAR_BYTES)
-        for half in _half_weights(statement, len(rows))
+        native.weigh_rows(context.probes, data, half) for half in _half_weights(statement, len(rows))
     )
-    witness = _joined(low, high)
+    witness = native.add_multiple(low, curve.scalars([1 << 8 * _HALF_WEIGHT_BYTES]), high)
     seed = hmac.digest(fresh, digest_of(b"opener", statement, *data), "sha256")
-    draws = curve.numbers_in(curve.stream(seed, SCALAR_DRAW_BYTES * len(witness)), SCALAR_DRAW_BYTES)
-    for k in columns:
-        draws[k] = 0
-    t = curve.public_sum(points_of_rows(context.probes), factors_of(draws[:-1], draws[-1]))
-    e = _challenge(statement, t)
-    return values + t + curve.scalars(draws[k] + e * witness[k] for k in hidden)
+    draws = native.draw_scalars(curve.stream(seed, SCALAR_DRAW_BYTES * hidden))
+    t = commit_scalars(_with_columns(draws, dict.fromkeys(columns, 0))).data
+    e = curve.scalars([_challenge(statement, t)])
+    return values + t + native.add_multiple(draws, e, _without_columns(witness, columns))
 
 
 def opened_values(
@@ -56,11 +53,11 @@ def opened_values(
     """
     hidden = _hidden(context, columns)
     t_at = CELL_BYTES * len(columns) * len(commitments)
-    if len(opening) != t_at + POINT_BYTES + SCALAR_BYTES * len(hidden):
+    if len(opening) != t_at + POINT_BYTES + SCALAR_BYTES * hidden:
         raise Rejected("opening of the wrong size")
     values, t = opening[:t_at], Commitment.read(opening[t_at : t_at + POINT_BYTES])
-    answers = curve.numbers_in(opening[t_at + POINT_BYTES :], SCALAR_BYTES)
-    if max(answers) >= Q:
+    answers = bytes(opening[t_at + POINT_BYTES :])
+    if not native.are_under_q(answers):
         raise Rejected("opening with an answer out of range")
     cells = iter(curve.numbers_in(values, CELL_BYTES, signed=True))
     shown = [[next(cells) for _ in columns] for _ in commitments]
@@ -68,21 +65,34 @@ def opened_values(
     e = _challenge(statement, t.data)
     halves = (curve.numbers_in(half, _HALF_WEIGHT_BYTES) for half in _half_weights(statement, len(shown)))
     weights = [e * weight for weight in _joined(*halves)]
-    by_column = dict(zip(hidden, answers, strict=True))
-    for at, k in enumerate(columns):
-        by_column[k] = sum(weight * row[at] for weight, row in zip(weights, shown, strict=True))
-    *summed, blinding = (by_column[k] for k in range(context.probes + 1))
-    points = points_of_rows(context.probes) + b"".join([each.data for each in commitments])
-    factors = [*factors_of(summed, blinding), *(-weight for weight in weights)]
-    if Commitment(curve.public_sum(points, factors)) != t:
+    summed = {
+        k: sum(weight * row[at] for weight, row in zip(weights, shown, strict=True))
+        for at, k in enumerate(columns)
+    }
+    weighed = Commitment(curve.public_sum(b"".join([each.data for each in commitments]), weights))
+    if commit_scalars(_with_columns(answers, summed)) != t + weighed:
         raise Rejected("false opening")
     return shown
 
 
-def _hidden(context: Context, columns: Sequence[int]) -> list[int]:
-    """Returns the other columns. The last of them stands for the blinding, which is never shown."""
+def _hidden(context: Context, columns: Sequence[int]) -> int:
+    """Returns how many answers there are: one for each other column, and one for the blinding."""
     check_ascending((-1, *columns, context.probes), "the columns are on the ladder, and")
-    return sorted({*range(context.probes + 1)} - {*columns})
+    return context.probes + 1 - len(columns)
+
+
+def _with_columns(scalars: bytes, shown: dict[int, int]) -> bytes:
+    whole = bytearray(scalars)
+    for k, value in shown.items():
+        whole[SCALAR_BYTES * k : SCALAR_BYTES * k] = curve.scalars([value])
+    return bytes(whole)
+
+
+def _without_columns(scalars: bytes, columns: Sequence[int]) -> bytes:
+    rest = bytearray(scalars)
+    for k in reversed(columns):
+        del rest[SCALAR_BYTES * k : SCALAR_BYTES * (k + 1)]
+    return bytes(rest)
 
 
 def _statement(

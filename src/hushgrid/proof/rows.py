@@ -95,7 +95,13 @@ def commit(row: Row) -> Commitment:
 
 def commit_sealed(row: Row) -> Commitment:
     """Returns Com(row) for a seal, or for a row under one. It is faster, and not in constant time."""
-    return Commitment(curve.public_sum(points_of_rows(row.probes), factors_of(row.cells(), row.blinding)))
+    return Commitment(native.commit_public(points_of_rows(row.probes), row.data, CELL_BYTES, curve.PORTABLE))
+
+
+def commit_scalars(scalars: bytes) -> Commitment:
+    """Returns Com of a scalar for each cell and one for the blinding. It is not in constant time."""
+    points = points_of_rows(len(scalars) // SCALAR_BYTES - 1)
+    return Commitment(native.commit_public(points, scalars, SCALAR_BYTES, curve.PORTABLE))
 
 
 @lru_cache(maxsize=8)
@@ -105,8 +111,3 @@ def points_of_rows(probes: int) -> bytes:
 
 def generators_of_rows(probes: int) -> list[str]:
     return [*curve.names("F", probes), "B"]
-
-
-def factors_of(cells: list[int], blinding: int) -> list[int]:
-    """Returns what Com multiplies those generators by: the fall to each cell, and the blinding."""
-    return [*(before - cell for before, cell in zip([0, *cells], cells, strict=False)), blinding]

@@ -2,11 +2,11 @@
 
 import hashlib
 import math
+import operator
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import pairwise
 from typing import Self
 
 from hushgrid.proof.curve import POINT_BYTES, SPARE_ROOTS, VERSION
@@ -31,8 +31,8 @@ def digest_of(*parts: bytes) -> bytes:
     ).digest()
 
 
-def check_ascending(numbers: Iterable[float], what: str) -> None:
-    if not all(one < other for one, other in pairwise(numbers)):
+def check_ascending(numbers: Sequence[float], what: str) -> None:
+    if not all(map(operator.lt, numbers, numbers[1:])):
         raise ValueError(f"{what} must be in strictly ascending order")
 
 

@@ -232,6 +232,88 @@ static PyObject *py_commit_row(PyObject *self, PyObject *args) {
     return out;
 }
 
+/* Reads a cell, which is signed if it has 16 bytes, and otherwise under q already. */
+static scalar cell_mod_q(const u8 *cell, size_t size) {
+    if (size == SCALAR_BYTES || cell[CELL_BYTES - 1] < 128) return read_scalar(cell, size);
+    return sub_mod_q(scalar_of(0), scalar_of(-load(cell, CELL_BYTES)));
+}
+
+/* A negative fall multiplies the opposite point, so that its factor stays short. */
+static bool read_falls(term *terms, size_t probes, const u8 *points, const u8 *row, size_t size) {
+    scalar before = {{0}};
+    for (size_t k = 0; k < probes; k++) {
+        term *t = terms + k;
+        if (read_point(&t->point, points + POINT_BYTES * k) == NOT_A_POINT) return false;
+        scalar cell = cell_mod_q(row + size * k, size), rise = sub_mod_q(cell, before);
+        t->factor = sub_mod_q(before, cell);
+        if (bit_length(&rise) < bit_length(&t->factor)) {
+            *t = (term){negated(&t->point), rise};
+            t->point.product = field_carry(t->point.product);
+        }
+        before = cell;
+    }
+    return read_terms(terms + probes, 1, points + POINT_BYTES * probes, row + size * probes);
+}
+
+static PyObject *py_commit_public(PyObject *self, PyObject *args) {
+    PyObject *points, *row;
+    int size, portable;
+    if (!PyArg_ParseTuple(args, "SSip", &points, &row, &size, &portable)) return NULL;
+    size_t count = size_of(points) / POINT_BYTES;
+    if (!require(count && (size == CELL_BYTES || size == SCALAR_BYTES), "not the shape of a row")) return NULL;
+    if (!has_size(points, count * POINT_BYTES) || !has_size(row, size * (count - 1) + SCALAR_BYTES)) return NULL;
+    term *terms = malloc(count * sizeof *terms);
+    if (!terms) return PyErr_NoMemory();
+    point sum;
+    bool are_points, is_done;
+    WITHOUT_GIL(are_points = read_falls(terms, count - 1, in(points), in(row), size);
+                is_done = are_points && public_sum(&sum, terms, count, portable));
+    free(terms);
+    if (!require(are_points, "not a point")) return NULL;
+    return is_done ? bytes_of_point(&sum) : PyErr_NoMemory();
+}
+
+/* Lists of scalars */
+
+static PyObject *py_draw_scalars(PyObject *self, PyObject *args) {
+    PyObject *random;
+    if (!PyArg_ParseTuple(args, "S", &random)) return NULL;
+    size_t count = size_of(random) / SCALAR_DRAW_BYTES;
+    PyObject *out = has_size(random, count * SCALAR_DRAW_BYTES) ? new_bytes(count * SCALAR_BYTES) : NULL;
+    for (size_t k = 0; out && k < count; k++) {
+        scalar drawn = drawn_scalar(in(random) + SCALAR_DRAW_BYTES * k);
+        memcpy(into(out) + SCALAR_BYTES * k, &drawn, SCALAR_BYTES);
+    }
+    return out;
+}
+
+static PyObject *py_add_multiple(PyObject *self, PyObject *args) {
+    PyObject *first, *factor, *second;
+    if (!PyArg_ParseTuple(args, "SSS", &first, &factor, &second)) return NULL;
+    size_t size = size_of(first) / SCALAR_BYTES * SCALAR_BYTES;
+    if (!has_size(first, size) || !has_size(factor, SCALAR_BYTES) || !has_size(second, size)) return NULL;
+    PyObject *out = new_bytes(size);
+    scalar f = read_scalar(in(factor), SCALAR_BYTES);
+    for (size_t at = 0; out && at < size; at += SCALAR_BYTES) {
+        scalar a = read_scalar(in(first) + at, SCALAR_BYTES), b = read_scalar(in(second) + at, SCALAR_BYTES);
+        tally sum = {{0}};
+        tally_add(&sum, a.word, 4);
+        tally_product(&sum, f.word, 4, b.word, 4);
+        a = tally_mod_q(&sum);
+        memcpy(into(out) + at, &a, SCALAR_BYTES);
+    }
+    return out;
+}
+
+static PyObject *py_are_under_q(PyObject *self, PyObject *args) {
+    PyObject *scalars;
+    if (!PyArg_ParseTuple(args, "S", &scalars)) return NULL;
+    if (!has_size(scalars, size_of(scalars) / SCALAR_BYTES * SCALAR_BYTES)) return NULL;
+    for (size_t at = 0; at < size_of(scalars); at += SCALAR_BYTES)
+        if (!is_under_q(read_scalar(in(scalars) + at, SCALAR_BYTES))) Py_RETURN_FALSE;
+    Py_RETURN_TRUE;
+}
+
 /* The prover */
 
 static PyObject *py_round_bid(PyObject *self, PyObject *args) {
@@ -342,6 +424,10 @@ static PyMethodDef methods[] = {
     METHOD(weigh_rows),
     METHOD(draw_row),
     METHOD(commit_row),
+    METHOD(commit_public),
+    METHOD(draw_scalars),
+    METHOD(add_multiple),
+    METHOD(are_under_q),
     METHOD(round_bid),
     METHOD(input_row),
     METHOD(commitment),
