@@ -15,11 +15,11 @@ from hushgrid_testbed.simulator.cluster import Cluster
 from hushgrid_testbed.simulator.stories import Severity, Story
 
 _FOR_WANT_OF_A_NODE = ("deadline", "no_auditor", "auditor_refused")
-_LIMITS_S: dict[Severity, float] = {"mild": 1.0, "standard": 15.0, "harsh": 20.0}
+_LIMITS_S: dict[Severity, float] = {"mild": 0.8, "standard": 7.0, "harsh": 20.0}
 """Of the clearing time. They are in virtual seconds, so they hold the protocol's waits, and not its work."""
 _OF_THE_LEDGER = ("no_quorum", "cut", "ledger_rollback")
 _TAKEOVER_S = 5.0
-_GOSSIP_S = 2.0
+_WITH_GOSSIP_S: dict[Severity, float] = {"mild": 2.0, "standard": 12.0, "harsh": 20.0}
 _HOSTS_FOR_A_TREE = 8
 _BY_TREE = 0.75
 _WITH_THEIR_OWN_PRICE = 0.99
@@ -41,9 +41,7 @@ def amiss_in_peace(
     acts = _acts(cluster, record)
     awaited = _healthy(cluster, record.interval)[acts.agent] & ~acts.stale
     took_s = np.fmax.reduce(acts.acted_at[awaited], initial=record.committed_at) - record.gate_closed_at
-    limit_s = _LIMITS_S[story.severity]
-    if story.severity == "mild" and gossips:
-        limit_s += _GOSSIP_S
+    limit_s = (_WITH_GOSSIP_S if gossips else _LIMITS_S)[story.severity]
     if took_s > limit_s:
         yield f"it took {took_s:.1f} s until the last healthy device had acted, and {limit_s:g} s are allowed"
 

@@ -3,9 +3,11 @@
 They know its seal, and the mask of any edge whose key or seed the host has shown. So none of its rows may
 come near that seal, with or without those masks. Any field of a row's size is taken for a row.
 
-Homes that share a host hide each other, so only a home that is alone in its member is checked.
+Homes that share a host hide each other, so only a home that is alone in its member is checked. Where the
+directory lets a total hold one home, the only home of a plan is not: that total is its sealed input anyway.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -51,14 +53,14 @@ class _Heard:
 
 class Eavesdropper:
     def __init__(self) -> None:
-        self.exposed: dict[int, str] = {}
-        """By home, the kind of message that gave it away."""
-        self.rows = 0
-        """How many were searched."""
+        self.exposed: dict[tuple[int, bytes], str] = {}
+        """By home and plan, the kind of message that gave it away."""
         self._heard: dict[int, _Heard] = {}
         """By host."""
         self._masks: dict[bytes, list[int]] = {}
         """By key."""
+        self._homes: Counter[bytes] = Counter()
+        """By plan, if its total may hold one home: how many it has."""
 
     @contextmanager
     def knowing_the_seals(self) -> Iterator[None]:
@@ -67,6 +69,8 @@ class Eavesdropper:
         def seal(context: Context, fleet: Fleet, member: Member, key: bytes) -> Row:
             row = seal_of(context, fleet, member, key)
             agent = int(fleet.agent_numbers.searchsorted(member.number))
+            if fleet.homes[agent] and fleet.fewest_homes <= 1 and not fleet.part:
+                self._homes[context.digest] += len(member.agents)
             could_hide = len(fleet.carrying) > 1 and context.probes >= _COLUMNS
             if len(member.agents) == 1 and fleet.homes[agent] and could_hide:
                 host = int(fleet.host[agent])
@@ -91,7 +95,6 @@ class Eavesdropper:
         if (heard := self._heard.get(host)) is None:
             return
         for row in _rows_in(message, len(heard.seal.data)):
-            self.rows += 1
             unsealed = tuple(row.cell(column) - heard.seal.cell(column) for column in range(_COLUMNS))
             heard.rows[unsealed] = type(message).__name__
         if isinstance(message, m.HandIn):
@@ -101,10 +104,11 @@ class Eavesdropper:
                 if key in self._masks:
                     heard.masks[edge] = [sign * cell for cell in self._masks[key]]
         if kind := heard.giveaway():
-            self.exposed.setdefault(heard.home, kind)
+            self.exposed.setdefault((heard.home, heard.context.digest), kind)
 
     def findings(self) -> list[str]:
-        return [f"home {home} was not masked in a {kind}" for home, kind in self.exposed.items()]
+        exposed = ((home, kind) for (home, plan), kind in self.exposed.items() if self._homes[plan] != 1)
+        return [f"home {home} was not masked in a {kind}" for home, kind in exposed]
 
 
 class _Tapped(Relay):

@@ -160,7 +160,7 @@ def test_a_clearing_that_takes_too_long_is_a_finding():
     story = story_of_a_street(severity="mild")
     slow = dataclasses.replace(story.setup, faults=Faults(delay_ms=150))
     findings = play(dataclasses.replace(story, setup=slow), most_blows=0).findings
-    assert findings and all("and 1 s are allowed" in finding for finding in findings)
+    assert findings and all("and 0.8 s are allowed" in finding for finding in findings)
 
 
 def test_the_command_tells_a_story_and_fails_on_a_planted_bug():

@@ -114,9 +114,6 @@ class CellSumming:
         return may_do_better and self._context.now() >= self._again.due_at
 
     def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
-        """A new plan needs no host that is missing, so it may begin a little after `hurry_at`."""
-        longest_s = timeouts.HURRY_AFTER_S * self._settings.silence_s
-        last_plan_at = min(2 * hurry_at - self._context.now(), self._context.now() + longest_s)
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
             setting = yield from self.planner.plan(request)
@@ -132,7 +129,7 @@ class CellSumming:
                 is_silent = self.roster.complaints[host] == "silent"
                 (self.planner.preparation.doubt if is_silent else self.planner.preparation.forget)(host)
             yield from self.planner.prepare(self.roster.hosts_with_generators())
-            if self._context.now() >= last_plan_at or not self._could_be_better(played, request):
+            if self._context.now() >= hurry_at or not self._could_be_better(played, request):
                 return
 
     def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:

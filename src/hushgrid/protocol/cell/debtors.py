@@ -81,7 +81,9 @@ class Debtors:
         self._patience = patience
         self._ask_every_s = ask_every_s
         self._debts: dict[int, Debt] = {}
+        self._queue_began_at = 0.0
         self._queue_ends_at = 0.0
+        """Once a crowd has paid, the rest get as long again as it took."""
 
     def have_been_asked(self, hosts: Collection[int]) -> None:
         now = self.clock.now
@@ -98,7 +100,9 @@ class Debtors:
         self.clock.tick(present if self._debts else (), self._stands_s)
         now, shows = self.clock.now, self.clock.shows
         if is_a_crowd(len(owing), len(present)):
-            self._queue_ends_at = 2 * now
+            self._queue_ends_at = max(self._queue_ends_at, 2 * now - self._queue_began_at)
+        else:
+            self._queue_began_at = now
         self._debts = {host: self._debts.get(host) or Debt(now, now, -float("inf")) for host in sorted(owing)}
         to_ask, absent = [], []
         for host, debt in self._debts.items():
