@@ -94,15 +94,15 @@ def test_an_openings_point_cannot_be_picked_after_its_challenge(monkeypatch):
 
     def balanced():
         """Opens the shifted row in the true one's name, and then moves T by the difference."""
-        with monkeypatch.context() as patch:
-            patch.setattr(opening, "commit", lambda _: true)
-            made = open_columns(CONTEXT, shifted, [2], FRESH)
-        e = opening._challenge(opening._statement(CONTEXT, true, [2], made[:16]), made[16:80])
+        made = open_columns(CONTEXT, [(shifted, true)], [2], FRESH)
+        statement = opening._statement(CONTEXT, [true], [2], made[:16])
+        weight = int.from_bytes(b"".join(opening._half_weights(statement, 1)), "little")
+        e = weight * opening._challenge(statement, made[16:80])
         moved = native.add_points(made[16:80] + curve.public_sum(commit(FIVE_MW).data, [e]), b"")
         return made[:16] + moved + made[80:]
 
     with pytest.raises(Rejected, match="false opening"):
-        opened_values(CONTEXT, true, [2], balanced())
+        opened_values(CONTEXT, [true], [2], balanced())
     whole = opening._challenge
     monkeypatch.setattr(opening, "_challenge", lambda statement, t: whole(statement, b""))
-    assert opened_values(CONTEXT, true, [2], balanced()) == [shifted.cells()[2]]
+    assert opened_values(CONTEXT, [true], [2], balanced()) == [[shifted.cell(2)]]

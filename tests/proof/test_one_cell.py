@@ -135,17 +135,25 @@ def cell():
     )
 
 
+def open_row(context, row, columns, fresh):
+    return open_columns(context, [(row, commit(row))], columns, fresh)
+
+
+def opened_row(context, point, columns, opening):
+    return opened_values(context, [point], columns, opening)[0]
+
+
 def opened_kw(cell, members, total, *, leader_adds=0, auditor_adds=0):
     """Has the leader and the auditor each show its part, against a point that the other works out itself."""
     seals, columns = seals_of(members), RECORDS_COLUMNS
-    by_auditor = open_columns(CONTEXT, seals + level_row(PROBES, auditor_adds), columns, FRESH)
-    on_seals = opened_values(
+    by_auditor = open_row(CONTEXT, seals + level_row(PROBES, auditor_adds), columns, FRESH)
+    on_seals = opened_row(
         CONTEXT, commit(total) - sum_of_inputs(cell.inputs(), members), columns, by_auditor
     )
 
-    by_leader = open_columns(CONTEXT, total + level_row(PROBES, leader_adds), columns, FRESH)
+    by_leader = open_row(CONTEXT, total + level_row(PROBES, leader_adds), columns, FRESH)
     auditors_inputs = verify_all(CONTEXT, [(MEMBERS[number], cell.proofs[number]) for number in members])
-    sealed = opened_values(
+    sealed = opened_row(
         CONTEXT, sum_of_inputs(auditors_inputs, members) + commit(seals), columns, by_leader
     )
     return in_kw(one - other for one, other in zip(sealed, on_seals, strict=True))
@@ -304,10 +312,10 @@ def test_an_opening_that_is_one_unit_off_is_refused(cell, cheat, members):
 def test_an_opening_holds_only_for_its_own_columns_pass_and_bytes():
     context, draw = context_of(4), random.Random(1)
     row = seal(context, MEMBERS[0], b"key")
-    point, opening = commit(row), open_columns(context, row, [0, 3], FRESH)
-    assert opened_values(context, point, [0, 3], opening) == row.cells()[::3]
+    point, opening = commit(row), open_row(context, row, [0, 3], FRESH)
+    assert opened_row(context, point, [0, 3], opening) == row.cells()[::3]
     for small in small_points():
-        assert opened_values(context, point + Commitment(small), [0, 3], opening) == row.cells()[::3]
+        assert opened_row(context, point + Commitment(small), [0, 3], opening) == row.cells()[::3]
     last_plus_q = (int.from_bytes(opening[-32:], "little") + curve.Q).to_bytes(32, "little")
     damaged = [
         opening[:at] + bytes([opening[at] ^ 1 << draw.randrange(8)]) + opening[at + 1 :]
@@ -319,23 +327,23 @@ def test_an_opening_holds_only_for_its_own_columns_pass_and_bytes():
         *((context, point, [0, 3], each) for each in [*damaged, opening[:-32], opening[:-32] + last_plus_q]),
     ]:
         with pytest.raises(Rejected):
-            opened_values(*wrong)
+            opened_row(*wrong)
 
 
 @pytest.mark.parametrize("columns", [[-1, 0], [PROBES - 1, PROBES], [3, 3], [4, 3]], ids=str)
 def test_no_column_off_the_ladder_is_ever_opened(columns):
     with pytest.raises(ValueError, match="on the ladder"):
-        open_columns(CONTEXT, ONE_UNIT, columns, FRESH)
+        open_row(CONTEXT, ONE_UNIT, columns, FRESH)
     with pytest.raises(ValueError, match="on the ladder"):
-        opened_values(CONTEXT, commit(ONE_UNIT), columns, b"")
+        opened_row(CONTEXT, commit(ONE_UNIT), columns, b"")
 
 
 def test_two_openings_from_a_copied_machine_share_no_randomness():
     row = seal_of(0)
     openings = [
-        open_columns(CONTEXT, row, [1], FRESH),
-        open_columns(CONTEXT, row + ONE_UNIT, [1], FRESH),
-        open_columns(replace(CONTEXT, token=b"next"), row, [1], FRESH),
+        open_row(CONTEXT, row, [1], FRESH),
+        open_row(CONTEXT, row + ONE_UNIT, [1], FRESH),
+        open_row(replace(CONTEXT, token=b"next"), row, [1], FRESH),
     ]
     assert len({opening[16:80] for opening in openings}) == 3
 

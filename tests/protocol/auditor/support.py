@@ -76,13 +76,15 @@ class Replica:
 
     signed = b"the directory"
     auditors = 2
+    checks_totals = False
 
     def __init__(self, fleet: Fleet, timetable=TIMETABLE, twin: "Replica | None" = None, recall=None) -> None:
         self.fleet = fleet
         self.clock = twin.clock if twin else Clock()
         self.log = twin.log if twin else SharedAuditLog(self.clock.wall, created_at=0.0)
         self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable, recall=recall)
-        take_any_totals(self.machine)
+        if not self.checks_totals:
+            take_any_totals(self.machine)
         self._timetable = timetable
         self.jobs = deque()
         self.sent = []
@@ -175,6 +177,11 @@ def opening(announce: m.Announce, participants, column: int = 0, exact: bool = T
 
 def proofs_of(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.Proofs, bytes]:
     """Returns the proofs of a set in which all bid zero, and the digest of their commitments."""
+    proofs, points = proved_points(fleet, announce, participants)
+    return proofs, digest_of_inputs(point.data for point in points)
+
+
+def proved_points(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.Proofs, list[Commitment]]:
     context, bids, proofs = pass_context.of_a_plan(announce, fleet, 1), {}, []
     for host in sorted(fleet.carrying):
         membership, down = FixedMembership(fleet, host), to_bitmap(~participants[fleet.agents_of(host)])
@@ -187,7 +194,7 @@ def proofs_of(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.Proof
     inputs = sorted(verify_all(context, proofs).items())
     homes = Commitment.sum([point for number, point in inputs if not fleet.generator[number]])
     points = [homes, *(point for number, point in inputs if fleet.generator[number])]
-    return m.Proofs(announce, 0, 1, bids), digest_of_inputs(point.data for point in points)
+    return m.Proofs(announce, 0, 1, bids), points
 
 
 def seals_of(fleet: Fleet, announce: m.Announce, participants) -> Row:

@@ -1,13 +1,11 @@
 """The auditor's machine: its clock, its log, its replicas, and requests that make no sense."""
 
-import dataclasses
 import itertools
 import zlib
 from contextlib import suppress
 from random import Random
 
 import msgspec
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -16,8 +14,8 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.jobs import AppendToLog
 from hushgrid.protocol.ledger import Unavailable
-from hushgrid.protocol.record import pack_flags
-from hushgrid.protocol.step import Disconnected, Done, Tick
+from hushgrid.protocol.record import pack_flags, unpack_flags
+from hushgrid.protocol.step import Disconnected, Done
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
     LADDER,
@@ -70,7 +68,7 @@ def test_intervals_only_rise_even_if_the_clock_goes_back(timetable):
 
 def test_an_auditor_that_was_paused_past_the_deadline_does_not_answer():
     auditor, announce = begun()
-    auditor.receive(opening(announce, EVERYONE))
+    auditor.receive(auditor.opening(announce, EVERYONE))
     auditor.do_a_job()
     auditor.clock.time += 241
     assert refused(auditor.finish()) == "outside_its_time"
@@ -82,7 +80,7 @@ def test_an_auditor_that_was_paused_past_the_deadline_does_not_answer():
 def test_nothing_is_answered_before_it_is_in_the_log():
     auditor, announce = begun()
     auditor.sent.clear()
-    auditor.receive(opening(announce, EVERYONE))
+    auditor.receive(auditor.opening(announce, EVERYONE))
     auditor.do_a_job()
     assert isinstance(auditor.jobs[0], AppendToLog)
     assert not auditor.sent
@@ -94,7 +92,7 @@ def test_nothing_is_answered_before_it_is_in_the_log():
 
 def test_an_append_whose_answer_was_lost_still_binds():
     auditor, announce = begun()
-    auditor.receive(opening(announce, EVERYONE))
+    auditor.receive(auditor.opening(announce, EVERYONE))
     auditor.do_a_job()
     job = auditor.jobs.popleft()
     auditor.log.append(job.after, job.entries)
@@ -147,7 +145,11 @@ def race(auditor, order, *requests, second=None):
     """Each reads and appends. `order` says whose turn it is."""
     replicas = auditor, second or Replica(FLEET, twin=auditor)
     for replica, request in zip(replicas, requests, strict=True):
-        replica.receive(request)
+        if isinstance(request, m.AskOpening):
+            participants = unpack_flags(request.participants, FLEET.agents)
+            replica.receive(replica.opening(request.announce, participants, request.column, request.exact))
+        else:
+            replica.receive(request)
     for turn in order:
         if replicas[turn].jobs:
             replicas[turn].do_a_job()
@@ -206,7 +208,7 @@ def test_an_opened_pass_keeps_its_directory_although_a_newer_one_lacks_one_of_it
     auditor, announce = begun()
     first = auditor.open(announce, EVERYONE)
     fleet = auditor.fleet = fleet_of(200, version=2, gone=[7])
-    auditor.ask(m.AskCanarySeals(1, 0, replace(announce, version=2)))
+    auditor.ask(m.AskCellSums(1, 0, replace(announce, version=2)))
     assert auditor.open(announce, EVERYONE) == first
     assert refused(auditor.open(replace(announce, version=2), fleet.active)) == "second_ladder"
     assert not refused(auditor.open(announce, EVERYONE, 1))
@@ -217,7 +219,7 @@ def test_an_opened_pass_keeps_its_directory_although_a_newer_one_lacks_one_of_it
 def test_also_if_the_directory_arrives_while_the_opening_is_being_logged():
     twin, announce = begun()
     auditor, _ = begun()
-    auditor.receive(opening(announce, EVERYONE))
+    auditor.receive(auditor.opening(announce, EVERYONE))
     auditor.do_a_job()
     auditor.fleet = fleet_of(200, version=2, gone=[7])
     assert auditor.finish() == twin.open(announce, EVERYONE)
@@ -285,7 +287,7 @@ def test_a_replica_that_restarts_with_a_newer_directory_ends_the_pass_under_the_
         {"participants": zlib.compress(b"\xff" * 26)},
         {"participants": zlib.compress(b"\xff" * 10**7)},
     ],
-    ids=["the canary", "no column", "garbage", "unknown agents", "bomb"],
+    ids=["past the ladder", "no column", "garbage", "unknown agents", "bomb"],
 )
 def test_a_malformed_opening_is_refused(change):
     auditor, announce = begun()
@@ -324,10 +326,10 @@ def test_every_damaged_request_that_decodes_gets_one_reply():
         record = record_of(FLEET, announce, EVERYONE, (0, 0))
         requests = [
             m.AskStanding(1, 0),
-            m.AskCanarySeals(1, 0, announce),
-            opening(announce, EVERYONE),
-            opening(announce, EVERYONE, exact=False),
-            m.AskGeneratorSeals(1, 0, announce, pack_flags(EVERYONE), (0, 0)),
+            m.AskCellSums(1, 0, announce),
+            auditor.opening(announce, EVERYONE),
+            auditor.opening(announce, EVERYONE, exact=False),
+            m.AskSealsShown(1, 0, announce, pack_flags(EVERYONE), (0, 0)),
             auditor.request_for(record),
             m.AskRecords(1, 0),
             m.AskHead(1, 0),
@@ -348,7 +350,7 @@ def test_every_damaged_request_that_decodes_gets_one_reply():
 def test_it_hears_only_requests_and_only_from_coordinators():
     auditor = Replica(FLEET)
     assert auditor.receive(m.AskStanding(1, 0), Peer("host", 0)).rejected
-    assert auditor.receive(m.Opening(1, 0, 0)).rejected
+    assert auditor.receive(m.Opening(1, b"")).rejected
     assert not auditor.jobs
 
 
@@ -365,18 +367,3 @@ def test_a_flood_from_one_coordinator_is_bounded_and_does_not_shut_out_another()
     steps = [auditor.receive(m.AskStanding(nonce, 0), Peer("coordinator", 1)) for nonce in range(100, 300)]
     assert steps[-1].rejected
     assert auditor.standing().nonce == 1
-
-
-@pytest.mark.parametrize(("second_asker", "answered"), [(0, [2]), (1, [1, 2])])
-def test_it_does_not_finish_a_pass_that_its_leader_has_given_up(second_asker, answered):
-    fleet = fleet_of(3000)
-    auditor = Replica(dataclasses.replace(fleet, hosts=fleet.agents, host=np.arange(fleet.agents)))
-    first, second = auditor.announce(1), auditor.announce(2)
-    auditor.sent.clear()
-    auditor.receive(m.AskCanarySeals(1, 0, first))
-    auditor.do_a_job()
-    assert not auditor.sent  # it is still adding up
-    auditor.receive(m.AskCanarySeals(2, 0, second), Peer("coordinator", second_asker))
-    while not (auditor.sent and auditor.sent[-1].nonce == 2):
-        auditor.do_a_job() if auditor.jobs else auditor.step(Tick())
-    assert [(type(each), each.nonce) for each in auditor.sent] == [(m.CanarySeals, n) for n in answered]

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.certificate import signed
 from hushgrid.market.outlook import HOUR, outlook_from
-from hushgrid.market.units import UNITS_PER_KW
-from hushgrid.protocol import messages as m
+from hushgrid.proof import UNITS_PER_KW, commit
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.auditor.proofs import CellProofs
+from hushgrid.protocol.opened import shown
 from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.protocol.auditor.support import (
@@ -16,6 +16,7 @@ from tests.protocol.auditor.support import (
     LADDER,
     Replica,
     fleet_of,
+    opening,
     record_of,
     refused,
     seals_of,
@@ -37,6 +38,16 @@ def opened_once(participants=EVERYONE, exact=True):
     return auditor, announce
 
 
+def total_in(reply):
+    return int.from_bytes(reply.total, "little", signed=True)
+
+
+def seals_in(reply, announce, participants, columns):
+    """Checks the reply's proof against the true seals, and returns what it shows."""
+    rows = CellProofs(announce, FLEET, FixedAuditorKeys().secrets()).seals_of(participants)
+    return shown(announce, [*map(commit, rows)], columns, reply.opening)
+
+
 # Rule 1.
 
 
@@ -50,7 +61,7 @@ def test_a_pass_has_one_set(agent, column, first_exact, exact):
 
 
 @either_way
-@pytest.mark.parametrize("change", [{"probes": LADDER[:5]}, {"pass_id": 5}, {"fanout": 3}])
+@pytest.mark.parametrize("change", [{"probes": LADDER[:5]}, {"pass_id": 5}, {"consensus": "gossip"}])
 def test_a_pass_has_one_announcement(change, exact):
     auditor, announce = opened_once(exact=exact)
     assert refused(auditor.open(replace(announce, **change), EVERYONE, 0, exact)) == "second_ladder"
@@ -83,7 +94,7 @@ def test_a_price_off_the_grid_is_not_opened_and_fixes_no_set(price, exact):
 @either_way
 def test_a_ladder_that_repeats_a_price_gets_no_opening_for_free(exact):
     auditor = Replica(FLEET)
-    assert refused(auditor.open(auditor.announce(probes=[LADDER[0]] * 2), EVERYONE, 0, exact)) == "malformed"
+    assert refused(auditor.ask(opening(auditor.announce(probes=[LADDER[0]] * 2), EVERYONE, 0, exact))) == "malformed"
 
 
 def test_sets_of_homes_only_shrink_but_generators_may_come_and_go():
@@ -93,28 +104,13 @@ def test_sets_of_homes_only_shrink_but_generators_may_come_and_go():
     assert not refused(auditor.open(auditor.announce(3), without(EVERYONE, 7, 8)))
 
 
-def test_the_canary_is_not_counted_fixes_no_set_and_is_no_probes_column():
-    auditor = Replica(FLEET)
-    announce = auditor.announce()
-    reply = auditor.ask(m.AskCanarySeals(1, 0, announce))
-    seals = seals_of(FLEET, announce, EVERYONE)
-    hiding = {seals.one_by_one(column)[7] for column in range(len(LADDER) + 1)}
-    assert np.array_equal(m.view(reply.each, np.int64), seals.one_by_one(len(LADDER) + 1))
-    assert len(auditor.log.entries) == 1
-    for length in range(1, len(LADDER) + 1):  # a shorter ladder has its canary where this has a probe
-        shorter = replace(announce, probes=LADDER[:length])
-        assert m.view(auditor.ask(m.AskCanarySeals(1, 0, shorter)).each, np.int64)[7] not in hiding
-
-
 # Rule 2.
 
 
 def test_an_exact_opening_is_the_sum_of_the_participants_seals():
     auditor, announce = opened_once(LESS_VICTIM)
     seals = seals_of(FLEET, announce, LESS_VICTIM)
-    assert auditor.open(announce, LESS_VICTIM, 3) == m.Opening(
-        1, seals.total(3), seals.total(len(LADDER) + 1)
-    )
+    assert total_in(auditor.open(announce, LESS_VICTIM, 3)) == seals.cell(3)
 
 
 @pytest.mark.parametrize("blurred_first", [False, True])
@@ -155,16 +151,18 @@ def opened_at_three_prices(participants=EVERYONE):
 def test_the_generators_of_the_exact_set_are_opened_one_by_one_and_no_home_is(absent, generators):
     participants = without(EVERYONE, absent)
     auditor, announce = opened_at_three_prices(participants)
-    seals = seals_of(FLEET, announce, participants)
-    each = m.view(auditor.open_generators(announce, participants, (1, 2)).each, np.int64)
-    assert each.tolist() == [seals.one_by_one(column)[agent] for agent in generators for column in (1, 2)]
+    seals = seals_of(FLEET, announce, participants & FLEET.homes)
+    each = seals_in(auditor.open_generators(announce, participants, (1, 2)), announce, participants, (1, 2))
+    alone = [seals_of(FLEET, announce, np.arange(FLEET.agents) == agent) for agent in generators]
+    assert [mass[:2] for mass in each] == [(row.cell(1), row.cell(2)) for row in (seals, *alone)]
 
 
 def test_generators_are_opened_at_one_pair_of_prices_which_may_be_repeated():
     auditor, announce = opened_at_three_prices()
     first = auditor.open_generators(announce, EVERYONE, (0, 1))
     assert refused(auditor.open_generators(announce, EVERYONE, (1, 2))) == "too_many_openings"
-    assert Replica(FLEET, twin=auditor).open_generators(announce, EVERYONE, (0, 1)) == first
+    again = Replica(FLEET, twin=auditor).open_generators(announce, EVERYONE, (0, 1))
+    assert seals_in(again, announce, EVERYONE, (0, 1)) == seals_in(first, announce, EVERYONE, (0, 1))
 
 
 @pytest.mark.parametrize("columns", [(0, 3), (3, 0), (0, 4)])
@@ -207,8 +205,7 @@ ANNOUNCE = Replica(FLEET).announce()
 def test_a_blurred_opening_carries_the_blur_and_every_replica_gives_the_same():
     auditor, announce = opened_once(exact=False)
     reply, seals = auditor.open(announce, EVERYONE, 3, exact=False), seals_of(FLEET, announce, EVERYONE)
-    assert signed(reply.total - seals.total(3)) == rules.blur(SECRET, FLEET, announce, EVERYONE, 3) != 0
-    assert reply.canary_total == seals.total(len(LADDER) + 1)
+    assert total_in(reply) - seals.cell(3) == rules.blur(SECRET, FLEET, announce, EVERYONE, 3) != 0
     assert Replica(FLEET, twin=auditor).open(announce, EVERYONE, 3, exact=False) == reply
 
 
@@ -255,6 +252,7 @@ def test_one_record_is_countersigned_and_whoever_asks_later_gets_that_one():
     request = auditor.request_for(record)
     body, record = auditor.ask(request).record, parse_record(request.record)
     sign, outlook = FixedAuditorKeys().countersign, outlook_from([], HOUR)
+    record = replace(record, ratio_terms=parse_record(body).ratio_terms)
     record = replace(record, outlooks=[outlook._replace(signature=sign(outlook.signed_part).hex())])
     assert parse_record(body) == replace(record, countersignature=sign(record.countersigned_part).hex())
     assert auditor.countersign(replace(record, homes_kw=5.0)).record == body

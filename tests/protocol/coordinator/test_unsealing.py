@@ -6,14 +6,13 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hushgrid.consensus.certificate import signed
 from hushgrid.market.search import Search, blur_kw
-from hushgrid.market.units import UNITS_PER_KW
+from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.record import pack_flags
-from tests.protocol.auditor.support import GRID, LIMITS, Replica, fleet_of, refused, seals_of
+from tests.protocol.auditor.support import GRID, LIMITS, Replica, fleet_of, proved_points, refused, seals_of
 
 HOMES = 3000
 FLEET = fleet_of(HOMES)
@@ -25,9 +24,12 @@ def summed(auditor, search, number, crossing_at, kw_a_cell):
     announce = auditor.announce(number, search.ladder(blurred_left).tolist())
     seals = seals_of(FLEET, announce, FLEET.active)
     totals_kw = (crossing_at - 0.5 - np.searchsorted(GRID, announce.probes)) * kw_a_cell
-    totals = [signed(int(kw * UNITS_PER_KW) + seals.total(column)) for column, kw in enumerate(totals_kw)]
-    canary, everyone = seals.total(len(totals) + 1), pack_flags(FLEET.active)
-    return SealedTotals(announce, search.window, everyone, b"", totals, "tree", None, canary, [], b"")
+    cells = [int(kw * UNITS_PER_KW) + seals.cell(column) for column, kw in enumerate(totals_kw)]
+    row = b"".join(cell.to_bytes(16, "little", signed=True) for cell in cells) + bytes(32)
+    proofs, points = proved_points(FLEET, announce, FLEET.active)
+    auditor.receive(proofs)
+    inputs = [point.data for point in points]
+    return SealedTotals(announce, search.window, pack_flags(FLEET.active), b"", [row], inputs, [], 0.0, "tree")
 
 
 def unseal(auditor, sealed, search, dies_after=None):
@@ -36,7 +38,7 @@ def unseal(auditor, sealed, search, dies_after=None):
     while len(asked) != dies_after and (request := unsealing.next_request(0)):
         reply = auditor.ask(request)
         assert not refused(reply)
-        assert unsealing.enter(reply)
+        unsealing.enter(reply)
         asked.append((request.column, request.exact))
     return asked, unsealing.finding()
 

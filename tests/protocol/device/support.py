@@ -9,12 +9,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.recovery import Fact
-from hushgrid.fleet.graph import draw_edges
+from hushgrid.consensus.plan import Role
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.world import World
@@ -41,10 +39,9 @@ class Withhold:
         self.messages: list[m.Message] = []
 
     def __call__(self, sender: Peer, message: m.Message) -> m.Message | None:
-        inner = message.request if isinstance(message, m.Hurry) else message
-        if sender == HOST or not isinstance(inner, self.kinds):
+        if sender == HOST or not isinstance(message, self.kinds):
             return message
-        self.messages.append(inner)
+        self.messages.append(message)
         return None
 
 
@@ -74,15 +71,16 @@ class Stopped:
         period_s: float | None = None,
         generators: int = 2,
         consensus: m.Consensus = "tree",
+        homes: int = HOMES,
     ) -> None:
         timetable = Timetable(None, intervals=intervals)
         if period_s:
             timetable = Timetable(period_s, EPOCH + FIRST_GATE_S, 0.8 * period_s, intervals)
-        agents = np.arange(HOMES + generators)
+        agents = np.arange(homes + generators)
         self.entries: list[Entry] = []
-        self.fleet = make_fleet(agents >= HOMES, agents % 8, PRICE_FLOOR, PRICE_CAP, min_homes=MIN_HOMES)
-        self.wiring = Wiring(self.fleet, draw_edges(self.fleet), HOST.number)
-        bids = list(sample_bids(Recipe(HOMES, generators, intervals=intervals)))
+        self.fleet = make_fleet(agents >= homes, agents % 8, PRICE_FLOOR, PRICE_CAP, min_homes=min(MIN_HOMES, homes - 2))
+        self.wiring = Wiring(self.fleet, HOST.number)
+        bids = list(sample_bids(Recipe(homes, generators, intervals=intervals)))
         setup = Setup(
             self.fleet,
             bids.__getitem__,
@@ -116,16 +114,18 @@ class Stopped:
         self.play_until(answers)
         return answers()[0]
 
-    def masked_inputs_sent(self) -> set[int]:
-        """The local indexes of the agents whose masked input has left the host in its first pass."""
-        first_pass, out = self.all(m.Announce)[0].pass_id, self.wiring.out
-        agents: set[int] = set()
-        for entry in self.entries:
-            sent = entry.node == HOST and entry.sent and entry.pass_id == first_pass
-            if sent and isinstance(entry.message, m.Shares) and entry.message.phase == "masked_input":
-                on_link = out.local_index[out.links[entry.peer.number]]
-                agents.update(on_link[m.view(entry.message.edges, np.int32)].tolist())
-        return agents
+    @property
+    def announces(self) -> list[m.Announce]:
+        return [begin.announce for begin in self.all(m.Begin)]
+
+    def answer_to_a_pass(self, announce: m.Announce) -> str:
+        """Prepares the host afresh, and begins a pass with no edges. Returns its reason, or "joined"."""
+        number = len(self.entries)
+        prepare = m.Prepare(number, self.fleet.version, [], 0.0)
+        self.offer(prepare)
+        begin = m.Begin(number, announce, self.answer_to(prepare, m.Ready).exchange, Role(), b"", 0.0)
+        answer = self.answer_to(begin, m.Refusal, m.HandIn)
+        return answer.reason if isinstance(answer, m.Refusal) else "joined"
 
     def all(self, kind: type[Kind]) -> list[Kind]:
         return [e.message for e in self.entries if e.node == HOST and isinstance(e.message, kind)]
@@ -149,24 +149,6 @@ class Stopped:
         self.cluster.kill(HOST, down_s=0.1, power_loss=True)
         self.cluster.network.run_until(lambda: HOST in self.cluster.network.processes, 60)
 
-    def ask(self, step: int, evicted: list[int], wanted: dict[Fact, list[int]]) -> m.RecoveryRequest:
-        arrays = [m.pack(np.array(wanted.get(fact, []), np.int32)) for fact in Fact]
-        return m.RecoveryRequest(
-            self.all(m.Announce)[-1].pass_id, step, m.pack(np.array(evicted, np.int32)), arrays
-        )
-
-    def ask_to_repair(self, step: int, lost_in: Flags, lost_out: Flags) -> m.RepairRequest:
-        everyone = np.ones(len(self.wiring.agents), np.bool_)
-        pass_id = self.all(m.Announce)[-1].pass_id
-        return m.RepairRequest(pass_id, step, m.pack(everyone), m.pack(~lost_in), m.pack(~lost_out))
-
-    def ignores(self, message: m.Message) -> None:
-        """It may only repeat what it has already said."""
-        logged = len(self.entries)
-        self.tell(message)
-        said = [e.message for e in self.entries[:logged] if e.node == HOST and e.sent]
-        assert all(e.message in said for e in self.entries[logged:] if e.sent)
-
     def next_announcement(self, **changes: object) -> m.Announce:
-        last = self.all(m.Announce)[-1]
+        last = self.announces[-1]
         return replace(last, **{"number": last.number + 1, "pass_id": last.pass_id + 1} | changes)

@@ -44,9 +44,7 @@ class Witnessed(Stopped):
     """By interval: when the host asked its equipment for bids."""
 
     def answer_to_the_second_gate(self) -> str:
-        announce = replace(self.all(m.Announce)[0], interval=1, pass_id=len(self.entries))
-        answer = self.answer_to(announce, m.Refusal, m.Shares)
-        return answer.reason if isinstance(answer, m.Refusal) else "joined"
+        return self.answer_to_a_pass(replace(self.announces[0], interval=1, pass_id=len(self.entries)))
 
     def lose_the_leader(self) -> None:
         self.cluster.kill(LEADER, down_s=1000)
@@ -82,7 +80,7 @@ def test_what_the_operator_says_of_the_time_does_not_move_a_gate(play, lie_s) ->
     def lie_after_the_first_record(_: Peer, message: m.Message) -> m.Message | None:
         if isinstance(message, m.Commit) and host and message.records:
             return replace(message, clock=message.clock + lie_s)
-        return None if isinstance(message, m.Announce) and message.interval == 2 else message
+        return None if isinstance(message, m.Begin) and message.announce.interval == 2 else message
 
     host = None
     host = play(tamper=lie_after_the_first_record)

@@ -1,38 +1,45 @@
-"""A report carries each generator's own sealed row, and nothing about a home."""
+"""A bid carries each generator's own sealed row, and nothing about a home."""
 
 import dataclasses
 
 import numpy as np
 import pytest
 
-from hushgrid.consensus.seals import FleetSeals
+from hushgrid.market.units import among
+from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
-from hushgrid_testbed.simulator.stores import FixedAuditorKeys
+from tests.proof.support import in_kw
+from tests.protocol.auditor.support import seals_of
 from tests.protocol.device.support import HOST, Stopped
 
 
-def bids_reported(host: Stopped, announce: m.Announce) -> np.ndarray:
-    """With the seals taken off."""
-    generators = host.wiring.agents[host.wiring.generator]
-    report = next(each for each in host.all(m.Report) if each.pass_id == announce.pass_id)
-    rows = m.view(report.generators, np.int64, len(generators), len(announce.probes))
-    seals = FleetSeals(host.fleet, FixedAuditorKeys().seal_key, announce.digest, host.fleet.generator)
-    return rows - np.column_stack([seals.one_by_one(column)[generators] for column in range(rows.shape[1])])
+def bids_handed_in(host, begin):
+    """Returns each generator's, with its seal taken off."""
+
+    def bids():
+        return [each.bid for each in host.all(m.HandIn) if each.bid and each.plan == begin.plan]
+
+    host.play_until(bids)
+    rows = zip(host.wiring.agents[host.wiring.generator].tolist(), bids()[0].generators, strict=True)
+    agents = np.arange(host.fleet.agents)
+    return {
+        agent: in_kw((Row(row) - seals_of(host.fleet, begin.announce, agents == agent)).cells())
+        for agent, row in rows
+    }
 
 
 @pytest.mark.parametrize(("generators", "own"), [(2, 0), (8, 1), (16, 2)])
-def test_only_the_generators_give_a_row_and_it_is_their_bid_under_their_seal(
-    generators: int, own: int
-) -> None:
-    host = Stopped(m.Report, generators=generators)
-    announce, agents = host.all(m.Announce)[0], host.wiring.agents[host.wiring.generator]
-    everyone = np.arange(host.fleet.agents)
-    bids = host.cluster.bids_of(0).responses(everyone, np.array(announce.probes), host.fleet.limits)[agents]
-    assert len(agents) == own
-    assert np.array_equal(bids_reported(host, announce), bids)
+def test_only_the_generators_give_a_row_and_it_is_their_bid_under_their_seal(generators, own):
+    host = Stopped(m.Begin, generators=generators)
+    begin, bids = host.all(m.Begin)[0], host.cluster.bids_of(0)
+    handed_in = bids_handed_in(host, begin)
+    assert len(handed_in) == own
+    for agent, kw in handed_in.items():
+        bid = bids.select(among(bids.agent, np.array([agent], np.int32)))
+        assert kw == pytest.approx(bid.net_kw(begin.announce.ladder, host.fleet.limits), abs=1e-6)
 
 
-def test_the_record_has_the_setpoints_that_the_generators_then_take() -> None:
+def test_the_record_has_the_setpoints_that_the_generators_then_take():
     host = Stopped(m.Acted, generators=16)
     (taken,) = (act.setpoints for act in host.cluster.acts if act.host == HOST.number)
     for agent in host.wiring.agents[host.wiring.generator].tolist():
@@ -40,13 +47,15 @@ def test_the_record_has_the_setpoints_that_the_generators_then_take() -> None:
         assert host.cluster.ledger.records[0].generators[agent] == pytest.approx(taken_kw, abs=1e-6)
 
 
-def test_a_restarted_host_reports_from_its_journal_although_its_bids_have_changed() -> None:
-    host = Stopped(m.Report, generators=8)
-    first, bids = host.all(m.Announce)[0], host.cluster.bids_of(0)
+def test_a_restarted_host_hands_in_from_its_journal_although_its_bids_have_changed():
+    host = Stopped(m.Begin, generators=8)
+    first, bids = host.all(m.Begin)[0], host.cluster.bids_of(0)
+    (before,) = bids_handed_in(host, first).values()
     host.cluster.bids_of = lambda _: dataclasses.replace(
         bids, p_max_kw=bids.p_max_kw - 1, p_min_kw=bids.p_min_kw - 1
     )
     for node in (*host.cluster.coordinators, HOST):
         host.cluster.kill(node, down_s=0.1)
-    host.play_until(lambda: host.all(m.Report)[-1].pass_id != first.pass_id)
-    assert np.array_equal(bids_reported(host, host.all(m.Announce)[-1]), bids_reported(host, first))
+    host.play_until(lambda: host.announces[-1] != first.announce)
+    (after,) = bids_handed_in(host, host.all(m.Begin)[-1]).values()
+    assert after == pytest.approx(before, abs=1e-6)

@@ -1,134 +1,123 @@
-"""A real host, stopped in mid-pass, is asked for things that would strip its devices' cover."""
+"""A real host of one home, stopped in mid-pass, is asked for things that would strip its cover."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.consensus.recovery import Fact
+from hushgrid.consensus.masks import ends_of
+from hushgrid.consensus.plan import Role
 from hushgrid.protocol import messages as m
-from hushgrid_testbed.transcripts.cells import graph_of
-from tests.protocol.device.support import HOST, LEADER, MIN_HOMES, Stopped
+from hushgrid.system.errors import Rejected
+from hushgrid_testbed.simulator.stores import FixedMembership
+from tests.protocol.device.support import HOST, LEADER, Stopped, Withhold
+
+HOMES = 6
+GENERATORS = {6, 7}
 
 
-@pytest.mark.parametrize("at", [m.RollCall, m.Report])
-def test_a_second_roll_call(at: type[m.Message]) -> None:
-    """Two masked inputs that differed by some edges would give those edges' secrets away."""
-    host, twin = Stopped(at), Stopped(at)  # the same seed, so the same pass
-    first = host.all(m.RollCall)[-1]
-    turns = m.view(first.turns_in, np.int16).copy()
-    turns[np.argmax(turns == m.COUNTED)] = m.VOID
-    for call in (first, replace(first, turns_in=m.pack(turns))):
-        host.ignores(call)
-    passes = [each.cluster.network.processes[HOST].node.node.device.current for each in (host, twin)]
-    assert np.array_equal(*(each.open.masked_inputs for each in passes))
-    assert passes[0].open.roll == first
+def invited():
+    """Returns the host and its `Begin`, which it has yet to hear. The test speaks for its cell."""
+    withhold = Withhold(m.Begin, m.Ask, m.Out)
+    host = Stopped(m.Ready, withhold, homes=HOMES)
+    host.play_until(lambda: withhold.messages)
+    host.cluster.network.processes[LEADER].pause(100.0)
+    begin = withhold.messages[0]
+    return host, replace(begin, role=Role(begin.role.out, begin.role.into))
 
 
-def test_a_roll_call_of_too_few_homes() -> None:
-    call = Stopped(at=m.RollCall).all(m.RollCall)[-1]
-    host = Stopped(at=m.Present)  # the same seed, so the same pass
-    host.refuses(replace(call, homes=MIN_HOMES - 1), "too_few_homes")
-    host.tell(call)
+def joined():
+    host, begin = invited()
+    assert host.answer_to(begin, m.HandIn).bid
+    return host, begin
 
 
-@pytest.mark.parametrize("at", [m.Present, m.RollCall])
-def test_a_question_before_the_running_sums_are_closed(at: type[m.Message]) -> None:
-    host = Stopped(at)
-    host.refuses(host.ask(1, [], {Fact.MASS: [0]}), "early_recovery")
-    none_lost = (np.zeros(len(side), np.bool_) for side in (host.wiring.into, host.wiring.out))
-    host.refuses(host.ask_to_repair(1, *none_lost), "early_repair")
+def asked(host, begin, **what):
+    return host.answer_to(m.Ask(begin.plan, 1000, **what), m.HandIn, m.Refusal)
 
 
-def test_a_restarted_recovery() -> None:
-    host = Stopped(at=m.Report)
-    host.tell(host.ask(2, [], {}))
-    for step in (1, 2):
-        host.ignores(host.ask(step, [], {Fact.MASS: [0]}))
+def test_nothing_is_handed_in_before_the_bid_is_on_disk():
+    host, begin = invited()
+    host.cluster.network.processes[HOST]._worker_free_at = host.cluster.network.now + 2
+    host.tell(begin)
+    host.play_for(1)
+    assert asked(host, begin, bid=True, row=True, branches=[0], evidence=True) == m.HandIn(begin.plan, 1)
+    assert ("bids", 0) not in host.cluster.disks[HOST].synced
+    host.play_until(lambda: len(host.all(m.HandIn)) > 1)
+    assert ("bids", 0) in host.cluster.disks[HOST].synced
 
 
-@pytest.mark.parametrize("fact", [Fact.SECRET_SENT, Fact.SECRET_HEARD])
-def test_secret_running_sums_of_a_neighbour_that_is_not_evicted(fact: Fact) -> None:
-    host = Stopped(at=m.Report)
-    graph = graph_of(host.fleet, ())
-    ends = graph.dst[graph.out_of_host.of(0)] if fact.at_sender else graph.src[graph.into_host.of(0)]
-    host.refuses(host.ask(1, [], {fact: [0]}), "secret_running_sums_of_a_live_neighbour")
-    host.refuses(host.ask(2, [int(ends[-1])], {fact: [0]}), "secret_running_sums_of_a_live_neighbour")
-    host.tell(host.ask(3, [int(ends[0])], {fact: [0]}))
-    assert len(host.all(m.RecoveryReply)[-1].rows[fact])
+@pytest.mark.parametrize("first", ["keys", "seeds"])
+def test_a_home_never_shows_its_last_edge_with_another_home(first):
+    host, begin = joined()
+    *others, last = sorted({*begin.role.out, *begin.role.into} - GENERATORS)
+    assert not getattr(asked(host, begin, **{first: [*others, last]}), first)
+    shown = getattr(asked(host, begin, **{first: others}), first)
+    assert {end for edge in shown for end in ends_of(edge)} == {0, *others}
+    answer = asked(host, begin, keys=[last], seeds=[last])
+    assert (answer.keys, answer.seeds) == ({}, {})
 
 
-def test_a_devices_last_secret_running_sum() -> None:
-    host = Stopped(at=m.Report)
-    others = np.flatnonzero(host.fleet.host != 0).tolist()
-    host.tell(host.ask(1, others, {Fact.SECRET_SENT: [0], Fact.SECRET_HEARD: [0]}))
-    assert not any(len(rows) for rows in host.all(m.RecoveryReply)[-1].rows)
+@pytest.mark.parametrize("homes_kept", [0, 1])
+def test_a_home_needs_two_edges_with_homes_whatever_the_plan_says(homes_kept):
+    host, begin = invited()
+    out = sorted({*begin.role.out} - GENERATORS)[:homes_kept] + sorted(GENERATORS & {*begin.role.out})
+    begin = replace(begin, role=Role(out, sorted(GENERATORS & {*begin.role.into})))
+    assert isinstance(host.answer_to(begin, m.HandIn, m.Refusal), m.Refusal)
+    assert isinstance(asked(host, begin, row=True), m.Refusal)
 
 
-@pytest.mark.parametrize("keeps_a_home", [False, True])
-def test_a_homes_last_secret_running_sum_with_another_home(keeps_a_home: bool) -> None:
-    host = Stopped(at=m.Report)
-    into, out = host.wiring.into, host.wiring.out
-    home = np.argmax(host.wiring.count_edges(~into.to_home, ~out.to_home) * ~host.wiring.generator)
-    edge = int(np.flatnonzero((out.local_index == home) & out.to_home)[0])
-    homes = np.concatenate(
-        [side.neighbour[(side.local_index == home) & side.to_home] for side in (out, into)]
-    )
-    evicted = homes[homes != homes[-1]] if keeps_a_home else homes
-    host.tell(host.ask(1, evicted.tolist(), {Fact.SECRET_SENT: [edge]}))
-    assert bool(host.all(m.RecoveryReply)[-1].rows[Fact.SECRET_SENT]) == keeps_a_home
+@pytest.mark.parametrize("role", [Role(out=[99]), Role(into=[0]), Role(parent=1), Role(children={1: []})])
+def test_a_role_with_an_edge_that_it_does_not_hold_is_refused(role):
+    host, begin = invited()
+    with pytest.raises(Rejected, match="impossible_role"):
+        host.tell(replace(begin, role=role))
+    assert isinstance(asked(host, begin, row=True), m.Refusal)
 
 
-@pytest.mark.parametrize("in_two_steps", [False, True])
-@pytest.mark.parametrize("keeps_an_edge", [False, True])
-def test_a_masked_input_with_its_last_edge_taken_off_in_a_repair(
-    keeps_an_edge: bool, in_two_steps: bool
-) -> None:
-    host = Stopped(at=m.Report)
-    into, out = host.wiring.into, host.wiring.out
-    lost_in, lost_out = into.local_index == 0, out.local_index == 0
-    lost_out[np.flatnonzero(lost_out & out.to_home)[0]] = not keeps_an_edge
-    if in_two_steps:  # the difference of two answers would give those edges' secrets away
-        host.tell(host.ask_to_repair(1, lost_in, np.zeros_like(lost_out)))
-        lost_in = np.zeros_like(lost_in)
-    host.tell(host.ask_to_repair(2, lost_in, lost_out))
-    giving = m.view(host.all(m.RepairReply)[-1].alive, np.bool_)
-    assert giving[0] == keeps_an_edge
-    assert giving[1:].all()
+def test_it_gives_one_row_for_each_plan_even_after_a_restart():
+    """Two rows that differed by some edges would give those edges' masks away."""
+    host, begin = joined()
+    row, fewer = asked(host, begin, row=True).row, replace(begin, role=Role(begin.role.out[1:], begin.role.into))
+    host.tell(fewer)
+    host.play_for(1)
+    assert asked(host, begin, row=True).row == row is not None
+    host.restart()
+    assert host.answer_to(fewer, m.HandIn, m.Refusal).reason == "not_prepared"
+
+
+@pytest.mark.parametrize("start", [invited, joined])
+def test_a_host_that_is_told_it_is_out_gives_no_row(start):
+    host, begin = start()
+    host.tell(m.Out(begin.plan))
+    host.tell(begin)
+    host.play_for(1)
+    assert asked(host, begin, row=True) == m.Refusal(begin.plan, "left_the_pass")
 
 
 @pytest.mark.parametrize("restarted", [False, True])
-def test_a_second_token_in_one_interval(restarted: bool) -> None:
-    host = Stopped(at=m.Present)
+def test_a_second_token_or_a_second_pass_of_the_same_name_is_refused(restarted):
+    host, begin = joined()
     honest = host.next_announcement()
     if restarted:
         host.restart()
-    host.refuses(replace(honest, token=b"another"), "second_token")
-    host.tell(honest)
+    assert host.answer_to_a_pass(replace(honest, token=b"another")) == "second_token"
+    assert host.answer_to_a_pass(replace(honest, pass_id=begin.announce.pass_id)) == "replayed_announcement"
+    assert host.answer_to_a_pass(honest) == "joined"
 
 
-def test_nor_after_a_host_has_forgotten_its_passes_as_when_a_revoked_record_is_rolled_back() -> None:
-    host = Stopped(at=m.Present)
-    announce = replace(host.next_announcement(), token=b"another")
-    host.cluster.network.processes[LEADER].pause(60.0)  # or its roll call would be refused first
-    host.cluster.network.processes[HOST].node.node.device._passes.clear()
-    host.tell(announce)
-    assert host.answer_to(m.Hurry(announce), m.Refusal, m.Present).reason == "journal_failed"
+def test_also_after_a_host_has_forgotten_its_passes_as_when_a_revoked_record_is_rolled_back():
+    host, _ = joined()
+    host.cluster.network.processes[HOST].node.node.device._joined.clear()
+    assert host.answer_to_a_pass(host.next_announcement(token=b"another")) == "journal_failed"
 
 
-def test_a_roster_below_min_homes() -> None:
-    host = Stopped(at=m.Present)
-    host.refuses(host.next_announcement(off_roster=[1, 2]), "too_few_homes")
-    host.tell(host.next_announcement(off_roster=[1]))
+def test_a_pass_of_an_interval_that_has_its_record_is_refused():
+    host = Stopped(m.Begin, homes=HOMES)
+    host.play_until(lambda: any(acted.next_interval for acted in host.all(m.Acted)))
+    assert host.answer_to_a_pass(host.announces[0]) == "replayed_announcement"
 
 
-@pytest.mark.parametrize("restarted", [False, True])
-@pytest.mark.parametrize("at", [m.Present, m.Acted])
-def test_a_replayed_announcement(at: type[m.Message], restarted: bool) -> None:
-    host = Stopped(at)
-    if restarted:
-        host.restart()
-    if at is m.Present and not restarted:  # it is still in that pass, and takes this for the second copy
-        host.ignores(host.all(m.Announce)[-1])
-    else:
-        host.refuses(host.all(m.Announce)[-1], "left_the_pass")
-    host.refuses(host.next_announcement(number=1), "replayed_announcement")
+@pytest.mark.parametrize(("name", "value"), [("seal_key", None), ("seal_key_since", 2)])
+def test_a_host_without_the_seal_key_of_the_directory_hands_in_nothing(monkeypatch, name, value):
+    host, begin = invited()
+    monkeypatch.setattr(FixedMembership, name, property(lambda _: value), raising=False)
+    assert host.answer_to(begin, m.HandIn, m.Branch, m.Refusal) == m.Refusal(begin.plan, "no_seal_key")

@@ -26,6 +26,7 @@ from hushgrid.protocol.messages.fields import (
     Price,
     Seconds,
     Short,
+    Word,
 )
 from hushgrid.protocol.messages.outer import HostSignature
 
@@ -109,7 +110,7 @@ class Announce(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """The auditor's, for this interval."""
     outlook: Short = b""
     """The digest of the outlook that applies. A host whose bids came from another sits out."""
-    consensus: Consensus = "tree"
+    consensus: Word = "tree"
 
     @cached_property
     def ladder(self) -> Floats:

@@ -1,0 +1,64 @@
+"""The auditor fixes no set whose proofs it has not checked, and signs no total that is not proved."""
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.graph import to_bitmap
+from hushgrid.protocol import messages as m
+from tests.protocol.auditor.support import Replica, fleet_of, opening, proofs_of, record_of, refused, without
+
+FLEET = fleet_of(40)
+EVERYONE = FLEET.active
+
+
+class Auditor(Replica):
+    checks_totals = True
+
+
+def with_bid(proofs, host, bid):
+    return replace(proofs, bids=proofs.bids | {host: bid})
+
+
+SPOILED = {
+    "none": lambda proofs: replace(proofs, bids={}),
+    "one missing": lambda proofs: with_bid(proofs, 3, m.Bid(b"", [b""])),
+    "a generator's missing": lambda proofs: with_bid(proofs, 0, m.Bid(b"", proofs.bids[0].proofs[:1])),
+    "another host's": lambda proofs: with_bid(proofs, 3, proofs.bids[2]),
+    "another plan's": lambda proofs: replace(proofs, plan=2),
+    "another pass's": lambda proofs: proofs_of(FLEET, replace(proofs.announce, pass_id=5), EVERYONE)[0],
+    "fewer homes'": lambda proofs: proofs_of(FLEET, proofs.announce, without(EVERYONE, 7))[0],
+}
+
+
+@pytest.mark.parametrize("exact", [True, False])
+@pytest.mark.parametrize("how", SPOILED)
+def test_no_set_is_fixed_without_all_its_proofs(how, exact):
+    auditor = Auditor(FLEET)
+    announce = auditor.announce()
+    proofs, inputs = proofs_of(FLEET, announce, EVERYONE)
+    auditor.receive(SPOILED[how](proofs))
+    assert refused(auditor.ask(replace(opening(announce, EVERYONE, 0, exact), inputs=inputs))) == "unproved"
+    assert not auditor.log.newest().log.sets
+    assert auditor.ask(m.AskSeals(announce, 0, 1, 1, to_bitmap(EVERYONE))).lacking
+
+
+def test_nor_for_other_commitments_than_were_proved():
+    auditor = Auditor(FLEET)
+    request = auditor.opening(auditor.announce(), EVERYONE)
+    assert refused(auditor.ask(replace(request, inputs=bytes(32)))) == "unproved"
+    assert not refused(auditor.ask(request))
+
+
+def test_a_replica_without_the_proofs_opens_a_set_that_is_in_the_log_alike():
+    auditor = Auditor(FLEET)
+    request = auditor.opening(auditor.announce(), without(EVERYONE, 0, 3, 7))
+    first = auditor.ask(request)
+    assert isinstance(first, m.Opening)
+    assert Auditor(FLEET, twin=auditor).ask(request) == first
+
+
+def test_no_record_is_signed_without_a_proof_of_its_totals():
+    auditor = Auditor(FLEET)
+    announce = auditor.announce()
+    auditor.open(announce, EVERYONE)
+    assert refused(auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))) == "unconfirmed"
