@@ -1,7 +1,7 @@
 # A commitment and a proof with each bid
 
 **The problem.** One member could claim 26 times its rating and set the price, and an altered operator could commit a price of its own. The inspection that half stopped this doubled the clearing time.
-[docs/proof.md](../../docs/proof.md) has what we built. This page has why, and what the pass must still do. [A later review](proof-review.md) attacked it. Times are for one core of a busy 2.1 GHz Xeon, at 78 prices.
+[docs/proof.md](../../docs/proof.md) has what we built. This page has why, and what it asks of the pass. [A later review](proof-review.md) attacked it. Times are for one core of a busy 2.1 GHz Xeon, at 78 prices.
 
 ## Which proof
 
@@ -102,6 +102,31 @@ The pass must also:
 - **Make each signed sum say whom it covers,** and judge a child on the sum that its relay presents.
 - **Send one row under one plan.** A new bid or list of agents needs new masks, and not only a new seal.
 - **Publish a generator's line rounded,** never its exact cells, whose low bits depend on its offer at other prices.
+
+## How the pass meets those duties
+
+Paths are under `protocol/`, but for `consensus/`.
+
+| duty | how |
+|---|---|
+| 1, fresh bytes | `device/device_pass` draws them for each plan. They are not saved: a restarted host has lost its seeds, so it can't join that plan again |
+| 2, the equation first | `consensus/examination` runs only if it fails. Ends that claim different masks show the seed, whose hash both gave in `Ready` |
+| 3 and 5, own points and columns | The auditor fixes a set only if its own `ΣC` has the leader's digest. It holds the leader's opening against that and its own `S`, at the record's prices |
+| 4 and 7, members and context | Every role makes them by `consensus/members` and `pass_context`, from its own directory. `auditor/proofs` takes none of a batch that fails |
+| 8, signatures | **In part.** Only a branch to a parent is signed, with the hosts that it covers. The rest comes on the link to the cell, so an altered concentrator can name anyone, for one interval |
+| 10, encodings | `Row.read`, `Commitment.read` and `key_of`. `is_a_ladder` comes before a `Context` at the host and at the auditor |
+| 11, a fixed time | **In part.** A host sends after a whole number of `PROVING_STEP_S`, so the number of steps shows |
+| a relay's own row | The examination takes each host's row and the signed branches that it was given |
+| a generator's line | It is proved with the homes' total in one opening, and rounded by `opened.to_kw` |
+| rounding in the bound | `coordinator/sealed_totals` adds up the auditor's figure for each cell |
+| one row under one plan | `device/passes` never joins a plan twice |
+
+A host guards its last cover in each plan separately, but a seed outlasts its plan. So an altered cell that asks for different seeds in two plans gets them all. It could already get every key from the home's neighbours, by calling the home absent. Against such a cell only the seal hides a bid.
+
+## The arithmetic round the sums
+
+On the whole grid, `commit_sealed`, `false_rows` and both halves of an opening spent longer in Python's integers than in their sums of points. A negative fall was also reduced modulo `q`, which made a factor of 253 bits out of one of 100.
+The falls, the draws and the answers are now worked out in C, and a negative fall multiplies the opposite point. FIGURES
 
 ## What the checks catch
 

@@ -36,7 +36,9 @@ def named(cell, tally, claims, lies):
     examination = examination_of(cell, tally)
     for host in tally.inside:
         tally.take_row(host, cell.rows[host])
-        examination.take_evidence(host, claims[host], {top: branch(top) for top in cell.plan.roles[host].children})
+        examination.take_evidence(
+            host, claims[host], {top: branch(top) for top in cell.plan.roles[host].children}
+        )
     for host, neighbours in examination.owing_seeds.items():
         for edge in (edge for other in neighbours for edge in cell.plan.roles[host].edges_with(host, other)):
             examination.take_seed(host, edge, b"false" if lies.get(host) == "seed" else cell.edges[edge].seed)
@@ -53,7 +55,9 @@ def test_just_the_liars_are_named_though_their_lies_cancel(seed, lies):
         if lie != "branch":
             cell.rows[host] += level_row(PROBES, -1) if lie == "less" else LIE
         if lie in ("mask", "seed"):  # it puts the lie down to an edge, so that its own row adds up
-            claims[host][next(edge for edge in claims[host] if ends_of(edge)[1] == host)] += commit_sealed(LIE)
+            claims[host][next(edge for edge in claims[host] if ends_of(edge)[1] == host)] += commit_sealed(
+                LIE
+            )
     assert named(cell, Tally(cell.plan, CONTEXT), claims, lies) == lies.keys()
 
 

@@ -27,7 +27,9 @@ def test_masks_are_independent_across_edges_rounds_seeds_plans_and_passes():
     edges = [edge, replace(edge, number=2), replace(edge, layer=1), replace(edge, seed=b"other")]
     contexts = [replace(WIDE, **{field: b"other"}) for field in ("preparation", "announcement", "token")]
     masks = [*(each.mask(WIDE) for each in edges), *map(edge.mask, contexts)]
-    assert np.corrcoef(np.array([mask.cells() for mask in masks], float)) == pytest.approx(np.eye(7), abs=0.06)
+    assert np.corrcoef(np.array([mask.cells() for mask in masks], float)) == pytest.approx(
+        np.eye(7), abs=0.06
+    )
 
 
 def test_each_row_is_far_from_its_input_and_all_add_up_to_the_true_total():

@@ -27,7 +27,9 @@ def debts(cell, tally, lost=()):
 
 @examples
 @given(seeds, st.integers(2, 30), some_hosts, some_hosts, some_hosts, st.booleans())
-def test_the_total_is_exact_in_any_order_of_arrivals_copies_and_absences(seed, homes, absent, lost, slow, fails):
+def test_the_total_is_exact_in_any_order_of_arrivals_copies_and_absences(
+    seed, homes, absent, lost, slow, fails
+):
     cell, draw = Cell(homes, seed, slow), Random(seed)
     tally = Tally(cell.plan, CONTEXT)
     events = [partial(tally.leave_out, host) for host in absent] + [tally.give_up_trees] * fails

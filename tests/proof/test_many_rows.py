@@ -17,7 +17,9 @@ POINTS = [*map(commit, ROWS)]
 
 
 def row_of(cells, blinding):
-    return Row(b"".join(cell.to_bytes(16, "little", signed=True) for cell in cells) + curve.scalars([blinding]))
+    return Row(
+        b"".join(cell.to_bytes(16, "little", signed=True) for cell in cells) + curve.scalars([blinding])
+    )
 
 
 examples = settings(max_examples=60, deadline=None, derandomize=True)
@@ -46,7 +48,9 @@ def test_every_way_of_committing_gives_the_same_bytes(row, portable):
 @examples
 @given(scalars, scalars, scalars, st.binary(min_size=64, max_size=64))
 def test_scalars_in_c_agree_with_pythons_integers(a, factor, b, drawn):
-    assert native.add_multiple(*(curve.scalars([n]) for n in (a, factor, b))) == curve.scalars([a + factor * b])
+    assert native.add_multiple(*(curve.scalars([n]) for n in (a, factor, b))) == curve.scalars(
+        [a + factor * b]
+    )
     assert native.draw_scalars(drawn) == curve.scalars([int.from_bytes(drawn, "little")])
 
 
@@ -90,4 +94,6 @@ def test_the_weights_are_not_known_until_the_values_are_chosen():
 @pytest.mark.parametrize("points", [POINTS[::-1], POINTS[:2], [*POINTS, POINTS[0]]])
 def test_an_opening_holds_only_for_its_own_rows_in_their_order(points):
     with pytest.raises(Rejected):
-        opened_values(CONTEXT, points, [1], open_columns(CONTEXT, [*zip(ROWS, POINTS, strict=True)], [1], FRESH))
+        opened_values(
+            CONTEXT, points, [1], open_columns(CONTEXT, [*zip(ROWS, POINTS, strict=True)], [1], FRESH)
+        )

@@ -147,15 +147,11 @@ def opened_kw(cell, members, total, *, leader_adds=0, auditor_adds=0):
     """Has the leader and the auditor each show its part, against a point that the other works out itself."""
     seals, columns = seals_of(members), RECORDS_COLUMNS
     by_auditor = open_row(CONTEXT, seals + level_row(PROBES, auditor_adds), columns, FRESH)
-    on_seals = opened_row(
-        CONTEXT, commit(total) - sum_of_inputs(cell.inputs(), members), columns, by_auditor
-    )
+    on_seals = opened_row(CONTEXT, commit(total) - sum_of_inputs(cell.inputs(), members), columns, by_auditor)
 
     by_leader = open_row(CONTEXT, total + level_row(PROBES, leader_adds), columns, FRESH)
     auditors_inputs = verify_all(CONTEXT, [(MEMBERS[number], cell.proofs[number]) for number in members])
-    sealed = opened_row(
-        CONTEXT, sum_of_inputs(auditors_inputs, members) + commit(seals), columns, by_leader
-    )
+    sealed = opened_row(CONTEXT, sum_of_inputs(auditors_inputs, members) + commit(seals), columns, by_leader)
     return in_kw(one - other for one, other in zip(sealed, on_seals, strict=True))
 
 

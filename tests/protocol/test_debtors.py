@@ -19,7 +19,11 @@ def given_up(echoes=lambda host, now: host != 0, answers=False, paused_s=0.0):
     """Host 0 never pays. Returns when it is absent, and how often it had been asked."""
     clock = Clock(0.0)
     context = Context(clock)
-    debtors, queued, asks = Debtors(context, fleet_of(len(HOSTS)), Pace(1.0, math.inf), lambda _: PATIENCE), [], 0
+    debtors, queued, asks = (
+        Debtors(context, fleet_of(len(HOSTS)), Pace(1.0, math.inf), lambda _: PATIENCE),
+        [],
+        0,
+    )
     for tick in range(3000):
         clock.time += TICK_S + paused_s * (tick == 50)
         before = debtors.clock.shows, debtors.clock.now
@@ -57,7 +61,9 @@ def test_nor_is_the_cells_own_pause():
 
 
 def test_the_clock_runs_late_while_a_third_of_the_hosts_return_no_echo():
-    assert given_up(lambda host, _: host >= 10)[0] == pytest.approx(1.15 + timeouts.HALF_ECHOED_LAG_S, abs=0.15)
+    assert given_up(lambda host, _: host >= 10)[0] == pytest.approx(
+        1.15 + timeouts.HALF_ECHOED_LAG_S, abs=0.15
+    )
 
 
 def test_it_does_not_stand_for_ever_and_asks_do_not_pile_up_meanwhile():

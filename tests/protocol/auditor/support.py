@@ -1,5 +1,6 @@
 """An auditor's machine on a log in memory, with its jobs carried out by hand."""
 
+import zlib
 from collections import deque
 from dataclasses import dataclass, field
 from random import Random
@@ -36,6 +37,10 @@ LADDER = GRID[1000:1030]
 GENERATORS = 2
 LEADER = Peer("coordinator", 0)
 TIMETABLE = Timetable(period_s=300.0, first_gate_at=1000.0, deadline_s=240.0)
+EMPTY_PROOF = m.ProofOfTotals(
+    about=m.AskSealsShown(1, 0, m.Announce(0, 1, 0, 1, 0.0, LADDER), b"", (0, 0)), inputs=[b""], opening=b""
+)
+"""It will do only for a replica that takes any totals."""
 
 
 def fleet_of(homes: int, version: int = 1, gone=(), min_share: float = 0.5) -> Fleet:
@@ -165,7 +170,9 @@ class Replica:
             self.ask(m.AskTerm(1, 0, term.number, last.header))
         gate_at = self._timetable.gate_at(record.interval) or 0.0
         record = replace(record, prev_hash=last.hash if last else None, gate_closed_at=gate_at)
-        return m.AskCountersignature(1, record.interval, requested(record).body, term.number)
+        return m.AskCountersignature(
+            1, record.interval, requested(record).body, term.number, proof=EMPTY_PROOF
+        )
 
     def countersign(self, record: Record):
         return self.ask(self.request_for(record))
@@ -182,7 +189,8 @@ def proofs_of(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.Proof
 
 
 def proved_points(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.Proofs, list[Commitment]]:
-    context, bids, proofs = pass_context.of_a_plan(announce, fleet, 1), {}, []
+    plan = zlib.crc32(participants.tobytes())  # a host has one bid in each
+    context, bids, proofs = pass_context.of_a_plan(announce, fleet, plan), {}, []
     for host in sorted(fleet.carrying):
         membership, down = FixedMembership(fleet, host), to_bitmap(~participants[fleet.agents_of(host)])
         members = members_of(fleet, host, membership.exchange_key_of(host), down).all
@@ -194,7 +202,7 @@ def proved_points(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.P
     inputs = sorted(verify_all(context, proofs).items())
     homes = Commitment.sum([point for number, point in inputs if not fleet.generator[number]])
     points = [homes, *(point for number, point in inputs if fleet.generator[number])]
-    return m.Proofs(announce, 0, 1, bids), points
+    return m.Proofs(announce, 0, plan, bids), points
 
 
 def seals_of(fleet: Fleet, announce: m.Announce, participants) -> Row:

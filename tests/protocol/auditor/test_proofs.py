@@ -4,8 +4,19 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.graph import to_bitmap
+from hushgrid.proof import Commitment
 from hushgrid.protocol import messages as m
-from tests.protocol.auditor.support import Replica, fleet_of, opening, proofs_of, record_of, refused, without
+from hushgrid.protocol.record import pack_flags
+from tests.protocol.auditor.support import (
+    Replica,
+    fleet_of,
+    opening,
+    proofs_of,
+    proved_points,
+    record_of,
+    refused,
+    without,
+)
 
 FLEET = fleet_of(40)
 EVERYONE = FLEET.active
@@ -39,7 +50,7 @@ def test_no_set_is_fixed_without_all_its_proofs(how, exact):
     auditor.receive(SPOILED[how](proofs))
     assert refused(auditor.ask(replace(opening(announce, EVERYONE, 0, exact), inputs=inputs))) == "unproved"
     assert not auditor.log.newest().log.sets
-    assert auditor.ask(m.AskSeals(announce, 0, 1, 1, to_bitmap(EVERYONE))).lacking
+    assert auditor.ask(m.AskSeals(announce, 0, proofs.plan, 1, to_bitmap(EVERYONE))).lacking
 
 
 def test_nor_for_other_commitments_than_were_proved():
@@ -61,4 +72,21 @@ def test_no_record_is_signed_without_a_proof_of_its_totals():
     auditor = Auditor(FLEET)
     announce = auditor.announce()
     auditor.open(announce, EVERYONE)
-    assert refused(auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))) == "unconfirmed"
+    about = m.AskSealsShown(1, 0, announce, pack_flags(EVERYONE), (0, 0))
+    of_seals_alone = auditor.ask(about).opening
+    inputs = [point.data for point in proved_points(FLEET, announce, EVERYONE)[1]]
+    nothing = [Commitment.sum([]).data] * len(inputs)
+    request = auditor.request_for(record_of(FLEET, announce, EVERYONE, (0, 0)))
+    false = (m.ProofOfTotals(about=about, inputs=each, opening=of_seals_alone) for each in (inputs, nothing))
+    for proof in (None, *false):
+        assert refused(auditor.ask(replace(request, proof=proof))) == "unconfirmed"
+
+
+def test_asking_for_commitments_opens_nothing_and_fixes_no_set():
+    auditor = Auditor(FLEET)
+    announce = auditor.announce()
+    proofs, points = proved_points(FLEET, announce, EVERYONE)
+    auditor.receive(proofs)
+    reply = auditor.ask(m.AskCellSums(1, 0, announce, {0: to_bitmap(EVERYONE)}))
+    assert [*map(Commitment, reply.cells[0].inputs)] == points
+    assert len(auditor.log.entries) == 1

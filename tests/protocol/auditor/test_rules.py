@@ -94,7 +94,10 @@ def test_a_price_off_the_grid_is_not_opened_and_fixes_no_set(price, exact):
 @either_way
 def test_a_ladder_that_repeats_a_price_gets_no_opening_for_free(exact):
     auditor = Replica(FLEET)
-    assert refused(auditor.ask(opening(auditor.announce(probes=[LADDER[0]] * 2), EVERYONE, 0, exact))) == "malformed"
+    assert (
+        refused(auditor.ask(opening(auditor.announce(probes=[LADDER[0]] * 2), EVERYONE, 0, exact)))
+        == "malformed"
+    )
 
 
 def test_sets_of_homes_only_shrink_but_generators_may_come_and_go():

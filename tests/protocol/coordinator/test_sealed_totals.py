@@ -36,7 +36,9 @@ SEALED = SealedTotals(
 def unsealing_of(total):
     """Of a pass over the whole grid, which needs no proof, with the same sealed total at every price."""
     announce = replace(SEALED.announce, probes=GRID)
-    sealed = replace(SEALED, announce=announce, rows=[total.to_bytes(16, "little", signed=True) * len(GRID) + bytes(32)])
+    sealed = replace(
+        SEALED, announce=announce, rows=[total.to_bytes(16, "little", signed=True) * len(GRID) + bytes(32)]
+    )
     unsealing = Unsealing(FLEET, sealed, Search(FLEET.limits, 8, None), m.AuditStanding(0, b"token"))
     assert unsealing.next_request(0).exact
     return unsealing
@@ -68,5 +70,5 @@ def test_nor_of_what_another_release_wrote():
 @given(st.integers(-int(MAX_FLEET_KW), int(MAX_FLEET_KW)), st.sampled_from([0, -(2**126), 2**126]))
 def test_a_total_is_exact_under_the_largest_seals(total_kw, seals):
     unsealing = unsealing_of(total_kw * UNITS_PER_KW + seals)
-    unsealing.enter(m.Opening(0, seals.to_bytes(20, "little", signed=True)))
+    unsealing.enter(unsealing.next_request(0), m.Opening(0, seals.to_bytes(20, "little", signed=True)))
     assert totals_kw(unsealing) == [total_kw]

@@ -29,7 +29,9 @@ def summed(auditor, search, number, crossing_at, kw_a_cell):
     proofs, points = proved_points(FLEET, announce, FLEET.active)
     auditor.receive(proofs)
     inputs = [point.data for point in points]
-    return SealedTotals(announce, search.window, pack_flags(FLEET.active), b"", [row], inputs, [], 0.0, "tree")
+    return SealedTotals(
+        announce, search.window, pack_flags(FLEET.active), b"", [row], inputs, [], 0.0, "tree"
+    )
 
 
 def unseal(auditor, sealed, search, dies_after=None):
@@ -38,7 +40,7 @@ def unseal(auditor, sealed, search, dies_after=None):
     while len(asked) != dies_after and (request := unsealing.next_request(0)):
         reply = auditor.ask(request)
         assert not refused(reply)
-        unsealing.enter(reply)
+        unsealing.enter(request, reply)
         asked.append((request.column, request.exact))
     return asked, unsealing.finding()
 

@@ -78,7 +78,9 @@ class Stopped:
             timetable = Timetable(period_s, EPOCH + FIRST_GATE_S, 0.8 * period_s, intervals)
         agents = np.arange(homes + generators)
         self.entries: list[Entry] = []
-        self.fleet = make_fleet(agents >= homes, agents % 8, PRICE_FLOOR, PRICE_CAP, min_homes=min(MIN_HOMES, homes - 2))
+        self.fleet = make_fleet(
+            agents >= homes, agents % 8, PRICE_FLOOR, PRICE_CAP, min_homes=min(MIN_HOMES, homes - 2)
+        )
         self.wiring = Wiring(self.fleet, HOST.number)
         bids = list(sample_bids(Recipe(homes, generators, intervals=intervals)))
         setup = Setup(
@@ -123,7 +125,8 @@ class Stopped:
         number = len(self.entries)
         prepare = m.Prepare(number, self.fleet.version, [], 0.0)
         self.offer(prepare)
-        begin = m.Begin(number, announce, self.answer_to(prepare, m.Ready).exchange, Role(), b"", 0.0)
+        self.offer(prepare)  # it now answers without its neighbours' seeds
+        begin = m.Begin(number, announce, self.all(m.Ready)[-1].exchange, Role(), b"", 0.0)
         answer = self.answer_to(begin, m.Refusal, m.HandIn)
         return answer.reason if isinstance(answer, m.Refusal) else "joined"
 

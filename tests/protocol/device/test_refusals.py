@@ -76,7 +76,10 @@ def test_a_role_with_an_edge_that_it_does_not_hold_is_refused(role):
 def test_it_gives_one_row_for_each_plan_even_after_a_restart():
     """Two rows that differed by some edges would give those edges' masks away."""
     host, begin = joined()
-    row, fewer = asked(host, begin, row=True).row, replace(begin, role=Role(begin.role.out[1:], begin.role.into))
+    row, fewer = (
+        asked(host, begin, row=True).row,
+        replace(begin, role=Role(begin.role.out[1:], begin.role.into)),
+    )
     host.tell(fewer)
     host.play_for(1)
     assert asked(host, begin, row=True).row == row is not None
@@ -95,8 +98,10 @@ def test_a_host_that_is_told_it_is_out_gives_no_row(start):
 
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_second_token_or_a_second_pass_of_the_same_name_is_refused(restarted):
-    host, begin = joined()
-    honest = host.next_announcement()
+    host = Stopped(m.HandIn)
+    host.cluster.network.processes[LEADER].pause(100.0)
+    host.play_until(lambda: any(each.bid for each in host.all(m.HandIn)))
+    begin, honest = host.all(m.Begin)[0], host.next_announcement()
     if restarted:
         host.restart()
     assert host.answer_to_a_pass(replace(honest, token=b"another")) == "second_token"
@@ -121,3 +126,17 @@ def test_a_host_without_the_seal_key_of_the_directory_hands_in_nothing(monkeypat
     host, begin = invited()
     monkeypatch.setattr(FixedMembership, name, property(lambda _: value), raising=False)
     assert host.answer_to(begin, m.HandIn, m.Branch, m.Refusal) == m.Refusal(begin.plan, "no_seal_key")
+
+
+def test_a_flood_of_early_messages_crowds_out_no_neighbours_seed():
+    host, _ = invited()
+    node = host.cluster.network.processes[HOST].node
+    flooder, *honest = host.wiring.into
+    for neighbour in honest:
+        node.receive_untouched(HOST._replace(number=neighbour), m.Seed(7, bytes(32)))
+    for number in range(8, 1000):
+        node.receive_untouched(HOST._replace(number=flooder), m.Seed(number, bytes(32)))
+    assert len(node.node.device._passes._early) <= len(host.wiring.into) + len(host.all(m.Branch))
+    for _ in range(2):
+        host.tell(m.Prepare(7, host.fleet.version, [], 0.0))
+    assert host.all(m.Ready)[-1].heard.keys() == {*honest}
