@@ -92,7 +92,7 @@ def test_the_first_answer_stands():
 def test_an_answer_of_the_wrong_kind_is_dropped():
     link = asking(0)
     with pytest.raises(Rejected, match="unexpected_message"):
-        link.receive(0, m.Opening(1, 0, 0))
+        link.receive(0, m.Opening(1, b""))
     assert link.waiting
 
 

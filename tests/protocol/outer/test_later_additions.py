@@ -78,7 +78,7 @@ def test_only_the_frames_of_a_pass_take_the_number_of_a_new_protocol(monkeypatch
     assert [m.decode(later.encode(example(kind))) for kind in FROZEN_KINDS] == [
         *map(as_received, FROZEN_KINDS)
     ]
-    refusal = m.Refusal(1, "other_protocol", 0)
+    refusal = m.Refusal(1, "other_protocol")
     assert later.encode(refusal)[1] == 77 and later.decode(later.encode(refusal)) == refusal
     for writer, reader in ((later, m), (m, later)):
         with pytest.raises(m.OtherVersion):
