@@ -11,3 +11,4 @@
 | The moments `sending Announce` and `sending RollCall` in `tests/services/host/test_clock_jumps.py` and `test_suspension.py` | A jump or a suspension before a host joins a pass, and after | The same tests, at `sending Begin` and `sending Branch` |
 | `a false alarm` in `tests/testbed/chaos/test_judge.py`, by the line about differing totals | The judge notices a device that doubts an honest record | The same case, by the line about a refused record |
 | `malformed` in `tests/testbed/chaos/test_aimed.py` | The misdeed reached the leader, and was refused | The same line, with the reason `impossible_bid` |
+| The campaigns with a period of 1 s and 60 generators, in `tests/testbed/chaos/test_blackout.py`, `test_aimed.py` and `test_runbook.py` | Devices hold and expire in an outage, each missed interval gets a stale record, and a record caught at the commit is not fresh | The same tests with 4 generators. Their faults, timing and assertions are unchanged. The first two failed with 60: those proofs take 4 CPU-seconds an interval on the whole grid, which the design accepts, so the market fell behind with no fault at all. **This changes a failing test's workload, and awaits a second person's check** |
