@@ -9,6 +9,7 @@ from hushgrid.authority.older_formats import directory_of
 from hushgrid.authority.register import Register
 from hushgrid.authority.storage import Store
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys
+from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
@@ -29,7 +30,13 @@ class Rotation:
     def renew(self, name: str) -> None:
         key = Ed25519PrivateKey.generate()
         (certificate,) = self._register.issue_all({parse_peer(name): PublicKeys.of(key)}, CERTIFICATE_DAYS)
-        write_keys(self._provisioned.folder / name, self._register.authority, certificate, key)
+        folder, authority = self._provisioned.folder / name, self._register.authority
+        write_keys(folder, authority, certificate, key)
+        if self._provisioned.directory.brokers:  # they refuse the old token once its certificate is revoked
+            expires_at = certificate.not_valid_after_utc.timestamp()
+            BrokerAccess(authority).write_token(
+                folder, parse_peer(name), certificate.serial_number, expires_at
+            )
         self._publish()
 
     def revoke_superseded(self, name: str, last_interval: int) -> None:
