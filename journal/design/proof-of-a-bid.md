@@ -126,7 +126,22 @@ A host guards its last cover in each plan separately, but a seed outlasts its pl
 ## The arithmetic round the sums
 
 On the whole grid, `commit_sealed`, `false_rows` and both halves of an opening spent longer in Python's integers than in their sums of points. A negative fall was also reduced modulo `q`, which made a factor of 253 bits out of one of 100.
-The falls, the draws and the answers are now worked out in C, and a negative fall multiplies the opposite point. FIGURES
+The falls, the draws and the answers are now worked out in C, and a negative fall multiplies the opposite point.
+The verifier also reduced two sums of eleven words for each generator, most of them zeros. Those sums are no secret, so it now skips the zeros.
+
+These are ms of CPU at 1,926 prices, in three alternate runs on a busy machine.
+
+| | before | with the arithmetic in C | and without the zeros |
+|---|---|---|---|
+| `commit_sealed` | 4.4 to 5.4 | 1.9 to 2.6 | 2.1 to 2.5 |
+| `false_rows`, one row | 6.5 to 6.9 | 3.6 to 4.6 | 3.0 |
+| `open_columns` | 11.7 to 14.4 | 7.3 to 9.2 | 5.0 to 5.2 |
+| `opened_values` | 4.7 to 6.0 | 3.9 to 4.5 | 3.6 to 4.0 |
+| `verify`, one large member | 13.5 to 17.2 | 14.4 to 16.3 | 9.2 to 10.8 |
+| a simulated interval of 20 homes on 4 hosts | 182 to 203 | | 150 to 154 |
+| the same, of 60 homes on 60 hosts | 830 to 876 | | 762 to 860 |
+
+I aimed at a third of an interval's time, and missed. The profiler had inflated the Python. Much of what is left is sums of points, so the next gain is to make fewer: the 60 hosts' proofs came in about five batches, and cell and auditor each pay the verifier's fixed part for every batch.
 
 ## What the checks catch
 

@@ -26,3 +26,4 @@ Paths are under `tests/`. `lies/`, `timing/`, `device/`, `auditor/` and `coordin
 | `protocol/test_wait`: sizes, patience, dropped hosts, second replies | The same | The same. `Wait` now only times copies of a record, and keeps those tests |
 | `coordinator/test_neighbourhood` | Host and cell agree on the graph when hosts are away | `timing/test_cover::test_a_home_whose_neighbours_are_all_down_takes_part`. **A host now gets its whole cell's list of absent hosts** |
 | `coordinator/test_sealed_totals`: wrapping, terms, keys, gossip's total | A total is exact; the terms unseal two prices; an opening under other keys is not used | Its test of the largest seals, `consensus/test_gossip`, `lies/test_auditor` |
+| `market/test_crossing::test_a_flat_curve_balances_only_if_its_total_is_known_to_be_zero` | Rounding is never called an imbalance, and nothing larger balances | The two tests of a flat curve there. The bound is now the rounding itself, so such a curve clears at the expected price, and no longer at a limit |

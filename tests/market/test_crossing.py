@@ -31,7 +31,7 @@ def ladders(draw, near_cells: int = 0) -> tuple[Crossing, Floats]:
     curve_kw = -fall_kw.cumsum()
     curve_kw += draw(st.sampled_from([-0.5, 0.5])) - curve_kw[draw(st.just(centre) | cells)]
     guess = draw(cells), draw(st.floats(0, 1e6))
-    crossing = Crossing(GRID[probed], LIMITS, *guess, 0.0, ROUNDING_KW, near_cells)
+    crossing = Crossing(GRID[probed], LIMITS, *guess, 0.0, near_cells)
     return crossing, curve_kw[probed]
 
 
@@ -86,7 +86,7 @@ def test_with_too_few_openings_it_stops_and_finds_nothing_false(ladder, openings
 def test_a_new_leader_goes_on_from_what_was_opened(ladder, before, its_guess):
     crossing, totals_kw = ladder
     open_all(crossing, totals_kw)
-    successor = Crossing(crossing.probes, LIMITS, its_guess, 1.0, 0.0, ROUNDING_KW)
+    successor = Crossing(crossing.probes, LIMITS, its_guess, 1.0, 0.0)
     for rung in list(crossing.totals_kw)[:before]:
         successor.opened(float(crossing.probes[rung]), float(totals_kw[rung]))
     open_all(successor, totals_kw)
@@ -94,17 +94,20 @@ def test_a_new_leader_goes_on_from_what_was_opened(ladder, before, its_guess):
 
 
 def test_a_price_that_has_not_moved_takes_two_openings():
-    crossing = Crossing(GRID, LIMITS, 1300, 100.0, 0.0, ROUNDING_KW)
+    crossing = Crossing(GRID, LIMITS, 1300, 100.0, 0.0)
     open_all(crossing, 100.0 * (1299.5 - np.arange(len(GRID))))
     assert list(crossing.totals_kw) == [1300, 1299]
 
 
-@pytest.mark.parametrize(
-    ("total_kw", "bound_kw", "price"),
-    [(0.0, 0.0, GRID[1300]), (1e-7, 0.0, LIMITS[1]), (-1e-7, 0.0, LIMITS[0]), (0.1, 1.0, None)],
-    ids=["zero", "rounded up", "rounded down", "within gossip's error"],
-)
-def test_a_flat_curve_balances_only_if_its_total_is_known_to_be_zero(total_kw, bound_kw, price):
-    crossing = Crossing(GRID, LIMITS, 1300, 100.0, bound_kw, ROUNDING_KW)
+@pytest.mark.parametrize("total_kw", [0.0, 1e-7, -1e-7], ids=["zero", "rounded up", "rounded down"])
+def test_a_flat_curve_balances_if_rounding_could_explain_its_total(total_kw):
+    crossing = Crossing(GRID, LIMITS, 1300, 100.0, ROUNDING_KW)
     open_all(crossing, np.full(len(GRID), total_kw))
-    assert getattr(crossing.finding(), "price", None) == price
+    assert crossing.finding().price == GRID[1300]
+
+
+@pytest.mark.parametrize(("sign", "reason"), [(1, "shortage"), (-1, "surplus")])
+def test_a_flat_curve_just_beyond_that_is_an_imbalance(sign, reason):
+    crossing, total_kw = Crossing(GRID, LIMITS, 1300, 100.0, ROUNDING_KW), sign * 1.01 * ROUNDING_KW
+    open_all(crossing, np.full(len(GRID), total_kw))
+    assert crossing.finding() == Imbalance(reason, total_kw)

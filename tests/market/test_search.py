@@ -44,7 +44,7 @@ def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_B
         if search.is_proven:
             break
         search.move_window()
-    crossing = search.crossing(homes)
+    crossing = search.crossing()
     exact_left = openings_left([False] * (MAX_BLURRED - left), LIMITS, exact=True)
     while (price := crossing.next_price(exact_left - len(crossing.totals_kw))) is not None:
         assert price in probes
@@ -120,7 +120,7 @@ def test_blurs_that_go_from_one_extreme_to_the_other_cost_one_more_pass(blur):
 @pytest.mark.parametrize("steeper", [0.5, 1.0, 3.0])
 def test_a_small_fleet_opens_only_near_a_price_that_has_moved_a_little(move, steeper):
     last_cell = 1300
-    crossing = Search(LIMITS, 200, GRID[last_cell], fall_kw=10.0).crossing(200)
+    crossing = Search(LIMITS, 200, GRID[last_cell], fall_kw=10.0).crossing()
     beyond = np.arange(len(GRID)) - (last_cell + move - 0.4)
     total_kw: Floats = -10.0 * steeper * np.sign(beyond) * np.abs(beyond) ** 0.8
     while (price := crossing.next_price(MAX_EXACT - len(crossing.totals_kw))) is not None:

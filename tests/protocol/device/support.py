@@ -134,7 +134,8 @@ class Stopped:
         return [e.message for e in self.entries if e.node == HOST and isinstance(e.message, kind)]
 
     def tell(self, message: m.Message) -> None:
-        self.cluster.network.processes[HOST].node.receive_untouched(LEADER, message)
+        process = self.cluster.network.processes[HOST]
+        process.deliver(partial(process.node.receive_untouched, LEADER, message))
 
     def offer(self, message: m.Message) -> None:
         """For a test that judges what the host does next, and not how it words a refusal."""

@@ -93,9 +93,9 @@ def test_an_unknown_request_for_one_cell_does_not_spoil_the_other_orders():
 
 def test_a_part_of_another_protocol_costs_only_the_request_that_needs_it():
     deliver, later_part = m.Deliver([b"record"], True, 1), ["Of11", LATER]
-    requests = {1: replace(example(m.Sum), announce=later_part), 2: replace(deliver, ratios=later_part)}
-    orders = m.decode(later_frame(replace(example(m.Orders), requests=requests, ratio=later_part)))
-    assert (orders.requests, orders.ratio) == ({2: deliver}, None)
+    requests = {1: replace(example(m.Sum), announce=later_part), 2: deliver}
+    orders = m.decode(later_frame(replace(example(m.Orders), requests=requests, masses=later_part)))
+    assert (orders.requests, orders.masses) == ({2: deliver}, None)
 
 
 def test_an_unknown_reply_of_a_cell_counts_as_none():

@@ -299,7 +299,7 @@ static PyObject *py_add_multiple(PyObject *self, PyObject *args) {
         tally sum = {{0}};
         tally_add(&sum, a.word, 4);
         tally_product(&sum, f.word, 4, b.word, 4);
-        a = tally_mod_q(&sum);
+        a = public_mod_q(&sum);
         memcpy(into(out) + at, &a, SCALAR_BYTES);
     }
     return out;

@@ -1,4 +1,5 @@
-/* The numbers that multiply points, and sums of their products. Only `is_under_q` branches on a value. */
+/* The numbers that multiply points, and sums of their products. Only `is_under_q`, `public_mod_q` and
+ * `signed_tally_mod_q` branch on a value. */
 #pragma once
 #include "base.h"
 
@@ -83,11 +84,11 @@ INLINE void tally_words(u64 *words, const tally *sum, int count) {
     }
 }
 
-/* Returns a number of `count` words modulo q. It takes in 32 bits at a time, from the top. What then lies
- * above 2^252 comes off as a multiple of q - 2^252. */
+/* Returns a number of three or more words modulo q. After the top three, it takes in 32 bits at a time.
+ * What then lies above 2^252 comes off as a multiple of q - 2^252. */
 static scalar words_mod_q(const u64 *words, int count) {
-    scalar r = {{0}};
-    for (int half = 2 * count - 1; half >= 0; half--) {
+    scalar r = {{words[count - 3], words[count - 2], words[count - 1]}};
+    for (int half = 2 * (count - 3) - 1; half >= 0; half--) {
         const u64 *w = r.word;
         u64 next = (u32)(words[half / 2] >> 32 * (half % 2)), top = w[3] >> 28;
         scalar low = {{w[0] << 32 | next, w[1] << 32 | w[0] >> 32, w[2] << 32 | w[1] >> 32,
@@ -105,13 +106,22 @@ static scalar tally_mod_q(const tally *sum) {
     return words_mod_q(words, TALLY_WORDS + 1);
 }
 
+/* The same for a sum that is no secret. It skips the leading zeros. */
+static scalar public_mod_q(const tally *sum) {
+    u64 words[TALLY_WORDS + 1];
+    int count = TALLY_WORDS + 1;
+    tally_words(words, sum, count);
+    while (count > 3 && !words[count - 1]) count--;
+    return words_mod_q(words, count);
+}
+
 /* A running sum that is `plus` less `minus`. */
 typedef struct {
     tally plus, minus;
 } signed_tally;
 
 static scalar signed_tally_mod_q(const signed_tally *sum) {
-    return sub_mod_q(tally_mod_q(&sum->plus), tally_mod_q(&sum->minus));
+    return sub_mod_q(public_mod_q(&sum->plus), public_mod_q(&sum->minus));
 }
 
 /* Turns 64 random bytes into a uniform number modulo q. */
