@@ -113,7 +113,10 @@ def _on_the_mainland(edges: Edges, weights: Flags) -> Flags:
 
 
 def _grow_trees(roles: dict[int, Role], free: set[int]) -> None:
-    """Roots are taken first from the hosts with the most in-neighbours that are still free."""
+    """Roots are taken first from the hosts with the most in-neighbours that are still free.
+
+    A host that is left over sends only to leaves, so one of those becomes a root for it.
+    """
     by_children = defaultdict(list)
     for host in sorted(free):
         by_children[len(roles[host].into)].append(host)
@@ -125,8 +128,26 @@ def _grow_trees(roles: dict[int, Role], free: set[int]) -> None:
                 by_children[children].append(root)
                 continue
             free.remove(root)
-            for child in _adopt(roles, root, free):
-                roles[root].children[child] = _adopt(roles, child, free)
+            _grow_a_tree(roles, root, free)
+    for host in sorted(free):
+        if host in free and (leaf := _cut_a_leaf(roles, roles[host].out)) is not None:
+            _grow_a_tree(roles, leaf, free)
+
+
+def _grow_a_tree(roles: dict[int, Role], root: int, free: set[int]) -> None:
+    for child in _adopt(roles, root, free):
+        roles[root].children[child] = _adopt(roles, child, free)
+
+
+def _cut_a_leaf(roles: dict[int, Role], hosts: list[int]) -> int | None:
+    """Takes the first of these hosts that is at the full depth out of its tree, and returns it."""
+    for host in hosts:
+        if (parent := roles[host].parent) is not None and (root := roles[parent].parent) is not None:
+            roles[host].parent = None
+            del roles[parent].children[host]
+            roles[root].children[parent].remove(host)
+            return host
+    return None
 
 
 def _adopt(roles: dict[int, Role], parent: int, free: set[int]) -> list[int]:

@@ -13,6 +13,7 @@ from hushgrid_testbed.faults.misdeeds import misbehaving
 from tests.findings.simulated import once_at, play_until
 from tests.protocol.street import (
     A_HOME,
+    ALL_IN,
     GENERATORS,
     HOMES,
     LEADER,
@@ -79,6 +80,31 @@ def test_a_home_that_withholds_its_keys_wins_no_time_from_a_pass_that_has_been_s
     street.silence(0, lambda _: street.cluster.network.now > 3.0 + 6.0)
     assert street.outcomes[0][1] == {0, A_HOME}
     assert street.clearing_s[0] < 6.0 + 5.0 + 5.0
+
+
+def test_homes_that_die_once_they_have_paid_are_timed_together():
+    street, dead = Street(homes=40), {*range(12, 24)}
+    street.silence_at_the_gate(A_HOME)
+    for host in dead:
+        street.silence(host, lambda _: street.cluster.network.now > 3.1)
+    assert street.outcome(A_HOME, *dead).left_out <= {A_HOME, *dead}
+    assert street.clearing_s[0] < 4.5
+
+
+def test_a_slow_disk_that_is_still_saving_the_last_record_keeps_its_place():
+    street = Street(intervals=2, deadline_s=19.0, faults=Faults(slow_disks=0.1))
+    leader = street.cluster.network.processes[LEADER]
+    once_at(street.cluster, "after appending", 1, lambda: leader.pause(19.0))
+    assert street.outcomes == [ALL_IN, ALL_IN]
+    assert street.record.committed_at - street.record.gate_closed_at > 4.0
+
+
+def test_a_tree_waits_for_a_branch_that_is_a_little_late():
+    street, relay = Street(), home_at("relay")
+    street.delay(relay.children[0], 0.22, m.Branch)
+    street.alter(LEADER, m.Ask, lambda ask: None if ask.row else ask)
+    assert street.outcome() == (set(), {})
+    assert street.struck == 1
 
 
 def test_a_cell_that_is_asked_to_do_better_gets_time_for_that():

@@ -20,6 +20,8 @@ from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 
 _ROUNDS_AT_ONCE = 50
+_MOST_FANOUT = 64
+"""A host has the fanout of all its agents together, up to this."""
 
 
 class CellGossip:
@@ -91,7 +93,7 @@ class CellGossip:
                 plan=played.book.plan,
                 gossip=self._number,
                 columns=request.columns,
-                fanout=request.fanout,
+                fanout=min(_MOST_FANOUT, request.fanout * self._fleet.host_sizes.item(host)),
                 rounds=self._until_round,
                 hosts=len(self._hosts),
                 out=[other for other in role.out if other in self._hosts],

@@ -56,6 +56,8 @@ class Setting:
     homes: Ints
     """By host: those that may take part."""
     homes_needed: int
+    catching_up_s: float
+    """For how long a slow disk may still be saving the last record."""
 
 
 class CellPass:
@@ -193,7 +195,10 @@ class CellPass:
         if role is None or not role.children:
             return 0.0
         largest = max(map(self._fleet.host_sizes.item, role.children))
-        return pace.patience(largest, 0, probes, 0.0).silence_s / 2 + max(map(self._wait_s, role.children))
+        own_s = pace.patience(largest, 0, probes, 0.0).silence_s / 2
+        return max(own_s, timeouts.LEAST_FOR_CHILDREN * pace.silence_s) + max(
+            map(self._wait_s, role.children)
+        )
 
     def _patience(self, host: int) -> Patience:
         agents, homes = self._fleet.host_sizes.item(host), self._fleet.host_homes.item(host)
@@ -203,7 +208,8 @@ class CellPass:
         own = self.setting.pace.patience(
             agents, agents - homes, rows * self.book.context.probes, extra_trip_s
         )
-        return own._replace(work_s=own.work_s + self._wait_s(host))
+        catching_up_s = self.setting.catching_up_s * (self.setting.ready[host].has_a_slow_disk is not False)
+        return own._replace(work_s=own.work_s + self._wait_s(host) + catching_up_s)
 
     # What it hears.
 

@@ -4,6 +4,7 @@ Silence is timed by the `echo_clock`. A host's patience follows from the directo
 trip. No host has a history. One that answers without paying is at work, and has a fixed time for that.
 """
 
+import math
 from collections.abc import Callable, Collection, Set
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -14,6 +15,9 @@ from hushgrid.protocol.cell.echo_clock import FEW_HOSTS, EchoClock
 from hushgrid.protocol.step import Context
 
 _ASKS = 3
+_COPIES = 5
+"""The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
+_ECHOES = 15
 _ROUND_TRIPS = 4
 
 
@@ -92,6 +96,7 @@ class Debtors:
     def hear(self, host: int, has_paid: bool = False) -> None:
         """If it has paid anything, whatever it still owes is a new debt."""
         now = self.clock.now
+        self.clock.unanswered.pop(host, None)
         if debt := self._debts.get(host):
             self._debts[host] = Debt(now, now, now) if has_paid else Debt(debt.since, now, debt.asked_at)
 
@@ -99,22 +104,28 @@ class Debtors:
         """Returns the hosts that are to be asked now, and those that are absent."""
         self.clock.tick(present if self._debts else (), self._stands_s)
         now, shows = self.clock.now, self.clock.shows
-        if is_a_crowd(len(owing), len(present)):
+        if is_a_queue := is_a_crowd(len(owing), len(present)):
             self._queue_ends_at = max(self._queue_ends_at, 2 * now - self._queue_began_at)
         else:
             self._queue_began_at = now
-        self._debts = {host: self._debts.get(host) or Debt(now, now, -float("inf")) for host in sorted(owing)}
+        self._debts = {host: self._debts.get(host) or self._new_debt(host) for host in sorted(owing)}
         to_ask, absent = [], []
         for host, debt in self._debts.items():
             if shows > debt.since and is_absent(debt, self._patience(host), shows, self._queue_ends_at):
                 absent.append(host)
             if now >= debt.asked_at + self._pause_s(debt):
                 debt.asked_at, debt.asks = now, debt.asks + 1
-                to_ask.append(host)
+                to_ask += [host] * (_COPIES if debt.asks == _ASKS and not is_a_queue else 1)
             elif self._may_have_been_lost(max(debt.asked_at, debt.repeated_at)):
                 debt.repeated_at = now
                 to_ask.append(host)
         return to_ask, absent
+
+    def _new_debt(self, host: int) -> Debt:
+        """Many unanswered echoes count as asks. So the dead are timed together, and not one after another."""
+        now = self.clock.now
+        since, echoes = self.clock.unanswered.get(host, (now, 0))
+        return Debt(since, since, -math.inf, echoes) if echoes >= _ECHOES else Debt(now, now, -math.inf)
 
     def _may_have_been_lost(self, asked_at: float) -> bool:
         """Returns whether half of the hosts have answered later echoes. Such a repeat is not counted."""

@@ -41,6 +41,8 @@ class EchoClock:
         self.shows = 0.0
         self.half_shows = 0.0
         """When the newest round was sent that half of the hosts have returned."""
+        self.unanswered: dict[int, tuple[float, int]] = {}
+        """By host: when the first echo since its last answer was sent, and how many have been."""
         self._context = context
         self._fleet = fleet
         self._draw = random.Random(context.nonce())
@@ -64,6 +66,7 @@ class EchoClock:
             self._send_a_round(hosts)
 
     def hear(self, host: int, echo: m.Echo) -> None:
+        self.unanswered.pop(host, None)
         if echo.number in self._rounds:
             self._rounds[echo.number].missing.discard(host)
 
@@ -74,4 +77,7 @@ class EchoClock:
         drawn = self._draw.sample(sorted(hosts), min(len(hosts), _HOSTS_A_ROUND))
         echo, self._sent_at = m.Echo(self._draw.getrandbits(32)), self.now
         self._rounds[echo.number] = _Round(self.now, len(drawn), {*drawn})
+        for host in drawn:
+            since, echoes = self.unanswered.get(host, (self.now, 0))
+            self.unanswered[host] = since, echoes + 1
         self._context.send(peers(self._fleet, drawn), echo)

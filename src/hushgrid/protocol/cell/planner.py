@@ -42,6 +42,7 @@ class Planner:
         self._pace = pace
         self._is_up_to_date = is_up_to_date
         self._ticked_at = -math.inf
+        self._caught_up_at = context.now() + timeouts.CATCHING_UP_S
 
     def tick(self, at_once: bool = False) -> None:
         if at_once or self._context.now() >= self._ticked_at + timeouts.REVIEW_EVERY_S:
@@ -92,6 +93,8 @@ class Planner:
             pace=self._pace,
             homes=roster.homes(),
             homes_needed=request.homes_needed,
+            catching_up_s=max(0.0, self._caught_up_at - self._context.now())
+            * bool(request.announce.interval),
         )
 
     def _await_the_seeds(self) -> Work[tuple[Flags, Edges, dict[int, bytes], Flags]]:

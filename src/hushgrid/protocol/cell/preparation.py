@@ -46,7 +46,9 @@ class Preparation:
         """The hosts that lack a seed, and when their neighbours are next told."""
 
     def invite(self, hosts: Iterable[int]) -> None:
-        self.awaited.update(hosts)
+        for host in hosts:
+            self.awaited.add(host)
+            self._debtors.hear(host)
         self.invited |= self.awaited
 
     def forget(self, host: int) -> None:

@@ -52,7 +52,7 @@ class Passes:
         """Those that it has joined since the last record."""
         self._early: dict[tuple[int, type], FromNeighbour] = {}
         """The newest of each kind from each neighbour that is ahead of this host."""
-        self._has_a_slow_disk = False
+        self._has_a_slow_disk: bool | None = None
         self.follow_directory()
 
     @property
@@ -77,7 +77,8 @@ class Passes:
     def end(self, is_over: Callable[[DevicePass], bool]) -> None:
         for running in [*filter(is_over, self._running.values())]:
             del self._running[running.cell]
-            self._has_a_slow_disk = len(running.alive) == 1 and running.saving_s > timeouts.PROMPT_S
+            if running.saving_s:
+                self._has_a_slow_disk = len(running.alive) == 1 and running.saving_s > timeouts.PROMPT_S
         self.current = next(reversed(self._running.values()), None)
 
     def end_before(self, interval: int) -> None:

@@ -40,13 +40,13 @@ class SeedExchange:
         self._asks = 0
         self._cells_clock_s = 0.0
         """What the last `Prepare` said, less this host's clock when it came."""
-        self._has_a_slow_disk = False
+        self._has_a_slow_disk: bool | None = None
         self._send_seeds([*self._sent])
 
     def prepared(self) -> Prepared:
         return Prepared(self._wiring, self._sent, dict(self._heard))
 
-    def answer(self, prepare: m.Prepare, has_a_slow_disk: bool) -> None:
+    def answer(self, prepare: m.Prepare, has_a_slow_disk: bool | None) -> None:
         self._asks += 1
         self._cells_clock_s = prepare.asked_at - self._context.now()
         self._has_a_slow_disk = has_a_slow_disk

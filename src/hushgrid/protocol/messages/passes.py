@@ -83,7 +83,8 @@ class Ready(InPass, frozen=True, tag="Ready"):
     heard: ByNumber[Short]
     asked_at: Seconds
     """That of the last `Prepare`, plus the time since it came. So the cell can tell the round trip."""
-    has_a_slow_disk: bool
+    has_a_slow_disk: bool | None
+    """None until it has saved a bid."""
 
 
 class Echo(InPass, frozen=True, tag="Echo"):
