@@ -125,6 +125,8 @@ class CellSumming:
             ):
                 self._best = played, self._result
             self._faltered |= played.lost
+            for role in (setting.plan.roles[host] for host in played.bare):
+                self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True
             for host in played.lost:
                 is_silent = self.roster.complaints[host] == "silent"
                 (self.planner.preparation.doubt if is_silent else self.planner.preparation.forget)(host)

@@ -36,6 +36,8 @@ class Planner:
         """The hosts that have been invited, and have not been waited for in vain since."""
         self.without_cover: set[int] = set()
         """Those that the last plan lacks through no fault of their own."""
+        self.is_unreliable = np.zeros(roster.fleet.hosts, np.bool_)
+        """By host: whether its loss has left a home without cover. It gets no edge in a later plan."""
         self._context = context
         self._roster = roster
         self._fleet = roster.fleet
@@ -64,7 +66,7 @@ class Planner:
 
     def plan(self, request: m.Sum) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster
-        is_cut_off = np.zeros(fleet.hosts, np.bool_)
+        is_cut_off = self.is_unreliable.copy()
         for preparations_left in reversed(range(_PREPARATIONS)):
             present, edges, seed_hashes, is_bare = yield from self._await_the_seeds()
             is_cut_off |= cut_off(self.preparation.edges, edges, present)
@@ -76,7 +78,7 @@ class Planner:
             ):
                 break
             yield from self._prepare_again(stepped_over)
-        for host in _among(is_bare):
+        for host in _among(is_bare & ~self.is_unreliable):
             roster.note(host, "isolated")
         ready, extra_trips_s = dict(self.preparation.ready), self.preparation.extra_trips_s()
         is_prompt = np.zeros(fleet.hosts, np.bool_)
@@ -107,6 +109,7 @@ class Planner:
             present = np.zeros(self._fleet.hosts, np.bool_)
             present[[*(self.ready() - self._roster.barred)]] = True
             edges, seed_hashes = self.preparation.agreed()
+            edges = edges.take(~(self.is_unreliable[edges.src] | self.is_unreliable[edges.dst]))
             is_bare = present & ~with_cover(edges, present, self._roster.homes(), cover_in(self._fleet))
             if not is_bare.any() or self._context.now() >= due_at:
                 return present, edges, seed_hashes, is_bare
