@@ -86,6 +86,7 @@ class _Trial:
         terms, interval = self._terms, entry.interval
         blame = Blame(interval, self._seating, self._found)
         out = generators_out(terms, entry)
+        own_bids = bids
         if out.any():
             bids = bids.switched_off(np.setdiff1d(np.flatnonzero(out), [*entry.generators]))
         seat, newcomers = self._seating.admit(bids)
@@ -107,6 +108,9 @@ class _Trial:
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
         self._judge_not_acted(entry, offers.agent[ignored], up, blame)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)
+        if out.any():
+            unaware = out[offers.agent] & offers.made & np.isnan(conduct.acted_at)
+            self._memory.allow_a_cut(unaware, Offers(self._seating, own_bids, seat, terms).limits_kw)
         in_reach = (taking_part & ~self._excuses.may_hear_late(interval))[offers.agent] & ~disk_lost
         _judge_acting(offers.made & in_reach, ignored, conduct, blame)
         if not terms.clocks_jumped:

@@ -69,6 +69,11 @@ class Memory:
         self._held_rows[conduct.fresh] = 0
         self._confused &= disk_lost | ~conduct.fresh
 
+    def allow_a_cut(self, seats: Flags, limits_kw: tuple[Floats, Floats]) -> None:
+        """A generator that never heard that it was taken out has held within the limits of its own bid."""
+        for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
+            np.copyto(end_kw, widen(end_kw, np.clip(end_kw, *limits_kw)), where=seats)
+
     def judge_order(self, committed_at: float, conduct: Conduct, blame: Blame) -> None:
         early_s, late_s = committed_at - conduct.acted_at, self._acted_at - conduct.acted_at
         blame.devices(3, early_s > 0, "a device acted before the record was committed", early_s=early_s)

@@ -314,6 +314,7 @@ class FaultyHost:
         self.connected = self.host.connected
         self._slow = number in faults.slow(self._fleet)
         self._stalled_for: set[object] = set()
+        self._slow_in: int | None = None
         self._is_stall_due = False
         self._held: list[tuple[Peer, m.Message]] = []
         """Each begins a round, and waits for its stall."""
@@ -339,6 +340,7 @@ class FaultyHost:
             for record in reaching(message, self._interval):  # they have done nothing since it was committed
                 self._crash(1.0, record.committed_at)
         if isinstance(message, m.Prepare) and self._stalls_before(message.preparation):
+            self._note_that_it_is_slow(self.device.next_interval, self._world.wall())
             return self._held.append((peer, message))
         self.host.receive(peer, message)
         if self._interval is not None and self.device.next_interval > self._interval:
@@ -396,7 +398,7 @@ class FaultyHost:
         if self._number in hosts and not self._stage.noted(interval):
             self._kill_moment = moments[hosts == self._number][0]
         if self._slow:
-            self._note("slow_host", self.device.agents, announce.gate_closed_at)
+            self._note_that_it_is_slow(interval, announce.gate_closed_at)
         if self._slow and not faults.is_spread:
             self._crash_agents(len(self._victims), announce.gate_closed_at)
 
@@ -427,6 +429,13 @@ class FaultyHost:
         self._stage.count({"interval": self._interval, **traffic})
         meter.bytes = 0  # what is sent from now on, such as the rest of the ratio, counts in the next
         self._interval, self._settling = None, False
+
+    def _note_that_it_is_slow(self, interval: int, at: float) -> None:
+        if interval != self._slow_in:
+            self._slow_in = interval
+            self._stage.note(
+                {"interval": interval, "kind": "slow_host", "agents": self.device.agents.tolist(), "at": at}
+            )
 
     def _note(self, kind: str, agents: Index, at: float) -> None:
         self._stage.note({"interval": self._drawn_for, "kind": kind, "agents": agents.tolist(), "at": at})

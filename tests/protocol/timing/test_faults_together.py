@@ -140,6 +140,18 @@ def test_devices_get_the_masses_from_the_next_leader_if_the_last_dies_once_they_
     assert street.that_tell_the_price() == EVERYONE
 
 
+def test_they_do_so_too_if_the_last_wakes_up_deposed_and_sends_the_record_again():
+    street = Street(coordinators=3, first_gate_s=8.0)
+    cluster = street.cluster
+
+    def pause_the_leader():
+        cluster.network.processes[Peer("coordinator", cluster.ledger.records[0].coordinator)].pause(4.0)
+
+    once_at(cluster, "after appending", 1, pause_the_leader)
+    play_until(cluster, 20.0)
+    assert street.that_tell_the_price() == EVERYONE
+
+
 @pytest.mark.parametrize(
     ("host", "faults", "most_s"),
     [

@@ -80,6 +80,8 @@ class Planner:
             yield from self._prepare_again(stepped_over)
         for host in _among(is_bare & ~self.is_unreliable):
             roster.note(host, "isolated")
+        for host in self.preparation.invited - self.preparation.ready.keys() - roster.complaints.keys():
+            roster.note(host, "silent")
         ready, extra_trips_s = dict(self.preparation.ready), self.preparation.extra_trips_s()
         is_prompt = np.zeros(fleet.hosts, np.bool_)
         for host in ready if request.announce.consensus == "tree" else ():

@@ -59,8 +59,8 @@ class Device:
         self._jumps_minded = 0
         self._last_commit: tuple[Peer, int, int, bool, list[bytes]] | None = None
         self._commit_at = -math.inf
-        self._cell: Peer | None = None
-        """Whoever last sent a record or a summons."""
+        self._cells: set[Peer] = set()
+        """All that have sent a record or a summons, since the last to do so may have been deposed."""
         self._is_behind = False
         self._joined = recovered.passes
         """The passes of the newest interval."""
@@ -122,8 +122,7 @@ class Device:
         if wake_in_s <= 0 or not self.current:
             wake_in_s = self._mind_the_clocks()
         wake_in_s = min(wake_in_s, self._passes.tick())
-        if self._cell:
-            wake_in_s = min(wake_in_s, self._checks.tick(self._cell))
+        wake_in_s = min(wake_in_s, self._checks.tick(self._cells))
         if self._head_request:
             wake_in_s = min(wake_in_s, self._head_request.tick())
         if self._copy_to_send and not self.current:
@@ -164,12 +163,12 @@ class Device:
             case "leader", m.Masses(pass_id, cells):
                 self._checks.hear(peer, pass_id, cells)
             case "leader", m.Commit():
-                self._cell = peer
+                self._cells.add(peer)
                 self._follow(peer, message)
             case "leader", m.SignedHead():
                 self._hear_the_head(message)
             case "leader", m.Summon():
-                self._cell = peer
+                self._cells.add(peer)
                 if message.copy and (copy := self._copy.opened(message.copy)):
                     self._context.do(RecallCopy(copy))
                 self._context.do(GiveAccount(peer, self.next_interval, message))

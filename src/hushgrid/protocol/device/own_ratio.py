@@ -65,11 +65,11 @@ class OwnRatio:
                     peers(played.wiring.fleet, neighbours), m.Ratio(self.pass_id, mass.to_bytes())
                 )
 
-    def ask_if_due(self, cell: Peer) -> float:
+    def ask_if_due(self, cells: set[Peer]) -> float:
         """Returns the seconds until that is next due."""
         if self._context.now() >= self._ask.due_at:
             self._ask.sent(self._context.now())
-            self._context.send([cell], m.AskMasses(self.pass_id))
+            self._context.send(sorted(cells), m.AskMasses(self.pass_id))
         return self._ask.due_at - self._context.now()
 
     def prices(self) -> OwnPrices:

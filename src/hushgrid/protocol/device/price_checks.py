@@ -49,11 +49,11 @@ class PriceChecks:
             self._pending.take_record(record)
             self._give_up_at = self._context.now() + self._wait_s
 
-    def tick(self, cell: Peer) -> float:
-        """`cell` is whom to ask for the masses. Returns the seconds until the next tick is due."""
+    def tick(self, cells: set[Peer]) -> float:
+        """`cells` are whom to ask for the masses. Returns the seconds until the next tick is due."""
         if self._pending and (self._pending.has_come or self._context.now() >= self._give_up_at):
             self._finish(self._pending)
-        return self._pending.ask_if_due(cell) if self._pending else math.inf
+        return self._pending.ask_if_due(cells) if self._pending else math.inf
 
     def _finish(self, ratio: OwnRatio) -> None:
         prices = ratio.prices()
