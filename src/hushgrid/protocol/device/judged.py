@@ -56,7 +56,7 @@ def passes_from_bytes(data: bytes) -> list[NotedPass]:
             fields = {name: saved[at] for name, at in _OLD_PLACES.items() if at < len(saved)}
         else:
             fields = {name: saved[name] for name in Announce.__struct_fields__ if name in saved}
-        passes.append(msgspec.convert([[*fields.values()], *rest], NotedPass))
+        passes.append(msgspec.convert([[Announce.__struct_config__.tag, *fields.values()], *rest], NotedPass))
     return passes
 
 

@@ -96,8 +96,8 @@ class Echo(InPass, frozen=True, tag="Echo"):
 # After it.
 
 
-class Announce(msgspec.Struct, frozen=True, array_like=True, dict=True):
-    """A pass. It is the same in every cell."""
+class Announce(msgspec.Struct, frozen=True, array_like=True, dict=True, tag="Pass"):
+    """A pass. It is the same in every cell. Its tag lets a server skip that of another protocol."""
 
     interval: Count
     number: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
