@@ -5,7 +5,7 @@
 Each home gets a real key and certificate, under the serial number of an invitation, but no folder. Then the
 auditor, the enrolment service and the broker that invitations name run, and no other node does. First one
 home joins a second, and then a hundred, which is the rush. Each is timed from when it dials until it has its
-answer. The service's CPU time and writes are given for one join, and include its dialling of the brokers that
+answer. The service's CPU time and writes are for one join, less what it spends dialling the brokers that
 do not run. A revocation is timed as its whole command, beside the service, so until the auditor has the
 directory. DIR is left as a deployment that `hushgrid enroll` can open. If it is there already,
 it is only timed.
@@ -64,6 +64,7 @@ def make(grid: Path, homes: int, ports: Ports) -> None:
         expires_at = float(int(time.time()) + CERTIFICATE_DAYS * 86_400)
         deployment.register.admit(map_in_forks(newcomer, range(homes)), expires_at)
         deployment.save()
+    shutil.copytree(grid / "nodes/auditor-0", grid / "auditor")  # or it would read each change
 
 
 def newcomer(_: int) -> Newcomer:
@@ -100,8 +101,10 @@ async def stream(invitations: list[str], a_second: float) -> list[float]:
 
 def joins(grid: Path, service: psutil.Process, title: str, count: int, a_second: float) -> dict[str, float]:
     invitations = [each.text() for each in invite(grid, count, time.time() + 86_400, None)]
+    idle_share, began = service.cpu_percent(count / a_second) / 100, time.monotonic()
     cpu_s, written = sum(service.cpu_times()[:2]), service.io_counters().write_chars
     waited_s = asyncio.run(stream(invitations, a_second))
+    cpu_s += idle_share * (time.monotonic() - began)
     return {
         f"{title}_s": round(statistics.median(waited_s), 2),
         f"{title}_worst_s": round(max(waited_s), 2),
@@ -145,8 +148,7 @@ def main() -> None:
         "make_s": round(time.monotonic() - began, 1),
         "authority_mb": round(sum(each.stat().st_size for each in (grid / "authority").iterdir()) / 1e6, 1),
     }
-    machine = shutil.copytree(grid / "nodes/auditor-0", grid / "auditor")  # or it would read each change
-    with running(grid, "auditor", machine / "node.toml") as auditor:
+    with running(grid, "auditor", grid / "auditor/node.toml") as auditor:
         figures |= serve(grid, auditor, arguments.seconds)
     print(json.dumps(figures))
     if arguments.save:

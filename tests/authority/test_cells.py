@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL
+from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL, MOST_CELLS_A_CHANGE
 from hushgrid.authority.register import Newcomer, Register
 from hushgrid.fleet.fleet import drawn_for_sample
 from hushgrid.fleet.invitations import draw_number
@@ -88,6 +88,13 @@ def test_an_enrolment_changes_one_cells_roll(lots):
     assert changed_cells(before, after) == {after.fleet.cell_of(62)} != {0}
     assert np.array_equal(after.fleet.host_cell[:62], before.fleet.host_cell)
     assert after.charter == before.charter
+
+
+def test_a_batch_of_joins_is_spread_over_a_bounded_number_of_cells_and_the_next_over_others():
+    register = town(12_000, pairs=1, usual=120)
+    directories = [register.directory, join(register, 100), join(register, 100)]
+    first, second = itertools.starmap(changed_cells, itertools.pairwise(directories))
+    assert MOST_CELLS_A_CHANGE / 2 < len(first) <= MOST_CELLS_A_CHANGE < len(first | second)
 
 
 def test_revoking_a_host_changes_its_cells_roll_and_revoking_a_coordinator_the_charter():

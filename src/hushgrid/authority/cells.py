@@ -21,6 +21,9 @@ from hushgrid.market.units import Flags, Index, Ints
 CELLS_A_PAIR = 6
 """Of the usual size. One server must be able to hold all the hosts of its pair."""
 LARGEST_CELL = 1.6  # times the usual size
+MOST_CELLS_A_CHANGE = 32
+"""Hosts that come together draw among so many cells, which are themselves drawn by lot. Each costs a roll, so
+this bounds the work of a batch. Two such hosts share a cell as often as in a fleet of that many."""
 _LARGE_HOST_AGENTS = 500
 _HOMES_A_GENERATOR = 5  # then ten of a home's twelve neighbours are homes, even with no other host of them up
 _BLOCKS_A_CELL = 10
@@ -138,7 +141,8 @@ class Cells:
             return
         if not in_use or len(members.hosts) >= self._usual:
             return self._found(self._lots(members), pairs)
-        cells, group = np.unique(self._lot.choice(in_use, len(members.hosts)), return_inverse=True)
+        drawn = self._lot.permutation(in_use)[:MOST_CELLS_A_CHANGE]
+        cells, group = np.unique(self._lot.choice(drawn, len(members.hosts)), return_inverse=True)
         for cell, own in zip(cells.tolist(), members.parted(group, len(cells)), strict=True):
             self._add(cell, own)
 

@@ -187,6 +187,8 @@ class _Service:
             if batch := {sender: self._waiting.pop(sender) for sender in senders}:
                 requests = {sender: request for sender, (_, request) in batch.items()}
                 for sender, answer in (await self._work(self._answerer.answer, requests)).items():
+                    if self._waiting.get(sender) == batch[sender]:  # repeats would make a backlog grow
+                        del self._waiting[sender]
                     await batch[sender][0].send(answer_subject(sender), answer)
 
     async def _keep_handing_over(self) -> None:

@@ -4,6 +4,7 @@ These modules read the options and write the reports. `hushgrid.authority` does 
 """
 
 import argparse
+import contextlib
 import itertools
 import sys
 from collections.abc import Callable
@@ -188,10 +189,9 @@ def _change(arguments: argparse.Namespace) -> int:
         print(f"An earlier `{lost.action}` was cut short before it had changed anything. Run it again.")
     for change in cut_short:
         print(f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}")
-    for line in itertools.chain(
-        overview.listing(deployment.authority_folder) if action == "list" else [report], to_do
-    ):
-        print(line)
+    lines = overview.listing(deployment.authority_folder) if action == "list" else [report]
+    with contextlib.suppress(BrokenPipeError):  # as with `list | head`
+        sys.stdout.writelines(f"{line}\n" for line in itertools.chain(lines, to_do))
     return 0
 
 

@@ -107,7 +107,7 @@ def _left_to_grow(deployment: Deployment) -> Iterator[str]:
     enroll, cells = f"hushgrid enroll {deployment.folder}", deployment.register.hosts.cells
     if deployment.has_brokers and (pairs := cells.overfull_pairs()):
         yield (
-            f"To do: these pairs of brokers have too many hosts: {', '.join(map(str, pairs))}. "
+            f"To do: these pairs of brokers have too many hosts: {runs_of(pairs)}. "
             f"Add another, and cells move to it: {enroll} brokers HOST:PORT HOST:PORT"
         )
     if len(cells) > 1 and (count := len(deployment.nodes("concentrator"))) < 2:
