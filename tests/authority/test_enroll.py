@@ -164,6 +164,8 @@ def test_only_replicas_have_the_auditors_key_and_the_authority_can_restore_it(gr
     secret = path.read_bytes()
     assert [file for file in tmp_path.rglob("*") if file.is_file() and secret in file.read_bytes()] == [path]
     shutil.rmtree(path.parent)
+    hushgrid("enroll grid retire 0")
+    assert not path.exists()
     hushgrid("enroll grid renew auditor-0 --new-key")
     assert path.read_bytes() == secret
 

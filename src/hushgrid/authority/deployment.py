@@ -308,7 +308,10 @@ class Deployment:
         self.register.save(authority)
         if (old := authority / OLD_REGISTER_FILE).exists():  # so that no earlier release signs from it
             old.replace(old.with_name(f"old-{old.name}"))
-        self.folders.write(changes)
+        # Beside the service, each folder would get a day's rolls, which its server has long had.
+        self.folders.write(
+            changes, [] if self.is_served else self.nodes("auditor") + self.nodes("coordinator")
+        )
         (authority / UNFINISHED_FILE).unlink()
 
 

@@ -70,8 +70,11 @@ class NodeFolders:
         register = self.register
         write_directory(folder / DIRECTORY_FILE, register.signed_index, register.store.part)
 
-    def write(self, changes: list[Writes]) -> None:
-        """In the order that nodes need things: the auditor's key, the directory, and then their own keys."""
+    def write(self, changes: list[Writes], servers: list[Peer]) -> None:
+        """In the order that nodes need things: the auditor's key, the directory, and then their own keys.
+
+        These `servers` get the directory even if no change concerns them.
+        """
         register = self.register
         touched = {peer for change in changes for peer in change.touched}
         touched = set(filter(register.is_enrolled, touched))  # `recover` may have dropped a node
@@ -84,9 +87,7 @@ class NodeFolders:
         self.write_whole_directory(self.folder)
         self.write_for_members()
         access, hosts = BrokerAccess(register.authority), {peer for peer in touched if peer.role == "host"}
-        for peer in sorted(
-            {*touched - hosts, *register.servers.nodes("auditor"), *register.servers.nodes("coordinator")}
-        ):
+        for peer in sorted({*touched - hosts, *servers}):
             self.write_whole_directory(self.of_node(peer))
             for each in certified.get(peer, ()):
                 self._write_keys(each, access, 0, durable=True)
