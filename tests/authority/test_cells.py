@@ -157,8 +157,8 @@ def test_a_host_takes_all_that_is_its_own_to_another_cell():
 
 def test_a_cell_that_grew_by_joins_and_splits_is_few_runs_of_numbers_and_the_sample_is_of_them_all():
     register = town(1, usual=1000)
-    for _ in range(120):
-        fleet = join(register, 50).fleet
+    for _ in range(600):
+        fleet = join(register, 10).fleet
     cells = [fleet.cell(number).agent_numbers for number in fleet.cells[1:]]
     assert len(cells) >= 4 and fleet.agents < 1.1 * fleet.agent_count
     assert all(np.count_nonzero(np.diff(agents) > 1) < len(agents) / 15 for agents in cells)
