@@ -6,7 +6,7 @@ import os
 import numpy as np
 import pytest
 
-from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL
+from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL, MOST_CELLS_A_CHANGE
 from hushgrid.authority.register import Newcomer, Register
 from hushgrid.fleet.fleet import drawn_for_sample
 from hushgrid.fleet.invitations import draw_number
@@ -90,6 +90,13 @@ def test_an_enrolment_changes_one_cells_roll(lots):
     assert after.charter == before.charter
 
 
+def test_a_batch_of_joins_is_spread_over_a_bounded_number_of_cells_and_the_next_over_others():
+    register = town(12_000, pairs=1, usual=120)
+    directories = [register.directory, join(register, 100), join(register, 100)]
+    first, second = itertools.starmap(changed_cells, itertools.pairwise(directories))
+    assert MOST_CELLS_A_CHANGE / 2 < len(first) <= MOST_CELLS_A_CHANGE < len(first | second)
+
+
 def test_revoking_a_host_changes_its_cells_roll_and_revoking_a_coordinator_the_charter():
     register = town(60)
     before = register.directory
@@ -150,8 +157,8 @@ def test_a_host_takes_all_that_is_its_own_to_another_cell():
 
 def test_a_cell_that_grew_by_joins_and_splits_is_few_runs_of_numbers_and_the_sample_is_of_them_all():
     register = town(1, usual=1000)
-    for _ in range(120):
-        fleet = join(register, 50).fleet
+    for _ in range(600):
+        fleet = join(register, 10).fleet
     cells = [fleet.cell(number).agent_numbers for number in fleet.cells[1:]]
     assert len(cells) >= 4 and fleet.agents < 1.1 * fleet.agent_count
     assert all(np.count_nonzero(np.diff(agents) > 1) < len(agents) / 15 for agents in cells)
