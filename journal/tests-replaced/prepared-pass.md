@@ -7,7 +7,7 @@ All are in `tests/protocol/simulated/`, but for the last.
 | `test_clearing`: `without_recovery_churn_makes_a_phantom_imbalance...` | A total with masks left on is never committed | `if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it` |
 | `test_clearing`: `gossip_is_spent_only_on_a_window_that_a_tree_has_placed` | Gossip runs once an interval | `gossip_is_spent_only_once_the_price_is_known` |
 | `test_clearing`: `the_rest_clear_without_hosts_that_reach_only_the_coordinator` | An island's sum is not shown | `the_rest_clear_without_an_island_of_homes`, with a host for each home. A host of many needs no edge |
-| `test_clearing`: the three tests of a stalled host | One stalled host costs a bounded time | The same, with 2.0 s in place of 3.2. That host now has no generator: see below |
+| `test_clearing`: the three tests of a stalled host | One stalled host costs a bounded time | The same, with 2.5 s in place of 3.2. One that stalls through the preparation costs under 0.5 s, which the xfail `..._is_waited_for_only_once` had asked for. That host now has no generator: see below |
 | `test_clearing`: `too_few_homes_are_refused[8000]`; `test_misdeeds`: `a_fraction_of_the_fleet...` | Too few homes give no fresh record | The same with a stall of 30 s. One of 8 s is now waited for, and the interval is fresh with every home |
 | `test_misdeeds`: the cases with a fanout of 4 | No one home makes an interval stale | The same misdeeds with the usual fanout. The fanout no longer touches the total |
 | `test_repair`: `each_lie_is_repaired_in_its_pass`, `also_when_homes_crash...` | A lie costs no pass and no honest home | `test_misdeeds`, `tests/protocol/lies`, and `test_examination`: `only_the_liar_is_named_when_homes_crash_on_both_sides_of_it` |

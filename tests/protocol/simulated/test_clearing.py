@@ -19,8 +19,8 @@ from hushgrid_testbed.transcripts.recorder import Recorder
 from tests.findings.simulated import once_at
 from tests.protocol.simulated.support import STANDARD, TUNINGS, cluster_for
 
-STALLED_HOST_S = 2.0
-"""Virtual seconds: a patience, and one more step for the keys."""
+STALLED_HOST_S = 2.5
+"""Virtual seconds, if it is ready by the gate and then stalls for two."""
 
 known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N45: nothing remembers a stall")
 
@@ -107,18 +107,11 @@ def with_a_host_that_stalls_for_three_intervals():
     return cluster
 
 
-@known_stall
-def test_a_stalled_host_is_waited_for_only_once():
-    seconds = times_s(with_a_host_that_stalls_for_three_intervals())
-    assert seconds[0] > 1.0 > 2 * max(seconds[1:])
-
-
-def test_a_stalled_host_is_waited_for_once_an_interval_and_is_back_when_it_recovers():
+def test_a_host_that_stalls_through_the_preparation_is_not_waited_for_and_is_back_when_it_recovers():
     cluster = with_a_host_that_stalls_for_three_intervals()
     assert audit(cluster) == []
     assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
-    assert all(1.0 < seconds < STALLED_HOST_S for seconds in times_s(cluster)[:3])
-    assert times_s(cluster)[3] < 0.5
+    assert max(times_s(cluster)) < 0.5
 
 
 def test_when_every_host_is_slow_nobody_is_left_out():
