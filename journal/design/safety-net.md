@@ -69,8 +69,65 @@ They hold today's waits, and should fall with the new pass. The ninth planted bu
 Scripting an old seed found one more: a host with half of the homes that sends its neighbours nothing gets most of them named as isolated. It was not traced further.
 One rule was loosened before these seeds: a liar need not be named if the leader fails between the commit and the delivery.
 
-## What ratings showed on real processes
+## What ratings showed on real processes, with the old pass
 
-- With a liar in it, every pass is repaired, and **no** home works out its own price.
+- With a liar in it, every pass was repaired, and **no** home worked out its own price.
 - Under the standard faults, 95.5% and 98.4% of the participants had an own price at worst, with 300 and 600 homes on their own connections. A pass took 9 to 13 s.
-- With 1% loss and 2% churn, one of six homes on a thin line was left out of two intervals in four. A home sends about 200 kB in an inspected pass on the whole grid, which takes that line over 3 s.
+- With 1% loss and 2% churn, one of six homes on a thin line was left out of two intervals in four. A home sent about 200 kB in an inspected pass on the whole grid, which takes that line over 3 s.
+
+## The port to the prepared pass
+
+All above was measured on the old pass. The judge, the nemesis and the stories carried over. These parts did not:
+
+| part | now | why |
+|---|---|---|
+| a liar | adds its excess to the commitment, and answers every challenge as for the clipped bid | Its row then matches, so only the proof's check can catch it. Altering a finished proof would fail at the first hash, and test nothing |
+| a false row | is added as the proofs leave the worker | The host then signs it itself. A wrapper on the wire has no keys, and its lie dies at the parent |
+| a false sum, or a false edge | the same, with the lie taken off its own row again, or moved into one edge's commitment | Each is then consistent up to the one check that should catch it |
+| the check on masks | takes the seal, and every mask that the host has shown, off each field of a row's size | Rows are exact now, so no ratios are needed. It also sees a leak that takes several messages. It does not add the neighbours' keys, which are known to expose a home that dies after handing in |
+| the cheated intervals | are judged again, with every agent excused | A forged total then fails as any wrong total does. Each cheat needs no check of its own |
+
+The limits in peace fell from 1, 3 and 15 s to 0.8 s (mild), 2 s (mild, with gossip), 7 s (standard) and 12 s (standard, with gossip). The harsh one stays at 20 s: those stories now have far homes and slow disks too.
+
+### What new seeds found
+
+No failure was a wrong price, a wrong setpoint, a lost record or an honest host named. Each mend has a case in `tests/protocol/timing/test_faults_together.py`, but for the third ask's copies, the fanout, the leaf that becomes a root, and the judge's.
+
+| what was seen | cause | mend |
+|---|---|---|
+| healthy homes left out, with messages 30 s late | An old `Prepare` replaced a host's seeds | A host keeps its last two exchanges |
+| the same, with 10% control loss | Four asks are all lost once in 800, and while the clock lagged there were only three | The third ask goes five times, and asks are repeated while half of the echoes return |
+| a thin line left out | Its patience covered one proof and one row. A wide proof with its branch, or evidence with its children's branches, is more | The bid and the branch go apart, and evidence gets time for its size |
+| every slow disk left out after an outage | It was still saving the late record | Up to 6 s more, just after a record |
+| whole cells dropped, or the deadline missed, at 30% churn | The dead were found one after another, each 2 s behind the clock | Fifteen unanswered echoes count as asks |
+| one home held a pass for 18 s | A straggler got as long again as the whole pass had taken, after each death | It gets as long again as that crowd took |
+| a cell dropped though it had given a total | The leader asked it to do better, and kept the old limit. Being late also hid its homes that lacked cover | A new limit, and the count stands |
+| one stalling host made the interval stale | It was ready again for each new plan, and was again some home's only cover | It gets no edge in later plans |
+| the deadline missed with a total in hand | The answer came while the leader paused before asking again | A new answer is judged first |
+| no device worked out the price | They asked a dead or deposed leader for the masses, for a quarter of the deadline | They ask every leader that they know, for three quarters |
+| gossip took 4 to 59 s, or gave up | Each lost message cost 0.15 s. It waited for a stalled host, a lone one, or one that hears nobody | One neighbour may be eight rounds behind, and such hosts are dropped |
+| gossip took 300 rounds | A host of 25 agents had the fanout of one | It has that of all |
+| trees carried 52 to 73% | A parent gave up at 0.2 s, and hosts that send only to leaves were in no tree | 0.25 s, and such a leaf becomes a root |
+| a stale generator blamed | The judge's: the generator had not heard that it was taken out | It may hold within its own bid |
+
+Gossip's wait, on 15 hosts, in rounds and virtual seconds:
+
+| a host goes on when it has heard | longest wait | no faults | 10% reordered | 20% lost |
+|---|---|---|---|---|
+| all | 0.15 s | | 100, 6.8 | 150, 17.0 |
+| all | 0.04 s | 100, 0.2 | 100, 2.3 | 150, 4.6 |
+| all but one | 0.15 s | 150, 0.2 | 150, 0.6 | 150, 2.7 |
+| **all but one** | 0.04 s (0.05 s was chosen) | 150, 0.2 | 150, 0.4 | 200, 0.9 |
+| all but two | 0.04 s | 150, 0.2 | 200, 0.2 | 200, 0.3 |
+
+So it costs half as many messages again when nothing is lost.
+
+### Wrong guesses in the port
+
+- **That asking more often would mend the lost asks.** Asks are counted, so hosts that lag by 4 s were then called absent. The repeats must not count.
+- **That a directory to a concentrator should be sent again.** It is sent once on each connection on purpose. The injection had been dropping a message that no fault in the model drops.
+- **That a cell needed leave to plan again after it is told to hurry.** The leader asks again anyway, so that was taken out.
+
+### Still open
+
+After an outage of several periods, a home with a slow disk saves each missed record before its bid. With four records that takes over 12 s in the simulator, and it misses the first interval.

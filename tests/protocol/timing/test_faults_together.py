@@ -99,6 +99,16 @@ def test_a_slow_disk_that_is_still_saving_the_last_record_keeps_its_place():
     assert street.record.committed_at - street.record.gate_closed_at > 4.0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it saves each missed record before its bid")
+def test_so_does_one_that_is_saving_the_records_of_a_long_outage():
+    street = Street(intervals=6, deadline_s=19.0, faults=Faults(slow_disks=0.1))
+    leader = street.cluster.network.processes[LEADER]
+    once_at(street.cluster, "after appending", 1, lambda: leader.pause(97.0))
+    if street.record.status != "fresh":
+        raise RuntimeError("the leader was not back in time")
+    assert street.outcomes[-1] == ALL_IN
+
+
 def test_a_tree_waits_for_a_branch_that_is_a_little_late():
     street, relay = Street(), home_at("relay")
     street.delay(relay.children[0], 0.22, m.Branch)
@@ -117,6 +127,24 @@ def test_a_cell_that_is_asked_to_do_better_gets_time_for_that():
         fleet={"min_share": 0.1},
     )
     assert street.outcome(A_HOME).left_out == {A_HOME}
+
+
+def test_a_total_that_comes_just_as_the_leader_would_ask_again_is_taken():
+    """The leader stops waiting after 4.7 s, and pauses for 0.25 s. A home that was lost is back by then."""
+    street, plans = Street(deadline_s=20.0), set()
+    network = street.cluster.network
+    street.alter(A_HOME, object, lambda message: None if 3.0 < network.now < 5.0 else message)
+    street.delay("auditor", lambda _: max(0.0, 7.88 - network.now), m.Seals)
+    street.alter(LEADER, m.AskSeals, lambda ask: plans.add((ask.plan, network.now > 7.9)) or ask)
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+    assert len(plans) == 1
+
+
+def test_gossip_goes_on_without_a_home_that_no_neighbours_seed_has_reached():
+    street = Street("gossip")
+    street.alter_by_receiver("host", m.Seed, lambda to, seed: None if to.number == A_HOME else seed)
+    assert (street.outcome(), street.record.consensus) == ((set(), {}), "gossip")
+    assert A_HOME in street.that_tell_the_price()
 
 
 def test_a_cell_that_looks_for_cover_until_the_deadline_is_not_dropped_for_being_late():

@@ -50,7 +50,7 @@ class CellGossip:
         """Returns whether every host has converged on the total. It gives up once they get no nearer."""
         worst_kw = math.inf
         self._number = self._context.nonce()
-        while self._hosts and self._context.now() < give_up_at:
+        while self._has_hosts_that_can_mix() and self._context.now() < give_up_at:
             if not (yield from self._play(give_up_at)):
                 self._number, self._until_round, worst_kw = self._context.nonce(), 0, math.inf
                 continue
@@ -67,6 +67,15 @@ class CellGossip:
             self._debtors.hear(host)
             if message.round >= self._until_round:
                 self._errors_kw[host] = max(abs(error.low), abs(error.high)) / UNITS_PER_KW
+
+    def _has_hosts_that_can_mix(self) -> bool:
+        """Leaves out each host that hears no other, or that no other hears. Returns whether any are left."""
+        roles, hosts = self._played.setting.plan.roles, self._hosts
+        while len(hosts) > 1 and (
+            cut_off := {h for h in hosts if hosts.isdisjoint(roles[h].into) or hosts.isdisjoint(roles[h].out)}
+        ):
+            hosts -= cut_off
+        return bool(hosts)
 
     def _play(self, give_up_at: float) -> Work[bool]:
         """Has the hosts play some more rounds. Returns False if any is lost, or the time is up."""

@@ -89,7 +89,8 @@ class Summing:
                     return SealedTotals.of(self._fleet, announce, self._search.window, proved)
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
-            self._ask(announce)
+            if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
+                self._ask(announce)
             yield from self._await_cells(began_at, late_at)
         return None
 
