@@ -102,6 +102,7 @@ No failure was a wrong price, a wrong setpoint, a lost record or an honest host 
 | whole cells dropped, or the deadline missed, at 30% churn | The dead were found one after another, each 2 s behind the clock | Fifteen unanswered echoes count as asks |
 | one home held a pass for 18 s | A straggler got as long again as the whole pass had taken, after each death | It gets as long again as that crowd took |
 | a cell dropped though it had given a total | The leader asked it to do better, and kept the old limit. Being late also hid its homes that lacked cover | A new limit, and the count stands |
+| two cells dropped when the leader woke up | Its own pause had used up their time | A pause does not count |
 | one stalling host made the interval stale | It was ready again for each new plan, and was again some home's only cover | It gets no edge in later plans |
 | the deadline missed with a total in hand | The answer came while the leader paused before asking again | A new answer is judged first |
 | no device worked out the price | They asked a dead or deposed leader for the masses, for a quarter of the deadline | They ask every leader that they know, for three quarters |

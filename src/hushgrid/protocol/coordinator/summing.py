@@ -54,6 +54,8 @@ class Summing:
         self._summed: dict[int, m.Summed] = {}
         self._without_cover: dict[int, int] = {}
         """By cell, as it last said in this pass. That stands while it is asked again."""
+        self._paused_s = 0.0
+        """How long this process was paused while it waited in this pass. That makes no cell late."""
         self._own_passes = 0
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
@@ -119,6 +121,7 @@ class Summing:
     def _begin_a_pass(self, standing: m.AuditStanding) -> m.Announce:
         fleet = self._fleet
         self._own_passes += 1
+        self._paused_s = 0.0
         self.rounds += SECRET_ROUNDS + DEPTH + 1
         self.passes = 1 + max([self.passes, *(each.pass_number for each in standing.openings)])
         if standing.left_out:
@@ -186,11 +189,15 @@ class Summing:
                 replies, self._summed = len(summed), summed
                 self.totals = {c: each.total for c, each in summed.items() if each.total and self._has_any(c)}
                 self._without_cover |= {cell: each.without_cover for cell, each in summed.items()}
-                rest_at = max(late_at, now() + min(now() - began_at, self._hurry_s()))
+                rest_at = max(late_at + self._paused_s, now() + min(now() - began_at, self._hurry_s()))
                 over_at = ask_again_at if self._shortfall() else rest_at
             if is_over or now() >= over_at:
                 return
+            slept_at = now()
             yield
+            if (gap_s := now() - slept_at) > timeouts.PAUSE_S:
+                self._paused_s += gap_s
+                over_at += gap_s
 
     def _unheard(self) -> list[Fleet]:
         return [self._fleet.cell(cell) for cell in self._cells.asked.keys() - self._summed.keys()]
