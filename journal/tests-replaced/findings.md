@@ -32,3 +32,4 @@
 | `test_s1_lost_messages.py` | A lost message costs no place | `timing/test_lost_messages.py`, with the new kinds |
 | `test_n213_*`: farms of 3 and 4 homes among 600 | At most 0.5% sit out | The same tests, with 1 among 200 and among 195, since two homes on a host now cover each other |
 | `test_w20_*`: the two on each agent's dither | Rounding shows no imbalance | `homes_that_each_round_their_own_bid_alike`. The others now have ratings of 100 kW, since rounding follows the rating. **Weaker:** 400,000 single homes may round by 40 W, not 0.5 W. A flat market whose margin is less is stale |
+| `test_s1_key_rotation.py`: the two running markets never copied `broker.jwt` | Each step of a rotation leaves the market fresh | The same tests, which now copy it as the documented steps say, since a revocation ends the old token at once |

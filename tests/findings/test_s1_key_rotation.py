@@ -12,6 +12,7 @@ from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually
 
 _FILES = ("directory.signed", "node.key", "node.crt")
+_TOKEN = ("broker.jwt",)
 _RECORD = Record(interval=10**6, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
 either_way = pytest.mark.parametrize("broker", [False, True], ids=["direct", "broker"])
 
@@ -75,7 +76,10 @@ def test_a_running_market_is_fresh_after_each_step_of_a_hosts_and_the_auditors_r
         enrolled.start()
         enrolled.await_fresh(50)
         for command, copies in (
-            ("renew host-1 --new-key", [("node.key", "host-1"), ("node.crt", "host-1")]),
+            (
+                "renew host-1 --new-key",
+                [(file, "host-1") for file in ("node.key", "node.crt", *_TOKEN * broker)],
+            ),
             ("revoke host-1 --superseded", [("directory.signed", COORDINATOR)]),
             ("replace-auditor-key", [("auditor.key", AUDITOR), ("directory.signed", COORDINATOR)]),
             ("revoke-auditor-keys", [("directory.signed", COORDINATOR)]),
@@ -115,7 +119,7 @@ def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path, broke
         enrolled.await_fresh(50)
 
         printed = enrolled.enroll(f"renew {COORDINATOR} --new-key")
-        for file in sorted(_FILES, key=printed.index):
+        for file in sorted(_FILES + _TOKEN * broker, key=printed.index):
             copy(file)
         enrolled.enroll(f"revoke {COORDINATOR} --superseded")
         copy("directory.signed")
@@ -132,7 +136,7 @@ def test_a_running_market_is_fresh_after_each_step_of_a_rotation(tmp_path, broke
         enrolled.copy("directory.signed")
         eventually(lambda: "node.key and node.crt" in str(enrolled.health()["problem"]))
         assert not enrolled.health()["leading"]
-        copy("node.key", "node.crt")
+        copy("node.key", "node.crt", *_TOKEN * broker)
 
 
 def test_a_coordinator_with_no_listed_key_does_not_lead_and_says_what_to_copy(tmp_path):
