@@ -138,7 +138,7 @@ def test_a_few_small_messages_do_not_make_a_host_subscribe_to_each_neighbour(net
         assert len(victim._links["host"]._client._subscriptions) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="N11: a wildcard can't leave one sender out")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N11: a wildcard can't leave one sender out")
 def test_nor_does_one_frame_that_is_too_large(net):
     with ExitStack() as stack:
         victim = Host(net, stack)
@@ -146,7 +146,11 @@ def test_nor_does_one_frame_that_is_too_large(net):
         assert len(victim._links["host"]._client._subscriptions) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="H4: a home that hides its name is named only by possible neighbours")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="H4: a home that hides its name is named only by possible neighbours",
+)
 def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
     stranger = Peer("host", 99)
     (net.keys(HOST_2) / TOKEN_FILE).write_text(
@@ -174,7 +178,7 @@ def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
         assert stranger.number in victim.cut_off()
 
 
-@pytest.mark.xfail(strict=True, reason="H4: a beacon can't be read in a queue group")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H4: a beacon can't be read in a queue group")
 @pytest.mark.parametrize("role", ["coordinator", "concentrator"])
 def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
     runner = Peer(role, 0)
@@ -214,7 +218,9 @@ def test_tokens_of_an_earlier_release_still_serve_across_the_route(tmp_path, mon
             net.reaches(sender, receiver)
 
 
-@pytest.mark.xfail(strict=True, reason="H4: a token keeps its rights until it expires or is revoked")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="H4: a token keeps its rights until it expires or is revoked"
+)
 def test_nor_can_a_home_close_the_route_with_such_a_token(tmp_path, monkeypatch):
     monkeypatch.setattr(broker_access, "_rights", rights_of_an_earlier_release)
     with closing(Logged(tmp_path)) as net:

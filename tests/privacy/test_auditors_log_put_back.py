@@ -205,7 +205,9 @@ def test_the_reboot_of_the_replica_in_use_costs_nothing_even_if_it_answers_first
     assert reasons(cluster) == [None, None]
 
 
-@pytest.mark.xfail(strict=True, reason="H11: a replica knows only what it has seen of the log itself")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="H11: a replica knows only what it has seen of the log itself"
+)
 def test_a_replica_that_was_never_asked_opens_no_second_set_on_a_copy(machine):
     other = Replica(FLEET, twin=machine.auditor)
     first, second = machine.auditor.announce(1), machine.auditor.announce(2)

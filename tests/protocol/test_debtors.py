@@ -5,7 +5,7 @@ import math
 import pytest
 
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience
+from hushgrid.protocol.cell.debtors import Debt, Debtors, Pace, Patience, is_absent
 from hushgrid.protocol.step import Context
 from tests.consensus.support import fleet_of
 from tests.protocol.auditor.support import Clock
@@ -46,6 +46,11 @@ def test_a_silent_host_is_absent_after_three_asks_and_a_patience():
     after_s, asks = given_up()
     assert 1.0 < after_s < 1.3
     assert asks >= 3
+
+
+@pytest.mark.parametrize("asks", range(4))
+def test_no_silence_is_long_enough_before_the_third_ask(asks):
+    assert is_absent(Debt(0.0, 0.0, 0.0, asks), PATIENCE, 100.0, 0.0) == (asks == 3)
 
 
 def test_one_that_answers_and_never_pays_has_its_time_for_work_as_well():

@@ -1,10 +1,12 @@
 """A real host of one home, stopped in mid-pass, is asked for things that would strip its cover."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.consensus.masks import ends_of
 from hushgrid.consensus.plan import Role
+from hushgrid.fleet.graph import to_bitmap
 from hushgrid.protocol import messages as m
 from hushgrid.system.errors import Rejected
 from hushgrid_testbed.simulator.stores import FixedMembership
@@ -14,10 +16,10 @@ HOMES = 6
 GENERATORS = {6, 7}
 
 
-def invited():
+def invited(homes=HOMES):
     """Returns the host and its `Begin`, which it has yet to hear. The test speaks for its cell."""
     withhold = Withhold(m.Begin, m.Ask, m.Out)
-    host = Stopped(m.Ready, withhold, homes=HOMES)
+    host = Stopped(m.Ready, withhold, homes=homes)
     host.play_until(lambda: withhold.messages)
     host.cluster.network.processes[LEADER].pause(100.0)
     begin = withhold.messages[0]
@@ -63,6 +65,13 @@ def test_a_home_needs_two_edges_with_homes_whatever_the_plan_says(homes_kept):
     begin = replace(begin, role=Role(out, sorted(GENERATORS & {*begin.role.into})))
     assert isinstance(host.answer_to(begin, m.HandIn, m.Refusal), m.Refusal)
     assert isinstance(asked(host, begin, row=True), m.Refusal)
+
+
+@pytest.mark.parametrize(("is_alone", "answer"), [(False, m.HandIn), (True, m.Refusal)])
+def test_so_does_one_whose_hosts_other_home_the_cell_leaves_out(is_alone, answer):
+    host, begin = invited(homes=14)
+    begin = replace(begin, role=Role(), without=to_bitmap(np.array([False, is_alone])))
+    assert isinstance(host.answer_to(begin, m.HandIn, m.Refusal), answer)
 
 
 @pytest.mark.parametrize("role", [Role(out=[99]), Role(into=[0]), Role(parent=1), Role(children={1: []})])

@@ -1,9 +1,12 @@
 """No false total is countersigned, though the operator alters its leader and members help it."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.market.bracket import bracket_between
+from hushgrid.market.crossing import Imbalance
 from hushgrid.proof import Commitment, commit
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import auditor
@@ -143,6 +146,50 @@ def test_nor_can_a_record_say_other_than_its_true_rows(monkeypatch, asked_for, c
     monkeypatch.setattr("hushgrid.protocol.coordinator.clearing.contradiction", lambda *_: None)
     assert_stopped(Street())
     assert asked_for
+
+
+@pytest.mark.parametrize("field", ["fill", "price"])
+def test_nor_can_it_have_a_fill_or_price_that_its_true_totals_do_not_give(monkeypatch, asked_for, field):
+    def other_finding(own, finding=Unsealing.finding):
+        true = finding(own)
+        return dataclasses.replace(true, **{field: {"fill": true.fill / 2, "price": true.price_lo}[field]})
+
+    monkeypatch.setattr(Unsealing, "finding", other_finding)
+    monkeypatch.setattr("hushgrid.protocol.coordinator.clearing.contradiction", lambda *_: None)
+    assert_stopped(Street())
+    assert asked_for
+
+
+def test_nor_can_true_totals_pass_for_those_of_two_other_prices_that_were_opened(monkeypatch, asked_for):
+    def two_more(own, new_opening=Unsealing._new_opening):
+        announce = own.sealed.announce
+        unopened = [price for price in announce.probes[1:3] if own._crossing.total_kw(price) is None]
+        return m.OpenedPrice(announce.number, unopened[0], True) if unopened else new_opening(own)
+
+    def at_those_prices(own, seals, verdict=Unsealing.verdict):
+        true = verdict(own, seals)
+        totals_kw = true.bracket.total_lo_kw, true.bracket.total_hi_kw
+        return true._replace(
+            bracket=bracket_between(*own.sealed.announce.probes[1:3], *totals_kw, own._fleet.limits)
+        )
+
+    monkeypatch.setattr(Unsealing, "_new_opening", two_more)
+    monkeypatch.setattr(Unsealing, "verdict", at_those_prices)
+    assert_stopped(Street())
+    assert asked_for[0].price < 0.8 * PRICE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stale record comes with no proof")
+def test_nor_can_it_feign_a_shortage(monkeypatch):
+    def shortage(own, seals, verdict=Unsealing.verdict):
+        columns = own.columns
+        with monkeypatch.context() as patch:
+            patch.setattr(Unsealing, "columns", columns)
+            patch.setattr(Unsealing, "finding", lambda _: Imbalance("shortage", 500.0))
+            return verdict(own, seals)
+
+    monkeypatch.setattr(Unsealing, "verdict", shortage)
+    assert Street().record.reason != "shortage"
 
 
 def test_devices_do_not_act_on_a_forgery_that_is_written_with_no_countersignature(monkeypatch):

@@ -46,3 +46,12 @@ def test_a_host_that_loses_the_very_first_record_does_not_start_from_the_second(
     cluster = cluster_for(steady(12, 3), timetable=timetable, wrap=sending_through(LEADER, send))
     cluster.run()
     assert cluster.disks[Peer("host", 1)].read("setpoints", 0)
+
+
+@pytest.mark.parametrize("form", ["tree", "gossip"])
+def test_a_home_keeps_its_place_though_all_that_it_sends_its_neighbours_is_lost(form):
+    """What it hears from them is cover enough."""
+    street = Street(form)
+    street.alter_by_receiver(A_HOME, object, lambda peer, said: None if peer.role == "host" else said)
+    assert street.outcome() == (set(), {})
+    assert street.struck and street.clearing_s[0] < 1
