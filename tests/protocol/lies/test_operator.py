@@ -179,7 +179,6 @@ def test_nor_can_true_totals_pass_for_those_of_two_other_prices_that_were_opened
     assert asked_for[0].price < 0.8 * PRICE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stale record comes with no proof")
 def test_nor_can_it_feign_a_shortage(monkeypatch):
     def shortage(own, seals, verdict=Unsealing.verdict):
         columns = own.columns

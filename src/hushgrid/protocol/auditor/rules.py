@@ -9,7 +9,7 @@ would show the difference. These rules keep that from happening.
    prices, so is each generator.
 3. Passes may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
 4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
-5. A fresh record names the exact set, and has the totals of its proved bids.
+5. A fresh record names the exact set, and has the totals of its proved bids. So does an imbalance.
    Nothing is opened after an interval's record.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
 
@@ -28,12 +28,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.connection import curve_kw
 from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interval_of, outlook_from
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Limits, among, price_tolerance
 from hushgrid.proof import UNITS_PER_KW
+from hushgrid.protocol.agent_lists import numbers_in
 from hushgrid.protocol.auditor.log import (
     OUTLOOKS_KEPT,
     Begun,
@@ -242,13 +244,25 @@ def check_record(log: IntervalLog, record: Record) -> None:
         raise Refused("prices_not_opened")  # homes that were left out can't check it
 
 
+def check_imbalance(log: IntervalLog, record: Record, limits: Limits, price: float, total_kw: float) -> None:
+    """Rule 5. The exact set's total at that price, which is an end of the grid, must give the imbalance."""
+    end, sign = (-1, 1) if record.reason == "shortage" else (0, -1)
+    imbalance_kw = total_kw + float(curve_kw(record.grid, limits)[end])
+    is_true = (price, record.imbalance_kw) == (
+        price_grid(limits)[end],
+        imbalance_kw,
+    ) and sign * imbalance_kw > 0
+    if not (is_true and log.exact_set and _names_the_set(record, log.exact_set)):
+        raise Refused("unconfirmed")
+
+
 def _names_the_set(record: Record, fixed: SetFixed) -> bool:
     """The set's participants and the agents that it leaves out are together all that its directory enrols."""
     return (
         (record.homes, record.homes_enrolled) == (fixed.homes, fixed.homes_enrolled)
         and np.array_equal(record.left_out, unpack_agents(fixed.left_out))
-        and record.scheduled is not None
-        and np.array_equal(record.scheduled, unpack_agents(fixed.participants))
+        and record.lists is not None
+        and np.array_equal(numbers_in(record.lists.participants), unpack_agents(fixed.participants))
     )
 
 

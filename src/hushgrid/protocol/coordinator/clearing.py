@@ -181,12 +181,12 @@ class Clearing:
         except Rejected:
             log.error("the auditor's openings are not borne out by its proof; test its machine and this one")
             return self._end_pass("unproved")
-        if verdict.bracket is None:
-            return self._decide(verdict)
-        if self._context.now() + round_trip_s >= self.gate.deadline_at:
+        if verdict.bracket and self._context.now() + round_trip_s >= self.gate.deadline_at:
             return self._decide(Verdict("deadline"))  # once signed it would stand, too late to be acted on
         record = self._record_of(verdict)
-        if fault := contradiction(record, unsealing.sealed.announce, self.gate.fleet.limits):
+        if verdict.bracket and (
+            fault := contradiction(record, unsealing.sealed.announce, self.gate.fleet.limits)
+        ):
             log.error("devices would refuse the record of interval %d (%s)", record.interval, fault)
             return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record):

@@ -73,8 +73,7 @@ class Unsealing:
     def is_balanced_enough(self, record: Record) -> bool:
         """Whether a total that was put down to rounding is within the margin, even if it is all real."""
         bracket = self.finding()
-        assert isinstance(bracket, Bracket)
-        if bracket.price_lo != bracket.price_hi:
+        if not isinstance(bracket, Bracket) or bracket.price_lo != bracket.price_hi:
             return True
         net_kw = self._crossing.with_grid_kw(bracket.price_lo, bracket.total_lo_kw)
         drawn_kw = sum(max(0.0, kw) for kw in (record.homes_kw, *record.generators.values()))

@@ -85,7 +85,7 @@ class ProofOfTotals(msgspec.Struct, frozen=True, array_like=True):
 
 
 class AskCountersignature(ToAuditor, frozen=True, tag="AskCountersignature"):
-    """Asks for the commit of a record that the leader has signed. A stale one needs only `term`."""
+    """Asks for the commit of a record that the leader has signed. Totals or an imbalance need a `proof`."""
 
     record: RecordBody
     term: int
