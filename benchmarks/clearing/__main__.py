@@ -74,7 +74,7 @@ def measure(name: str, arguments: argparse.Namespace) -> Figures:
         if case.clarabel and not arguments.no_clarabel:
             figures |= solve_centrally(scenario)
         if arguments.passes:
-            print_waits(run)
+            print_passes(run)
     return figures
 
 
@@ -101,11 +101,10 @@ def solve_centrally(scenario: Path) -> Figures:
     return {f"{name.lower()}_s": float(s) for name, s in re.findall(r"^(\w+) +([\d.]+) s", said, re.M)}
 
 
-def print_waits(run: Path) -> None:
+def print_passes(run: Path) -> None:
     for line in map(json.loads, (run / "logs" / "coordinator-0.log").read_text().splitlines()):
-        if "waits_s" in line:
-            waits = " ".join(f"{kind[:3]} {start:.2f}-{end:.2f}" for kind, start, end in line["waits_s"])
-            print(f"{line['interval']}.{line['pass']} {line['probes']} probes: {waits}")
+        if line["event"] == "pass":
+            print("{interval}.{pass}: {probes} probes, {took_s} s, {outcome}".format(**line))
 
 
 def describe(figures: Figures) -> str:
@@ -134,7 +133,7 @@ def main() -> int:
     add("--run", default="", help="more flags for `hushgrid run`, in one string")
     add("--python", default=sys.executable, help="another checkout's interpreter, to time that checkout")
     add("--no-clarabel", action="store_true", help="skip the central solve of the 400k case")
-    add("--passes", action="store_true", help="show when the coordinator waited, and for what")
+    add("--passes", action="store_true", help="show each pass's ladder, time and outcome")
     add("--save", type=Path, help="append each case's figures to this JSON-lines file")
     add("--label", default="", help="saved with the figures, to tell variants apart")
     arguments = parser.parse_args()

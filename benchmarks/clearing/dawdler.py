@@ -1,7 +1,6 @@
 """What one host that sends everything late costs the others: `python -m benchmarks.clearing.dawdler`.
 
-It runs in the simulator, so the seconds are virtual, and a patience is 1 s. Every host has as many agents.
-The dawdler also says that it still holds mass, so that the recovery asks it too.
+It runs in the simulator, so the seconds are virtual, and `silence_s` is 1. Every host has as many agents.
 """
 
 import argparse
@@ -11,7 +10,6 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
@@ -31,8 +29,6 @@ _DELAYS_S = 0.0, 0.095, 0.3, 0.9, 3.0, 7.0, 20.0
 def play(consensus: m.Consensus, size: int, delay_s: float, seed: int) -> list[Record]:
     class Late(Relay):
         def send(self, peers, message):  # type: ignore[no-untyped-def]
-            if isinstance(message, m.Report):
-                message = replace(message, holding=message.alive)
             late_s = delay_s if isinstance(message, m.InPass) else 0.0
             cluster.network.after(late_s, partial(self.world.send, peers, m.decode(m.encode(message))))
 

@@ -31,7 +31,6 @@ from benchmarks.field.broker_counts import BrokerCounts
 from benchmarks.field.kills import VICTIMS, Kills
 from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home, with_the_real_home
 from benchmarks.field.starving import shares_of_a_core, starved
-from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
@@ -76,7 +75,6 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     write_town(folder / "scenario", arguments)
     options = Options(
         field=True,
-        tuning=Tuning(spread_s=arguments.spread_s),
         coordinators=2 if "leader" in arguments.kill else 1,
         brokers=arguments.brokers,
         concentrators=arguments.concentrators,
@@ -153,7 +151,7 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
             for role, used_s in (cpu_s[-1] - cpu_s[0]).items()
         },
         "memory_mb_by_role": dict(memory_mb_by_role(launcher)),
-        "waits_s": waits(launcher),
+        "by_tree": shares_by_tree(launcher),
     }
 
 
@@ -178,17 +176,11 @@ def memory_mb_by_role(launcher: Launcher) -> Counter[str]:
     return held
 
 
-def waits(launcher: Launcher) -> dict[str, list[float]]:
-    """For each kind of reply, the median and the longest time that a pass spent waiting for it."""
-    in_passes: dict[str, list[float]] = {}
+def shares_by_tree(launcher: Launcher) -> list[float]:
+    """Returns, for each pass that had a total, the share of its rows that trees carried."""
     logs = (launcher.run.log(f"coordinator-{number}") for number in range(launcher.options.coordinators))
-    for line in (line for log in logs for line in read_lines(log)):
-        in_this: Counter[str] = Counter()
-        for reply, began_s, ended_s in line.get("waits_s", ()):
-            in_this[reply] += ended_s - began_s
-        for reply, waited_s in in_this.items():
-            in_passes.setdefault(reply, []).append(round(waited_s, 2))
-    return {reply: [statistics.median_low(each), max(each)] for reply, each in in_passes.items()}
+    passes = (line for log in logs for line in read_lines(log) if line["event"] == "pass")
+    return [round(line["by_tree"] / line["hosts"], 2) for line in passes if line.get("hosts")]
 
 
 def idle(launcher: Launcher, counts: BrokerCounts, for_s: float) -> Figures:
@@ -267,7 +259,7 @@ def describe(figures: Figures) -> str:
         "In the worst interval, {lowest_own_price_share} of the participants had a right price of their own.",
         "The real home took {real_home_clearing_ms} ms of CPU an interval for the clearing,"
         " and {real_home_cpu_ms} with its meter's readings.",
-        "Seconds that a pass waited for each kind of reply, median and worst: {waits_s}.",
+        "The share of rows that trees carried, by pass: {by_tree}.",
         "CPU ms for a home and a pass, after the first interval: {cpu_ms_a_pass}.",
         "Memory: {memory_gb} GB at the peak. MB at the end: {memory_mb_by_role}.",
         "The homes' processes ran for {shares_range[0]:.0%} to {shares_range[1]:.0%} of the time that they"
@@ -299,7 +291,6 @@ def main() -> int:
     add("--brokers", type=int, default=0, help="by default as many as `hushgrid run` would start")
     add("--concentrators", type=int, help="by default one for each cell of homes")
     add("--cell-hosts", type=int, default=Options.cell_hosts)
-    add("--spread-s", type=float, default=0.0, help="of the cells' beginnings")
     add("--period-s", type=float, help="by default intervals are back to back")
     add("--far-homes", type=float, default=0.02)
     add("--slow-hosts", type=int, default=STANDARD_FAULTS.slow_hosts, help="each is 50 homes")

@@ -34,7 +34,7 @@ class _WitnessedFeed(Feed):
 
 
 class _Doomed(Relay):
-    """The leader that opens this interval dies as it calls the first roll. Its successor lives."""
+    """The leader that opens this interval dies as it checks its first total. Its successor lives."""
 
     def __init__(self, world: World, interval: int, mark: Path) -> None:
         super().__init__(world)
@@ -43,9 +43,9 @@ class _Doomed(Relay):
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         self.world.send(peers, message)
-        if isinstance(message, m.Announce) and message.interval == self._interval:
-            self._opened |= message.number == 1
-        elif isinstance(message, m.RollCall) and self._opened:
+        if isinstance(message, m.Begin) and message.announce.interval == self._interval:
+            self._opened |= message.announce.number == 1
+        elif isinstance(message, m.AskSeals) and self._opened:
             self._mark.touch()
             os.kill(os.getpid(), signal.SIGKILL)
 

@@ -16,7 +16,7 @@ import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
-from hushgrid.protocol.messages import Shares, pack
+from hushgrid.protocol.messages import Bid, HandIn
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.service import serve
 from hushgrid.transport.config import Limits, load_config
@@ -31,6 +31,7 @@ CASES = (
     (30_000_000, 20),
 )
 IN_FLIGHT = 4
+PROOF_BYTES = 50_000
 
 
 class Rally:
@@ -38,7 +39,7 @@ class Rally:
 
     def __init__(self, world, other, size, frames, pipe):
         self.world, self.other, self.left, self.pipe = world, other, frames, pipe
-        self.message = Shares(1, 0, memoryview(b""), pack(np.ones(size, np.uint8)))
+        self.message = HandIn(1, 1, Bid(b"", [bytes(min(size, PROOF_BYTES))] * max(1, size // PROOF_BYTES)))
         self.before = None
         world.prepare([other])
         self.serve_at = world.now() + 1.0
