@@ -181,7 +181,7 @@ class Street:
 
     def _send(self, process, receivers, message) -> None:
         if isinstance(message, m.Ready) and process.peer.number < GENERATORS:
-            message = replace(message, has_a_slow_disk=True)  # so that trees are of homes alone
+            message = replace(message, saving_s=9.0)  # so that trees are of homes alone
         for receiver in receivers:
             if isinstance(message, m.Begin):
                 self.begun[receiver.number] = message

@@ -187,7 +187,7 @@ def _to_the_cell(misdeed: Misdeed, message: m.Message) -> m.Message:
         case "cuts_itself_off", m.Ready():
             return replace(message, heard={}, sent={})
         case "claims_to_be_far", m.Ready():
-            return replace(message, asked_at=0.0, has_a_slow_disk=True)
+            return replace(message, asked_at=0.0, saving_s=9.0)
         case "claims_a_replay", m.HandIn(plan):
             return m.Refusal(plan, "replayed_announcement")
         case "false_estimate", m.Estimate(total=mass):

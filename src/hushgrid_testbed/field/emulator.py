@@ -2,6 +2,7 @@
 
 Its homes share an event loop, the fsyncs of one file, and what follows from public bytes alone: the parsed
 directory, the graph and checked signatures. Every message between two of them goes through the broker.
+They prove their bids with `prove_openly`, which is cheap and hides nothing, unless transcripts are recorded.
 
 Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
 left crash just before the record reaches the first home here. They stay down until then, so that nothing
@@ -20,15 +21,18 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import closing
+from functools import cache
 from typing import Any
 
 import uvloop
 
 from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.proof import prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.host import Host
+from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.system.files import Watch
 from hushgrid.system.logs import NODE, log_to_stderr
 from hushgrid.system.process import locked, tune_process
@@ -36,12 +40,14 @@ from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid_testbed.cluster.feed import SharedFeed
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import ProcessStage, note_start
+from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import reaching
 from hushgrid_testbed.field.faults import Crash, crashes, handicaps
 from hushgrid_testbed.field.home import Home
 from hushgrid_testbed.field.journals import JOURNALS_FILE, HomeJournal, SharedDisk
 from hushgrid_testbed.field.line import Delays
 from hushgrid_testbed.field.slow_disk import SlowJournal
+from hushgrid_testbed.field.workers import Workers
 
 Wrap = Callable[[str, World, Callable[[World], Node]], Node]
 """Given a home's name, it may put another node around the home's."""
@@ -74,6 +80,7 @@ class Emulator:
         assert plan.field
         self.loop: asyncio.AbstractEventLoop = uvloop.new_event_loop()
         self.delays = Delays(self.loop)
+        self.workers = Workers(self.loop)
         self.faults = plan.faults
         self.draw = random.Random(f"{plan.faults.seed} {number}")
         self._all_homes = plan.field.homes()
@@ -83,6 +90,8 @@ class Emulator:
         self._run = run
         self._number = number
         self._wrap = wrap
+        self._prover = prove if plan.record_transcripts else prove_openly
+        self._make_proof_tables = cache(make_proof_tables)
         self._stage = ProcessStage(run.notes(number), run.counts(number))
         self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop)
         self._feed = SharedFeed(run.feed(number), plan.intervals)
@@ -191,10 +200,13 @@ class Emulator:
         journal = (SlowJournal if number in self.handicaps.slow_disk else HomeJournal)(self._disk, number)
 
         def build(world: World, membership: Membership) -> Node:
+            self._make_proof_tables(membership.fleet.limits)
             return self._wrap(
                 name,
                 world,
-                lambda seen: Host(seen, number, membership, config.timetable, journal, self._feed),
+                lambda seen: Host(
+                    seen, number, membership, config.timetable, journal, self._feed, prover=self._prover
+                ),
             )
 
         home = Home(self, config, journal)

@@ -6,7 +6,6 @@ it sends, by where that is going and whatever its type.
 
 import asyncio
 import contextlib
-import contextvars
 import math
 import os
 import random
@@ -14,8 +13,6 @@ import socket
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, Protocol, TypeVar
-
-from greenlet import greenlet
 
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE
 from hushgrid.fleet.names import Peer
@@ -30,6 +27,7 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.field.faults import Handicaps
 from hushgrid_testbed.field.journals import Crashed, HomeJournal
 from hushgrid_testbed.field.line import Delays, Line
+from hushgrid_testbed.field.workers import Workers
 
 T = TypeVar("T")
 
@@ -42,6 +40,7 @@ class Street(Protocol):
 
     loop: asyncio.AbstractEventLoop
     delays: Delays
+    workers: Workers
     faults: Faults
     draw: random.Random
     handicaps: Handicaps
@@ -128,9 +127,7 @@ class Home(NodeRuntime):
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         if not self._jobs:
-            worker = greenlet(self._work)
-            worker.gr_context = contextvars.copy_context()
-            self._loop.call_soon(worker.switch)
+            self._street.workers.start(self._work)
         self._jobs.append(outcome := _Outcome(work))
         return outcome
 

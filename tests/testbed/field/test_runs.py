@@ -1,6 +1,7 @@
 """Whole runs in which every agent is a host of its own."""
 
 import json
+import time
 from pathlib import Path
 
 import numpy as np
@@ -104,7 +105,7 @@ def test_a_dead_broker_excuses_only_its_own_homes(tmp_path: Path) -> None:
     assert nodes - 3 <= len(excused) <= nodes  # the coordinator has connections too
 
 
-def test_a_concentrator_that_is_killed_in_mid_clearing_costs_only_its_cell(tmp_path: Path) -> None:
+def test_a_concentrator_that_is_killed_in_mid_clearing_costs_no_home_its_place(tmp_path: Path) -> None:
     scenario, out = made(tmp_path, 4, Faults(delay_ms=100), hosts=2)
     with Launcher(load_scenario(scenario), out, Options(field=True, cell_hosts=10)) as launcher:
         launcher.start()
@@ -113,14 +114,14 @@ def test_a_concentrator_that_is_killed_in_mid_clearing_costs_only_its_cell(tmp_p
         disk = launcher._disks[launcher.host[homes[0]]]
         eventually(lambda: disk.all_hold(homes[:1], "passes", 1))
         launcher.nodes.kill("concentrator-0")
+        killed_at = time.time()
         launcher.finish()
     assert_checks_clean(scenario, out)
     records = lines(out / "ledger.jsonl")
     assert np.bincount(cells).tolist() == [GENERATORS, 10, 10, 10]
     assert all(record["status"] == "fresh" and len(record["leaves"]) > 1 for record in records)
-    assert set(records[1]["left_out"]) <= set(homes)
-    assert records[1]["left_out"] or records[1]["passes"] > 1
-    assert records[0]["left_out"] == records[3]["left_out"] == []
+    assert records[1]["gate_closed_at"] < killed_at < records[1]["committed_at"]
+    assert [record["left_out"] for record in records] == [[]] * 4
 
 
 @pytest.mark.parametrize(

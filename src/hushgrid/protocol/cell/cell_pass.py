@@ -21,6 +21,7 @@ from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd
+from hushgrid.protocol.cell.last_calls import LastCalls
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.signing import is_signed_branch
@@ -77,6 +78,7 @@ class CellPass:
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
         self._debtors = Debtors(context, self._fleet, setting.pace, self.patience)
+        self._last_calls = LastCalls(setting.plan, self._debtors.clock)
         self._examination: Examination | None = None
         self._not_begun: set[int] = set()
         self._heard: dict[int, int] = {}
@@ -119,13 +121,11 @@ class CellPass:
                 self._check_proofs()
             if not (owing := self._owing()):
                 return True
-            to_ask, silent = self._debtors.review(owing, self.present)
-            if (
-                silent
-                and self._context.now() < hurry_at
-                and self._are_too_many(self.lost | {*silent}, hurry_at)
-            ):
+            has_time = self._context.now() < hurry_at
+            to_ask, silent = self._debtors.review(owing, self.present, has_time)
+            if silent and has_time and self._are_too_many(self.lost | {*silent}, hurry_at):
                 silent = []
+            self._call_parents()
             self._ask(to_ask)
             lost = sorted({*silent} | (owing & self._gone.keys()))
             for host in lost:
@@ -164,6 +164,10 @@ class CellPass:
         owing.update(tally.owing_branch, tally.owing_row, tally.owing_keys, tally.owing_cuts)
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
 
+    def _call_parents(self) -> None:
+        if due := self._last_calls.due(self.present - self.book.members.keys()):
+            self._context.send(peers(self._fleet, sorted(due)), m.Ask(self.book.plan, 0, last_call=True))
+
     def _ask(self, hosts: list[int]) -> None:
         self._begin(sorted(self._not_begun.intersection(hosts)))
         tally, cuts, examination = self.tally, self.tally.owing_cuts, self._examination
@@ -178,6 +182,7 @@ class CellPass:
                 keys=[sum(ends_of(edge)) - host for edge in tally.owing_keys.get(host, ())],
                 evidence=host in evidence,
                 seeds=seeds.get(host, []),
+                last_call=host not in self._last_calls.uncalled,
             )
             self._context.send(peers(self._fleet, [host]), ask)
 
@@ -208,7 +213,8 @@ class CellPass:
         own = self.setting.pace.patience(
             agents, agents - homes, rows * self.book.context.probes, extra_trip_s
         )
-        catching_up_s = self.setting.catching_up_s * (self.setting.ready[host].has_a_slow_disk is not False)
+        saving_s = self.setting.ready[host].saving_s
+        catching_up_s = self.setting.catching_up_s * (saving_s is None or saving_s > timeouts.PROMPT_S)
         return own._replace(work_s=own.work_s + self._wait_s(host) + catching_up_s)
 
     # What it hears.
@@ -269,7 +275,8 @@ class CellPass:
             for edge, seed in hand_in.seeds.items():
                 examination.take_seed(host, edge, seed)
         has_paid = self._things_held() > held
-        self._debtors.hear(host, has_paid)
+        waits_for_the_cell = host in self._last_calls.uncalled and host in self.book.members
+        self._debtors.hear(host, has_paid or waits_for_the_cell)
         if has_paid:
             self._awaited.discard(host)
 

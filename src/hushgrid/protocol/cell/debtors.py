@@ -1,7 +1,8 @@
 """The one timing rule: a host that owes something is absent after three asks and a patience of silence.
 
 Silence is timed by the `echo_clock`. A host's patience follows from the directory, the ladder and its round
-trip. No host has a history. One that answers without paying is at work, and has a fixed time for that.
+trip, and grows once most echoes have come back late. No host has a history. One that answers without paying
+is at work. It has a fixed time for that, unless so many are at work that they are probably in one queue.
 """
 
 import math
@@ -19,6 +20,8 @@ _COPIES = 5
 """The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
 _ECHOES = 15
 _ROUND_TRIPS = 4
+_LAGS = 2
+_SPARED_SHARE = 0.002
 
 
 class Patience(NamedTuple):
@@ -56,6 +59,14 @@ class Debt:
     asks: int = 0
     """Since it was last heard."""
     repeated_at: float = 0.0
+    held_back_s: float = 0.0
+    """By how much its first three asks were later than usual. Its silence counts from so much later."""
+
+    def note_an_ask(self, now: float, usual_pause_s: float) -> None:
+        self.asked_at = now
+        self.asks += 1
+        if self.asks == _ASKS:
+            self.held_back_s = max(0.0, now - self.heard_at - _ASKS * usual_pause_s)
 
 
 def is_absent(debt: Debt, patience: Patience, clock: float, queue_ends_at: float) -> bool:
@@ -63,7 +74,7 @@ def is_absent(debt: Debt, patience: Patience, clock: float, queue_ends_at: float
     at_work_until = max(debt.since + patience.work_s, queue_ends_at)
     if debt.heard_at > at_work_until:
         return clock > at_work_until + patience.silence_s
-    return debt.asks >= _ASKS and clock > debt.heard_at + patience.silence_s
+    return debt.asks >= _ASKS and clock > debt.heard_at + debt.held_back_s + patience.silence_s
 
 
 def is_a_crowd(hosts: int, among: int) -> bool:
@@ -85,38 +96,56 @@ class Debtors:
         self._patience = patience
         self._ask_every_s = ask_every_s
         self._debts: dict[int, Debt] = {}
+        self._silence_s = pace.silence_s
         self._queue_began_at = 0.0
         self._queue_ends_at = 0.0
         """Once a crowd has paid, the rest get as long again as it took."""
+        self._queue_moved_at = -math.inf
 
     def have_been_asked(self, hosts: Collection[int]) -> None:
         now = self.clock.now
         self._debts |= {host: Debt(now, now, now, 1) for host in hosts}
 
     def hear(self, host: int, has_paid: bool = False) -> None:
-        """If it has paid anything, whatever it still owes is a new debt."""
+        """If it has paid anything, whatever it still owes is a new debt. If not, it is left to work."""
         now = self.clock.now
         self.clock.unanswered.pop(host, None)
         if debt := self._debts.get(host):
-            self._debts[host] = Debt(now, now, now) if has_paid else Debt(debt.since, now, debt.asked_at)
+            since = now if has_paid else debt.since
+            left_until = now + min(
+                (now - since) / 2, max(0.0, timeouts.ASK_AT_WORK_EVERY_S - self._ask_every_s)
+            )
+            self._debts[host] = Debt(since, left_until, left_until)
 
-    def review(self, owing: Set[int], present: Collection[int]) -> tuple[list[int], list[int]]:
-        """Returns the hosts that are to be asked now, and those that are absent."""
+    def review(
+        self, owing: Set[int], present: Collection[int], has_time: bool = False
+    ) -> tuple[list[int], list[int]]:
+        """Returns the hosts that are to be asked now, and those that are absent.
+
+        While it `has_time`, it waits for the hosts at work if they are more than the cell can spare.
+        """
         self.clock.tick(present if self._debts else (), self._stands_s)
         now, shows = self.clock.now, self.clock.shows
-        if is_a_queue := is_a_crowd(len(owing), len(present)):
+        if len(owing) < len(self._debts):
+            self._queue_moved_at = now
+        self._debts = {host: self._debts.get(host) or self._new_debt(host) for host in sorted(owing)}
+        at_work = sum(debt.heard_at > debt.since for debt in self._debts.values())
+        if a_crowd_owes := is_a_crowd(len(owing), len(present)):
             self._queue_ends_at = max(self._queue_ends_at, 2 * now - self._queue_began_at)
         else:
             self._queue_began_at = now
-        self._debts = {host: self._debts.get(host) or self._new_debt(host) for host in sorted(owing)}
+        if has_time and at_work > max(FEW_HOSTS, _SPARED_SHARE * len(present)):
+            self._queue_ends_at = max(self._queue_ends_at, now + self._silence_s)
         to_ask, absent = [], []
         for host, debt in self._debts.items():
-            if shows > debt.since and is_absent(debt, self._patience(host), shows, self._queue_ends_at):
+            if shows > debt.since and is_absent(debt, self._stretched(host), shows, self._queue_ends_at):
                 absent.append(host)
+            if a_crowd_owes and self._is_in_the_queue(debt):
+                continue
             if now >= debt.asked_at + self._pause_s(debt):
-                debt.asked_at, debt.asks = now, debt.asks + 1
-                to_ask += [host] * (_COPIES if debt.asks == _ASKS and not is_a_queue else 1)
-            elif self._may_have_been_lost(max(debt.asked_at, debt.repeated_at)):
+                debt.note_an_ask(now, self._ask_every_s)
+                to_ask += [host] * (_COPIES if debt.asks == _ASKS and not a_crowd_owes else 1)
+            elif self._may_have_been_lost(debt):
                 debt.repeated_at = now
                 to_ask.append(host)
         return to_ask, absent
@@ -127,11 +156,26 @@ class Debtors:
         since, echoes = self.clock.unanswered.get(host, (now, 0))
         return Debt(since, since, -math.inf, echoes) if echoes >= _ECHOES else Debt(now, now, -math.inf)
 
-    def _may_have_been_lost(self, asked_at: float) -> bool:
+    def _stretched(self, host: int) -> Patience:
+        """Returns its patience. Where most hosts have been late, a few will be later still."""
+        silence_s, work_s = self._patience(host)
+        return Patience(max(silence_s, min(_LAGS * self.clock.worst_lag_s, self._stands_s)), work_s)
+
+    def _is_in_the_queue(self, debt: Debt) -> bool:
+        """Returns whether one of a crowd has been asked, and its answer is probably only waiting its turn."""
+        clock = self.clock
+        is_moving = clock.now < self._queue_moved_at + timeouts.ASK_EVERY_S
+        is_ahead_of_the_echoes = debt.asked_at >= max(clock.quarter_shows, clock.now - self._stands_s / _ASKS)
+        return debt.asked_at > -math.inf and (is_moving or is_ahead_of_the_echoes)
+
+    def _may_have_been_lost(self, debt: Debt) -> bool:
         """Returns whether half of the hosts have answered later echoes. Such a repeat is not counted."""
-        return self.clock.half_shows > asked_at + self._ask_every_s
+        return self.clock.half_shows > max(debt.asked_at, debt.repeated_at) + self._least_pause_s(debt)
 
     def _pause_s(self, debt: Debt) -> float:
         """While the last ask may be in a queue, another would only lengthen that."""
         may_be_queued = self.clock.shows + timeouts.ASK_EVERY_S < debt.asked_at
-        return max(self._ask_every_s, may_be_queued * (debt.asked_at - self.clock.shows))
+        return max(self._least_pause_s(debt), debt.asked_at - self.clock.shows if may_be_queued else 0.0)
+
+    def _least_pause_s(self, debt: Debt) -> float:
+        return max(self._ask_every_s, min((debt.asked_at - debt.heard_at) / 4, self._silence_s))

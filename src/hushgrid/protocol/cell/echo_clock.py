@@ -41,6 +41,10 @@ class EchoClock:
         self.shows = 0.0
         self.half_shows = 0.0
         """When the newest round was sent that half of the hosts have returned."""
+        self.quarter_shows = 0.0
+        """The same for a quarter of them."""
+        self.worst_lag_s = 0.0
+        """The longest that five sixths of the hosts have taken to return a round."""
         self.unanswered: dict[int, tuple[float, int]] = {}
         """By host: when the first echo since its last answer was sent, and how many have been."""
         self._context = context
@@ -67,8 +71,13 @@ class EchoClock:
 
     def hear(self, host: int, echo: m.Echo) -> None:
         self.unanswered.pop(host, None)
-        if echo.number in self._rounds:
-            self._rounds[echo.number].missing.discard(host)
+        if (echoed := self._rounds.get(echo.number)) is None or echoed.is_back(5 / 6):
+            return
+        echoed.missing.discard(host)
+        if echoed.is_back(1 / 4):
+            self.quarter_shows = max(self.quarter_shows, echoed.sent_at)
+        if echoed.is_back(5 / 6):
+            self.worst_lag_s = max(self.worst_lag_s, self.now - echoed.sent_at)
 
     def _send_a_round(self, hosts: Collection[int]) -> None:
         spent = [number for number, each in self._rounds.items() if each.sent_at < self._echoed]

@@ -84,8 +84,9 @@ class Planner:
             roster.note(host, "silent")
         ready, extra_trips_s = dict(self.preparation.ready), self.preparation.extra_trips_s()
         is_prompt = np.zeros(fleet.hosts, np.bool_)
-        for host in ready if request.announce.consensus == "tree" else ():
-            is_prompt[host] = extra_trips_s[host] < timeouts.PROMPT_S and not ready[host].has_a_slow_disk
+        if ready and request.announce.consensus == "tree":
+            is_near = _is_usual([extra_trips_s[host] for host in ready])
+            is_prompt[[*ready]] = is_near & _is_usual([each.saving_s or 0.0 for each in ready.values()])
         plan = make_plan(edges, present & ~is_bare, roster.homes(), is_prompt, cover_in(fleet))
         return Setting(
             announce=request.announce,
@@ -124,6 +125,11 @@ class Planner:
         for host in self.preparation.invited - were_ready:
             self.preparation.doubt(host)
         yield from self.prepare()
+
+
+def _is_usual(times_s: list[float]) -> Flags:
+    """Returns the times that don't stand out. The limit grows when the whole cell is slow."""
+    return np.array(times_s) < timeouts.PROMPT_S + 3 * float(np.quantile(times_s, 0.75, method="lower"))
 
 
 def _among(hosts: Flags) -> set[int]:

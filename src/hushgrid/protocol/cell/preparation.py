@@ -127,6 +127,9 @@ class Preparation:
                     lacking[src].append(dst)
         for src in sorted(lacking.keys() & self.ready.keys()):
             self._ask([src], lacking[src])
+        # A host reports unasked only when it has every seed, which one with an absent neighbour never will.
+        if to_report := {dst for src in lacking.keys() & self.ready.keys() for dst in lacking[src]}:
+            self._ask(sorted(to_report), [])
 
     def _ask(self, hosts: list[int], lacking: list[int]) -> None:
         prepare = m.Prepare(self.number, self._fleet.version, self.stepped_over, self._context.now(), lacking)

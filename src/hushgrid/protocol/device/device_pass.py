@@ -5,6 +5,7 @@ for and it can safely give. If none of its agents is `alive`, it is silent.
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -66,6 +67,7 @@ class DevicePass:
         self._row: Row | None = None
         self._branches: dict[int, m.Branch] = {}
         """By their first host: its children's, and then its own."""
+        self._had_the_last_call = False
         self._evidence: m.Evidence | None = None
         self._refusal: m.RefusalReason | None = None
         self._number = 0
@@ -93,7 +95,8 @@ class DevicePass:
         self.answer(m.Ask(self.plan, 0, bid=True))
         if self._begin.role is None:
             return
-        yield from self._pause(self._begin.wait_s, is_for_children=True)
+        yield from self._pause(self._begin.wait_s, self._has_all_branches)
+        yield from until(lambda: self._had_the_last_call or self._has_all_branches())
         given = [*self._branches.values()]
         hosts = [host, *(below for branch in given for below in branch.hosts)]
         summed = Row.sum(self._proofs.probes, [row, *(Row(branch.row) for branch in given)])
@@ -152,13 +155,14 @@ class DevicePass:
             bidders &= generator
         return bidders
 
-    def _pause(self, seconds: float, is_for_children: bool = False) -> Work[None]:
+    def _pause(self, seconds: float, is_over: Callable[[], bool] = lambda: False) -> Work[None]:
         self._wake_at = self._context.now() + seconds
-        while self._context.now() < self._wake_at:
-            if is_for_children and len(self._branches) == len(self.role.children):
-                break
+        while self._context.now() < self._wake_at and not is_over():
             yield
         self._wake_at = math.inf
+
+    def _has_all_branches(self) -> bool:
+        return len(self._branches) == len(self.role.children)
 
     # What it hears.
 
@@ -181,7 +185,8 @@ class DevicePass:
         self._refusal = self._refusal or "left_the_pass"
 
     def answer(self, ask: m.Ask) -> None:
-        if not self.alive.any():
+        self._had_the_last_call |= ask.last_call
+        if not self.alive.any() or ask == m.Ask(self.plan, 0, last_call=True):
             return
         if self._refusal:
             return self._context.send([self.cell], m.Refusal(self.plan, self._refusal))

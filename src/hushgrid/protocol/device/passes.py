@@ -17,7 +17,6 @@ from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
-from hushgrid.protocol import timeouts
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.seeds import SeedExchange
@@ -52,7 +51,7 @@ class Passes:
         """Those that it has joined since the last record."""
         self._early: dict[tuple[int, type], FromNeighbour] = {}
         """The newest of each kind from each neighbour that is ahead of this host."""
-        self._has_a_slow_disk: bool | None = None
+        self._saving_s: float | None = None
         self.follow_directory()
 
     @property
@@ -78,7 +77,7 @@ class Passes:
         for running in [*filter(is_over, self._running.values())]:
             del self._running[running.cell]
             if running.saving_s:
-                self._has_a_slow_disk = len(running.alive) == 1 and running.saving_s > timeouts.PROMPT_S
+                self._saving_s = running.saving_s if len(running.alive) == 1 else 0.0
         self.current = next(reversed(self._running.values()), None)
 
     def end_before(self, interval: int) -> None:
@@ -155,7 +154,7 @@ class Passes:
             self._exchanges[cell] = [*kept[-1:], exchange]
             self._ended.extend(each.preparation for each in kept[:-1])
             self._hear_the_early()
-        exchange.answer(prepare, self._has_a_slow_disk)
+        exchange.answer(prepare, self._saving_s)
 
     def _wiring_for(self, prepare: m.Prepare) -> Wiring:
         usual = next((each for each in self._wirings if each.fleet.version == prepare.version), None)

@@ -40,18 +40,24 @@ class SeedExchange:
         self._asks = 0
         self._cells_clock_s = 0.0
         """What the last `Prepare` said, less this host's clock when it came."""
-        self._has_a_slow_disk: bool | None = None
+        self._saving_s: float | None = None
         self._send_seeds([*self._sent])
+
+    @property
+    def _has_all(self) -> bool:
+        return len(self._heard) == len(self._wiring.into)
 
     def prepared(self) -> Prepared:
         return Prepared(self._wiring, self._sent, dict(self._heard))
 
-    def answer(self, prepare: m.Prepare, has_a_slow_disk: bool | None) -> None:
+    def answer(self, prepare: m.Prepare, saving_s: float | None) -> None:
+        """It waits for all its seeds only until it is asked again."""
         self._asks += 1
         self._cells_clock_s = prepare.asked_at - self._context.now()
-        self._has_a_slow_disk = has_a_slow_disk
+        self._saving_s = saving_s
         self._send_seeds(sorted(self._sent.keys() & prepare.lacking))
-        self._report()
+        if self._asks > 1 or self._has_all:
+            self._report()
 
     def hear(self, host_number: int, seed: bytes) -> None:
         """Only a neighbour's first seed counts, so none can change one that this host has reported."""
@@ -60,7 +66,8 @@ class SeedExchange:
             raise Rejected("not_a_neighbour")
         if src not in self._heard:
             self._heard[src] = SecretEdge(edge_number(src, self._wiring.host), self._wiring.into[src], seed)
-            self._report()
+            if self._asks and self._has_all:
+                self._report()
 
     def _send_seeds(self, neighbours: list[int]) -> None:
         for dst in neighbours:
@@ -69,13 +76,10 @@ class SeedExchange:
             )
 
     def _report(self) -> None:
-        """It waits for all its seeds only until it is asked again."""
-        has_all = len(self._heard) == len(self._wiring.into)
-        if self._asks > 1 or (self._asks and has_all):
-            sent, heard = (
-                {neighbour: hash_of(edge.seed) for neighbour, edge in edges.items()}
-                for edges in (self._sent, self._heard)
-            )
-            asked_at = max(0.0, self._context.now() + self._cells_clock_s)
-            ready = m.Ready(self.preparation, self.number, sent, heard, asked_at, self._has_a_slow_disk)
-            self._context.send([self._cell], ready)
+        sent, heard = (
+            {neighbour: hash_of(edge.seed) for neighbour, edge in edges.items()}
+            for edges in (self._sent, self._heard)
+        )
+        asked_at = max(0.0, self._context.now() + self._cells_clock_s)
+        ready = m.Ready(self.preparation, self.number, sent, heard, asked_at, self._saving_s)
+        self._context.send([self._cell], ready)

@@ -83,8 +83,8 @@ class Ready(InPass, frozen=True, tag="Ready"):
     heard: ByNumber[Short]
     asked_at: Seconds
     """That of the last `Prepare`, plus the time since it came. So the cell can tell the round trip."""
-    has_a_slow_disk: bool | None
-    """None until it has saved a bid."""
+    saving_s: Seconds | None
+    """How long a single home's disk took in its last pass. None until it has saved a bid."""
 
 
 class Echo(InPass, frozen=True, tag="Echo"):
@@ -138,7 +138,7 @@ class Begin(InPlan, frozen=True, tag="Begin"):
     without: ByAgent
     """A bitmap of its agents that may not take part."""
     wait_s: Seconds
-    """For its children, once it has its own row."""
+    """For its children, once it has its own row. After that it waits only for an `Ask` with `last_call`."""
 
 
 RefusalReason = Literal[
@@ -187,6 +187,8 @@ class Ask(InPlan, frozen=True, tag="Ask"):
     evidence: bool = False
     seeds: Hosts = []
     """Of its edges with these neighbours, which claim other masks."""
+    last_call: bool = False
+    """Its children have had their turn. An ask that says nothing else needs no answer."""
 
 
 class Evidence(msgspec.Struct, frozen=True, array_like=True):

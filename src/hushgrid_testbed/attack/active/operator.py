@@ -158,7 +158,7 @@ class Operator:
 
     def ask_for_rows(self, played: Pass, hosts: Iterable[int]) -> None:
         """It asks for their evidence too."""
-        self.tell(dict.fromkeys(hosts, m.Ask(played.plan, 0, row=True, evidence=True)))
+        self.tell(dict.fromkeys(hosts, m.Ask(played.plan, 0, row=True, evidence=True, last_call=True)))
 
     def ask_for_edges(
         self, played: Pass, others: Mapping[int, Iterable[int]], what: Literal["keys", "seeds"] = "keys"

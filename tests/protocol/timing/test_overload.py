@@ -1,0 +1,89 @@
+"""A cell whose homes queue for something that they share takes longer, and loses neither homes nor trees."""
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.debtors import Debt, Patience, is_absent
+from hushgrid.protocol.device.jobs import NotePass, ProveBids
+from tests.protocol.street import A_HOME, GENERATORS, HOMES, LEADER, Street, home_at
+
+ALL_HOMES = range(GENERATORS, GENERATORS + HOMES)
+
+
+def queued_for(seconds: float) -> Street:
+    """The homes finish their proofs one after another, over so many seconds."""
+    street = Street()
+    for turn, home in enumerate(ALL_HOMES, 1):
+        street.slow_job(home, ProveBids, seconds * turn / HOMES)
+    return street
+
+
+def asks_in(street: Street) -> list[m.Ask]:
+    asks = []
+    street.alter(LEADER, m.Ask, lambda ask: asks.append(ask) or ask)
+    return asks
+
+
+def in_trees(street: Street) -> set[int]:
+    roles = {host: begin.role for host, begin in street.play().begun.items()}
+    return {host for host, role in roles.items() if role.children or role.parent is not None}
+
+
+def test_parents_wait_for_children_that_are_in_a_queue():
+    street = queued_for(6.0)
+    asks = asks_in(street)
+    assert street.outcome().left_out == set()
+    assert asks and sum(ask.row for ask in asks) <= HOMES / 4
+
+
+def test_a_crowd_that_is_paying_is_not_asked_again_and_again():
+    street = queued_for(1.0)
+    asks = asks_in(street)
+    assert street.outcome().left_out == set()
+    assert 0 < len(asks) < 2 * HOMES
+
+
+def test_a_fifth_of_the_homes_may_be_at_work_for_far_longer_than_one_may():
+    street = Street()
+    for home in ALL_HOMES[::5]:
+        street.slow_job(home, ProveBids, 10.0)
+    assert street.outcome().left_out == set()
+    assert street.clearing_s[0] > 10
+
+
+def test_homes_that_never_finish_cost_a_bounded_time_and_no_parent_its_place():
+    street, stuck = Street(), ALL_HOMES[::5]
+    for home in stuck:
+        street.slow_job(home, ProveBids, 50.0)
+    assert street.outcome(*stuck).left_out == {*stuck}
+    assert street.clearing_s[0] < 20
+
+
+def test_a_disk_is_too_slow_for_a_tree_only_if_it_stands_out():
+    street = Street(intervals=2)
+    for home in ALL_HOMES:
+        street.slow_job(home, NotePass, 2.5 if home == A_HOME else 0.5)
+    assert len(in_trees(street)) > 0.75 * HOMES
+    assert A_HOME not in in_trees(street)
+
+
+def test_a_home_whose_asks_were_held_back_still_has_time_to_answer_them():
+    debt, patience = Debt(0.0, 0.0, 0.0, asks=1), Patience(silence_s=0.6, work_s=3.0)
+    for now in (2.0, 2.1):
+        debt.note_an_ask(now, usual_pause_s=0.1)
+    assert not is_absent(debt, patience, clock=2.3, queue_ends_at=0.0)
+    assert is_absent(debt, patience, clock=2.5, queue_ends_at=0.0)
+
+
+def test_where_every_line_is_suddenly_late_one_may_be_twice_as_late():
+    street = Street()
+    street.delay("host", 1.5, m.HandIn | m.Branch)
+    street.delay("host", lambda _: 1.5 * bool(street.begun), m.Echo)
+    street.delay(A_HOME, 1.5, m.HandIn)
+    assert street.outcome().left_out == set()
+
+
+def test_a_last_call_that_is_lost_costs_nobody_their_place():
+    street, leaf = Street(), home_at("relay").children[0]
+    street.silence_at_the_gate(leaf)
+    street.alter(LEADER, m.Ask, lambda ask: None if ask == m.Ask(ask.plan, 0, last_call=True) else ask)
+    assert street.outcome(leaf).left_out == {leaf}
+    assert street.clearing_s[0] < 2
