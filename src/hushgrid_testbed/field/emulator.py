@@ -23,11 +23,12 @@ from collections.abc import Callable
 from contextlib import closing
 from functools import cache
 from typing import Any
+from unittest.mock import patch
 
 import uvloop
 
 from hushgrid.fleet.names import Peer, peer_name
-from hushgrid.proof import prove
+from hushgrid.proof import commit_sealed, prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
@@ -91,6 +92,8 @@ class Emulator:
         self._number = number
         self._wrap = wrap
         self._prover = prove if plan.record_transcripts else prove_openly
+        # The points are the same. In constant time, sixty homes' evidence would hold this loop for 10 s.
+        patch("hushgrid.protocol.device.masking.commit", commit_sealed).start()
         self._make_proof_tables = cache(make_proof_tables)
         self._stage = ProcessStage(run.notes(number), run.counts(number))
         self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop)
