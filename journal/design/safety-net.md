@@ -131,4 +131,13 @@ So it costs half as many messages again when nothing is lost.
 
 ### Still open
 
+About 2,800 new seeds were played while the mends went in. The last 515 were on the final code: 147 each plain, with `--cells` and with `--grid`, and 74 of restores. Four failed.
+
+| seed | what was seen | cause |
+|---|---|---|
+| 40122, `--grid` | A home's own messages showed its sealed input | On imposed links, a death left it and a generator's host as an island. A plan looks for islands, but the tally only for a host's last neighbour. So a few homes' sealed sum could show likewise |
+| 40314, `--cells` | A cell of five was dropped 0.2 s before it answered | A host that withheld its evidence held it for 10 s, of a deadline of 15 |
+| 40421 | A participant had no row when the story ended, and the next leader took 10 s to take over | Probably this: a host that stalls before every round goes on gossiping after its leader has died, so it never greets the next one promptly |
+| 40094, `--grid` | One of 44 had no own price | It has a slow disk, and its one request that arrived got no answer, under 10% control loss. It was not traced further |
+
 After an outage of several periods, a home with a slow disk saves each missed record before its bid. With four records that takes over 12 s in the simulator, and it misses the first interval.
