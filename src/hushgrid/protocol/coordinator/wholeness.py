@@ -60,7 +60,7 @@ class Evidence:
 def objection(evidence: Evidence) -> Objection | None:
     """Returns why the leader must wait, if it must."""
     if evidence.auditors_next_interval > evidence.next_interval:
-        return "auditor_is_ahead"
+        return "unlisted_host" if evidence.hosts.has_unlisted_host else "auditor_is_ahead"
     if evidence.auditors_next_interval < evidence.next_interval:
         return "unsigned_head"
     if evidence.auditors_head_hash != evidence.head_hash:
