@@ -13,7 +13,7 @@ NATIVE := $(wildcard src/hushgrid/proof/native/*)
 install: $(VENV)/installed
 
 $(VENV)/installed: pyproject.toml requirements.txt requirements-broker.txt $(NATIVE)
-	tools/system-packages.sh build $(PYTHON) || echo "Going on: only python3-venv is essential"
+	tools/system-packages.sh build $(PYTHON) || echo "Going on, in case they are there under other names"
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
 	test -x $(BIN)/uv || $(BIN)/python -m pip install --quiet uv
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --reinstall-package hushgrid -r requirements.txt -e .
