@@ -117,8 +117,8 @@ def operate(trick: str, config: str) -> None:
 
 
 def play(trick: str, intervals: int, folder: Path) -> dict:
-    wait_s = 0.2 if trick.startswith("own") else 10.0  # for a home that takes no record
-    with Town(folder, 3, wait_s) as town:
+    silence_s = 1.0 if trick.startswith("own") else 5.0  # each gate waits for a home that takes no record
+    with Town(folder, 3, silence_s) as town:
         for node in (AUDITOR, *town.crowd, *([] if trick == "newcomer" else [VICTIM])):
             town.start(node)
         program = f"import sys, {__spec__.name} as attack; attack.operate(*sys.argv[1:])"

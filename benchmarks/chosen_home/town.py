@@ -91,10 +91,10 @@ class Crowd:
 class Town(contextlib.ExitStack):
     """Gates are back to back. Nothing runs until it is started, and all that was is killed at the end."""
 
-    def __init__(self, folder: Path, crowd_hosts: int, wait_s: float = 10.0) -> None:
-        """A gate waits `wait_s` for a host that has not acted on the last record."""
+    def __init__(self, folder: Path, crowd_hosts: int, silence_s: float = 5.0) -> None:
+        """`silence_s` scales every wait for a home that sits out."""
         super().__init__()
-        self._folder, self._wait_s = folder, wait_s
+        self._folder, self._silence_s = folder, silence_s
         self.crowd = [Peer("host", 1 + number) for number in range(crowd_hosts)]
         ports = self.enter_context(contextlib.closing(Ports()))
         provision(folder, _fleet(crowd_hosts), [(f"127.0.0.1:{ports.reserve()}", c) for c in self._configs()])
@@ -144,7 +144,8 @@ class Town(contextlib.ExitStack):
         timetable = Timetable(period_s=None)
         hosted = {"equipment": f"{__name__}:{Crowd.__name__}", "uses_outlook": True}
         ledger, audit_log = (LedgerConfig(path=Path("data", name)) for name in ("ledger.db", "log.db"))
-        tuning = Tuning(silence_s=5.0, start_s=10.0, delivery_s=self._wait_s, rejoin_s=self._wait_s)
+        wait_s = self._silence_s / 5
+        tuning = Tuning(silence_s=self._silence_s, start_s=10.0, delivery_s=wait_s, rejoin_s=wait_s)
         return [
             HostConfig(number=VICTIM.number, timetable=timetable),
             *(HostConfig(number=host.number, timetable=timetable, **hosted) for host in self.crowd),

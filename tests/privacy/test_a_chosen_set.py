@@ -27,7 +27,7 @@ def codes(auditor, lookout=None):
 def test_half_of_the_fleet_is_refused_and_three_quarters_draw_a_warning():
     auditor, homes_so_far = Replica(FLEET), np.cumsum(FLEET.homes)
     assert refused(auditor.open(auditor.announce(), homes_so_far <= HOMES // 2)) == "too_few_homes"
-    assert not refused(auditor.open(auditor.announce(), homes_so_far <= HOMES * 3 // 4))
+    assert not refused(auditor.open(auditor.announce(2), homes_so_far <= HOMES * 3 // 4))
     assert codes(auditor) == ["small_set"]
 
 

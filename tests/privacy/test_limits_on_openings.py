@@ -30,7 +30,7 @@ def test_the_exact_openings_that_are_always_left_find_a_step_anywhere_on_the_gri
     all_blurred = [False] * openings_left([], limits, exact=False)
     grid, left = price_grid(limits), openings_left(all_blurred, limits, exact=True)
     for step in (-np.inf, *(grid[:-1] + grid[1:]) / 2, np.inf):
-        crossing = Search(limits, 200, last_price).crossing(200)
+        crossing = Search(limits, 200, last_price).crossing()
         while (price := crossing.next_price(left - len(crossing.totals_kw))) is not None:
             crossing.opened(price, 1e6 if price < step else -1.0)
         assert crossing.finding() is not None
@@ -58,7 +58,7 @@ def test_a_new_directory_brings_back_no_home_that_was_left_out_but_may_enrol_one
     auditor.open(auditor.announce(1), LESS_VICTIM, exact=False)
     auditor.fleet = newer = fleet_of(3001, version=2)
     assert refused(auditor.open(auditor.announce(2), newer.active)) == "set_grew"
-    assert not refused(auditor.open(auditor.announce(2), without(newer.active, 7)))
+    assert not refused(auditor.open(auditor.announce(3), without(newer.active, 7)))
 
 
 @pytest.mark.parametrize("leader_dies", [False, True])
