@@ -76,7 +76,7 @@ class Operator(Relay):
         if self._seals is None or not isinstance(message, m.Opening):
             return self.node.receive(peer, message)
         if 0 <= message.nonce < len(self._sealed.announce.probes):
-            self._seals[message.nonce] = message.total
+            self._seals[message.nonce] = int.from_bytes(message.total, "little", signed=True)
         if len(self._seals) == len(_PRICES):
             sealed = self._sealed
             totals = [
