@@ -169,7 +169,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
 | [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
 | [N180](N180-a-pass-for-each-cell.md) | one home with no neighbour in each of many cells made every interval stale | fixed |
-| [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | partly fixed |
+| [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | fixed |
 | [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | fixed by [counters and stated dates](design/counters-and-dates.md) |
 | [N191](N191-finished-without-its-keys.md) | `enroll list` finished an interrupted change without its keys | fixed |
 | [N192](N192-a-replica-with-a-log-of-its-own.md) | a replica of the auditor with a mistyped `[log]` served from a log of its own | fixed |

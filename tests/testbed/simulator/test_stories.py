@@ -60,6 +60,11 @@ def test_every_promise_is_kept(seed, flags):
     assert played.struck
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="withheld evidence holds a cell for 10 s")
+def test_a_host_that_withholds_its_evidence_does_not_make_its_cell_late_for_a_short_deadline():
+    assert play(draw_story(40314, cells=True)).findings == []
+
+
 @pytest.mark.parametrize("kind", [*AT_A_HOST, *AT_A_SERVER, "change_directory"])
 def test_each_kind_of_blow_strikes_and_costs_no_promise(kind):
     telling = Telling(story_of_a_street(newcomers=(14,)), most_blows=0)

@@ -94,6 +94,7 @@ class Debtors:
         self.clock = EchoClock(context, fleet)
         self._stands_s = min(timeouts.CLOCK_STANDS_S, pace.spare_s)
         self._patience = patience
+        self._sizes = fleet.host_sizes
         self._ask_every_s = ask_every_s
         self._debts: dict[int, Debt] = {}
         self._silence_s = pace.silence_s
@@ -136,9 +137,11 @@ class Debtors:
             self._queue_began_at = now
         if has_time and at_work > max(FEW_HOSTS, _SPARED_SHARE * len(present)):
             self._queue_ends_at = max(self._queue_ends_at, now + self._silence_s)
+        can_be_spared = len(owing) <= FEW_HOSTS and sum(self._sizes[host] for host in owing) <= FEW_HOSTS
+        patience = self._patience if can_be_spared else self._stretched
         to_ask, absent = [], []
         for host, debt in self._debts.items():
-            if shows > debt.since and is_absent(debt, self._stretched(host), shows, self._queue_ends_at):
+            if shows > debt.since and is_absent(debt, patience(host), shows, self._queue_ends_at):
                 absent.append(host)
             if a_crowd_owes and self._is_in_the_queue(debt):
                 continue
