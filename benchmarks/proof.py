@@ -97,7 +97,8 @@ def summing(context, members, secret, proved):
         assert proof.commit(Row.sum(context.probes, rows)) == proof.sum_of_inputs(inputs, sorted(inputs)) + s
 
     def opening():
-        proof.opened_values(context, s, columns, proof.open_columns(context, sealed, columns, os.urandom(32)))
+        opened = proof.open_columns(context, [(sealed, s)], columns, os.urandom(32))
+        proof.opened_values(context, [s], columns, opened)
 
     def naming():
         assert proof.false_rows(claims) == [0]
