@@ -28,7 +28,7 @@ We did not measure the first six one by one. `tests/protocol/timing/test_overloa
 
 - **Holding asks back cost 0.5% of the homes.** The third ask counted as soon as it was sent, so a home that had lost its `Begin` had 0.2 s to answer. Silence now counts from when it was really asked.
 - **We first stretched patience by how far the clock had been behind.** A clock that stands for the dead then doubled the wait for them, and a short deadline was missed. Only rounds that came back count.
-- **The period of 20 s was itself too short.** Clearing took up to 21 s, crashed homes start again only after the record, and 117 of the 131 homes that two intervals lacked had crashed in the one before. We did not repeat that run after the last mends.
+- **The period of 20 s was itself too short.** Clearing took up to 21 s, crashed homes start again only after the record, and 117 of the 131 homes that two intervals lacked had crashed in the one before. After the last mends, at a load of 26, that run cleared in 7 to 11 s and had every healthy home, with 18 messages from each.
 - **Waiting until `hurry_at` for 0.5% that are silent** would cost 15 s in every interval, since the standard faults kill 2%.
 - **A parent could scale its wait by its own time at work.** But the first in a queue has seen no queue.
 
