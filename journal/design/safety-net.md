@@ -140,4 +140,6 @@ About 2,800 new seeds were played while the mends went in. The last 515 were on 
 | 40421 | A participant had no row when the story ended, and the next leader took 10 s to take over | Probably this: a host that stalls before every round goes on gossiping after its leader has died, so it never greets the next one promptly |
 | 40094, `--grid` | One of 44 had no own price | It has a slow disk, and its one request that arrived got no answer, under 10% control loss. It was not traced further |
 
+The rules for overload came after that run, and with them only 40314 still fails. The other three were not mended on purpose, so they stay in the README. The island has a test of the tally. The last two have no test.
+
 After an outage of several periods, a home with a slow disk saves each missed record before its bid. With four records that takes over 12 s in the simulator, and it misses the first interval.

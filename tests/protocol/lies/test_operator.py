@@ -179,7 +179,8 @@ def test_nor_can_true_totals_pass_for_those_of_two_other_prices_that_were_opened
     assert asked_for[0].price < 0.8 * PRICE
 
 
-def test_nor_can_it_feign_a_shortage(monkeypatch):
+@pytest.mark.parametrize("is_checked", [True, False], ids=["as it is", "the control, with no rule"])
+def test_nor_can_it_feign_a_shortage(monkeypatch, is_checked):
     def shortage(own, seals, verdict=Unsealing.verdict):
         columns = own.columns
         with monkeypatch.context() as patch:
@@ -188,7 +189,9 @@ def test_nor_can_it_feign_a_shortage(monkeypatch):
             return verdict(own, seals)
 
     monkeypatch.setattr(Unsealing, "verdict", shortage)
-    assert Street().record.reason != "shortage"
+    if not is_checked:
+        monkeypatch.setattr(auditor.rules, "check_imbalance", lambda *_: None)
+    assert (Street().record.reason != "shortage") == is_checked
 
 
 def test_devices_do_not_act_on_a_forgery_that_is_written_with_no_countersignature(monkeypatch):

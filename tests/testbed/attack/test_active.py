@@ -31,7 +31,8 @@ def test_a_span_solves_what_follows_and_nothing_else() -> None:
 
 
 def test_every_rule_has_a_weakening() -> None:
-    assert {name for name in vars(rules) if name.startswith("check_")} <= WEAKENINGS.keys()
+    """`check_imbalance` guards the generators. Its control is `test_nor_can_it_feign_a_shortage`."""
+    assert {name for name in vars(rules) if name.startswith("check_")} - {*WEAKENINGS} == {"check_imbalance"}
 
 
 @pytest.mark.parametrize(

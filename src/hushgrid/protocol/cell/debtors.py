@@ -41,13 +41,14 @@ class Pace(NamedTuple):
         work_s = timeouts.A_HOMES_WORK_S
         for_trips_s = timeouts.MOST_FOR_TRIPS_S
         if agents > 1 or generators:
-            factor = timeouts.A_GENERATORS_SILENCE if generators else timeouts.A_LARGE_HOSTS_SILENCE
-            silence_s = max(silence_s, min(factor * self.silence_s, self.spare_s))
+            silence_s = max(silence_s, min(timeouts.A_LARGE_HOSTS_SILENCE * self.silence_s, self.spare_s))
             work_s = min(timeouts.A_LARGE_HOSTS_WORK_S, self.spare_s)
             for_trips_s = max(for_trips_s, work_s)
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         if extra_trip_s < for_trips_s:
             silence_s += min(_ROUND_TRIPS * extra_trip_s, for_trips_s)
+        if generators:
+            silence_s = max(silence_s, min(timeouts.A_GENERATORS_SILENCE * self.silence_s, self.spare_s))
         return Patience(silence_s, work_s)
 
 
