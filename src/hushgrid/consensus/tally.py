@@ -48,8 +48,15 @@ class Tally:
         return sum(len(hosts) for hosts in self._carried.values() if len(hosts) > 1)
 
     def take_row(self, host: int, row: Row) -> None:
+        """A parent that gives its row when it owes a child's branch has none, so its tree is not used.
+
+        Only the root's word says that it has one.
+        """
         self.rows.setdefault(host, row)
         self.owing_row.discard(host)
+        if (root := self.plan.root_of(host)) in self._cuts and host in self.owing_cuts:
+            del self._cuts[root]
+            self.owing_row |= {*self._carried.pop(root)} - self.rows.keys()
 
     def take_branch(self, top: int, hosts: Collection[int], row: Row) -> None:
         if top in self.branches:

@@ -74,6 +74,16 @@ def test_a_parent_that_misstates_a_dead_childs_branch_is_left_out():
     assert street.outcome(*named) == ({*named}, named)
 
 
+@in_both_layouts
+def test_a_root_that_lists_a_dead_grandchild_does_not_cost_the_relay_between_them_its_place(form):
+    relay, street = home_at("relay", form), Street(form)
+    dead = relay.children[0]
+    in_its_cell = street.fleet.cell(street.fleet.cell_of(dead)).own_host[dead]
+    street.silence_at_the_gate(dead)
+    alter_its_branch(street, relay.parent, lambda own: replace(own, hosts=[*own.hosts, in_its_cell]))
+    assert street.outcome(dead) == ({dead}, {dead: "silent"})
+
+
 @pytest.mark.parametrize("place", ["relay", "leaf"])
 @pytest.mark.parametrize("change", [more, lambda _: None], ids=["not as signed", "withheld"])
 def test_a_branch_that_its_parent_cannot_use_costs_nobody_a_place(change, place):

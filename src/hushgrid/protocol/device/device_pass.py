@@ -200,11 +200,12 @@ class DevicePass:
             return not is_on_its_way
 
         keys, seeds = (self._masking.give_up(others, self._homes) for others in (ask.keys, ask.seeds))
+        lacks_a_branch = not {*ask.branches} <= {self.wiring.host, *self._branches}
         hand_in = m.HandIn(
             plan=self.plan,
             number=self._number,
             bid=self._bid if ask.bid and is_due("bid") else None,
-            row=self._row.data if ask.row and is_due("row") else None,
+            row=self._row.data if (ask.row or lacks_a_branch) and is_due("row") else None,
             branches=[
                 branch for top, branch in self._branches.items() if top in ask.branches and is_due(top)
             ],
