@@ -74,6 +74,15 @@ def test_a_parent_that_misstates_a_dead_childs_branch_is_left_out():
     assert street.outcome(*named) == ({*named}, named)
 
 
+def test_but_not_one_whose_child_has_been_revoked_since_it_signed(monkeypatch):
+    cell_pass = "hushgrid.protocol.cell.cell_pass"
+    child, street = home_at("leaf"), Street()
+    monkeypatch.setattr(f"{cell_pass}.is_signed_branch", lambda *_: False)
+    monkeypatch.setattr(f"{cell_pass}.CellPass._has_the_newest_directory", False)
+    street.alter(child.host, m.HandIn, lambda _: None)
+    assert street.outcome(child.host) == ({child.host}, {child.host: "silent"})
+
+
 @in_both_layouts
 def test_a_root_that_lists_a_dead_grandchild_does_not_cost_the_relay_between_them_its_place(form):
     relay, street = home_at("relay", form), Street(form)

@@ -264,7 +264,8 @@ class CellPass:
         if host in tally.inside:
             if hand_in.row is not None:
                 tally.take_row(host, Row.read(hand_in.row, self.book.context.probes))
-            for top, branch in self._branches(host, hand_in.branches, tally.owing_branch).items():
+            shown = self._branches(host, hand_in.branches, tally.owing_branch, self._has_the_newest_directory)
+            for top, branch in shown.items():
                 tally.take_branch(top, *branch)
             for edge, key in hand_in.keys.items():
                 tally.take_key(host, edge, key)
@@ -286,9 +287,12 @@ class CellPass:
         return held + (examination.held if examination else 0)
 
     def _branches(
-        self, host: int, branches: list[m.Branch], roots: Container[int]
+        self, host: int, branches: list[m.Branch], roots: Container[int], must_be_signed: bool = True
     ) -> dict[int, tuple[frozenset[int], Row]]:
-        """A root may give its own. Any other must be signed by one of the host's children."""
+        """A root may give its own. Any other must be of one of the host's children.
+
+        Evidence can name a child, so it must always be signed. The equation checks any other branch.
+        """
         read = {}
         for branch in branches:
             top, context = branch.hosts[0], self.book.context
@@ -296,7 +300,10 @@ class CellPass:
                 continue
             if top != host and not (
                 top in self.setting.plan.roles[host].children
-                and is_signed_branch(self._fleet.host_numbers[top], branch, context, self._membership)
+                and (
+                    not must_be_signed
+                    or is_signed_branch(self._fleet.host_numbers[top], branch, context, self._membership)
+                )
             ):
                 raise Rejected("unsigned_branch")
             read[top] = frozenset(branch.hosts), Row.read(branch.row, context.probes)
@@ -304,11 +311,14 @@ class CellPass:
 
     # Who is left out.
 
+    @property
+    def _has_the_newest_directory(self) -> bool:
+        """Under a newer one, a proof or a signature may fail only because its host's key has changed."""
+        return self._membership.fleet.cell(self._fleet.cell_number).version == self._fleet.version
+
     def _check_proofs(self) -> None:
-        """Under a newer directory a proof may fail only because its host's key has changed."""
-        is_newest = self._membership.fleet.cell(self._fleet.cell_number).version == self._fleet.version
         for host, member in self.book.check():
-            self._name(host, member, "false_power" if is_newest else "refused")
+            self._name(host, member, "false_power" if self._has_the_newest_directory else "refused")
 
     def _name(self, host: int, member: Member | None, complaint: m.Complaint) -> None:
         """Leaves out a generator alone, or else the host's homes and its row."""
