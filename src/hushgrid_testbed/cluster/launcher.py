@@ -20,6 +20,8 @@ from typing import Any, Self
 import numpy as np
 
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, Server, server_name
+from hushgrid.fleet.directory import DIRECTORY_FILE
+from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
@@ -215,8 +217,12 @@ class Launcher:
         provisioned = self.prepared.provisioned
         fleet = provisioned.directory.fleet
         write_lines(self.run.root / "named.jsonl", named_lines(self.run, self.records, fleet))
-        secrets = Secrets(provisioned.seal_key, provisioned.directory.exchange_key, blur_key=b"")
-        convert_logs(self.run.message_logs, fleet, secrets, self.run.transcripts)
+        if self.options.record_transcripts:  # seals are bound to the directory as it was signed
+            signed = read_directory(
+                provisioned.folder / DIRECTORY_FILE, provisioned.authority.key.public_key()
+            )
+            secrets = Secrets(provisioned.seal_key, provisioned.directory.exchange_key, blur_key=b"")
+            convert_logs(self.run.message_logs, signed.fleet, secrets, self.run.transcripts)
         homes = self.run.read_plan().homes
         usage = measure_usage(self.nodes.meter, self.nodes.deaths, self.records, clearing_s, homes)
         return write_summary(self.run, self.records, clearing_s, usage)
