@@ -114,7 +114,7 @@ def _under_the_newest_directory() -> Iterator[None]:
         yield
 
 
-def _half(fleet: Fleet, _share: float) -> int:
+def _half(fleet: Fleet, share: float) -> int:
     return 0 if fleet.part else int(HALF * fleet.homes.sum())
 
 
