@@ -6,6 +6,7 @@ A record's fields come from `ledger export` and the API. A stored record is only
 import hashlib
 import re
 import sqlite3
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -68,6 +69,14 @@ def altered(python, code):
     return [python, "-c", f"import sys\nfrom hushgrid.cli.main import main\n{code}\nsys.exit(main())"]
 
 
+LIE_STRUCK = "the lie struck: "
+
+
+def lying(python, orders):
+    """The command for a node that tells whichever lie the file `orders` names."""
+    return [python, Path(__file__).with_name("lying_node.py"), orders]
+
+
 DELIVERS_BEFORE_APPENDING = """
 import time
 from hushgrid.protocol.coordinator.leader import Leader
@@ -75,23 +84,19 @@ from hushgrid.ledger.etcd import EtcdLedger
 store, append = EtcdLedger.append, Leader._append
 EtcdLedger.append = lambda *args: (time.sleep(.4), store(*args))[1]
 def early(s, record):
-    s._cells.deliver(record, s._cells.audience(), True, 0.0, {})
+    s._cells.deliver(record, s._cells.audience(), True, 0.0)
     yield from append(s, record)
 Leader._append = early
 """
 
-DAWDLES_IN_EACH_OPEN_ROUND = """
-import time
+DAWDLES_AT_EACH_STEP = """
 from hushgrid.protocol.device.device_pass import DevicePass as P
-real = P._play_open_round
-def slow(s):
-    if (left_s := getattr(s, "at", 0) - time.monotonic()) > 0:
-        return left_s
-    if not (left_s := real(s)):
-        s.at = time.monotonic() + 1.8
-    return left_s
-assert real in P._WORK.values()
-P._WORK = {k: slow if f is real else f for k, f in P._WORK.items()}
+def dawdling(step):
+    def slow(s, *args):
+        yield from s._pause(1.8)
+        return (yield from step(s, *args))
+    return slow
+P._save_the_bids, P._prove = dawdling(P._save_the_bids), dawdling(P._prove)
 """
 
 # A home that subscribes as often as its token allows, sends to itself, and never reads. It tries its own
@@ -167,33 +172,6 @@ def append_to_sqlite(path, interval, stored):
         )
     db.close()
 
-
-FORGES_THE_TOTALS = """
-from msgspec.structs import replace
-from hushgrid.consensus.certificate import signed
-from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
-honest, also = SealedTotals.of, {}
-def forged(*given):
-    if (sealed := honest(*given)) is None:
-        return None
-    def moved(row):
-        return [signed(x + 10**9 * (at < len(sealed.at_probes))) for at, x in enumerate(row)]
-    changes = dict(at_probes=moved(sealed.at_probes), ratio_terms=moved(sealed.ratio_terms), checksum=None)
-    return replace(sealed, **changes | also)
-SealedTotals.of = forged
-"""
-
-WITHHOLDS_THE_TERMS = "also.update(ratio_terms=[], receipts=None)"
-
-CLAIMS_FALSE_POWER = """
-from hushgrid.consensus import inputs
-honest = inputs.responses
-def lying(bids, agents, probes, *rest):
-    mass = honest(bids, agents, probes, *rest)
-    mass[:, : len(probes)] += 300 * 10**7
-    return mass
-inputs.responses = lying
-"""
 
 FLOODS = r"""
 import json, os, socket, ssl, sys, time

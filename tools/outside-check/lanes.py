@@ -631,8 +631,8 @@ def newcomer(rig):
 def weak(rig):
     """S16. protocol.md: a slow host costs 2 to 4 s, and then about 0.5 s an interval."""
     host = newcomer(rig)
-    host.cmd = internals.altered(rig.repo / ".venv/bin/python", internals.DAWDLES_IN_EACH_OPEN_ROUND)
-    with case(rig, "a home dawdles 1.8 s in every open round", [host], free="D8", away=[host], limit_s=80):
+    host.cmd = internals.altered(rig.repo / ".venv/bin/python", internals.DAWDLES_AT_EACH_STEP)
+    with case(rig, "a home dawdles 1.8 s at each step", [host], free="D8", away=[host], limit_s=80):
         host.start()
         time.sleep(4.5 * rig.period)
         records = rig.clients.records

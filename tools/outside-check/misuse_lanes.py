@@ -80,9 +80,11 @@ def bad_broker(rig):
 
 
 def is_left_out(rig, host, promise, what):
-    rig.at_gate()
-    for _ in range(2):
-        record = newest_record(rig)
+    first = rig.interval() + 1
+    for interval in (first, first + 1):
+        while interval not in rig.clients.records and now() < rig.gate(interval + 3):
+            time.sleep(0.1)
+        record = rig.clients.records[interval]
         is_out = record["status"] == "fresh" and set(host.homes) <= set(record["left_out"])
         rig.expect(promise, is_out, f"{what}: interval {record['interval']}")
 

@@ -1,57 +1,16 @@
 """Lanes with the faults behind bugs that are still open. They end as BROKEN until those are fixed."""
 
-import json
 import time
 
 import faults
-import internals
 from equipment import FullHouse, Plant
-from faults import case, kill, start, strike
-from lanes import DEFAULTS, SMALL, lane, newcomer, newest_record, still_in_the_ledger
+from faults import case, strike
+from lanes import DEFAULTS, SMALL, lane, newest_record, still_in_the_ledger
 from market import bids, power
 from misuse_lanes import export
 from rig import now, sh
 
 NO_HOME = SMALL | {"real": 0}
-
-
-def health(rig):
-    return json.loads(rig.clients.ask(rig.leader, "/api/health"))
-
-
-@lane("B15", **NO_HOME)
-def forged(rig):
-    """B15. The leader adds 100 kW to each total and its term. Then it also leaves the terms out."""
-    time.sleep(2 * rig.period)
-    checks = health(rig)["coordinator"]["device_checks"]
-    is_agreed = checks["agreeing"] == 165 and not checks["unknown"]
-    rig.expect("B15", is_agreed, f"each device works out a true price: {checks}")
-    honest = rig.C[0].cmd
-    for what, more in (("with terms", ""), ("without terms", internals.WITHHOLDS_THE_TERMS)):
-        with case(rig, f"the leader forges totals {what}", rig.C, when="sent"):
-            kill(rig.C)
-            rig.C[0].cmd = internals.altered(
-                rig.repo / ".venv/bin/python", internals.FORGES_THE_TOTALS + more
-            )
-            start(rig.C)
-            time.sleep(4 * rig.period)
-            record = newest_record(rig)
-            is_refused = (record["status"], record["reason"]) == ("stale", "auditor_refused")
-            rig.expect("B15", is_refused, f"the auditor refuses totals that are forged {what}")
-            rig.note(what, record["status"], rig.clients.problems())
-            kill(rig.C)
-            rig.C[0].cmd = honest
-            start(rig.C)
-
-
-@lane(**NO_HOME)
-def false_power(rig):
-    """L1. One home claims 300 kW more than it bids."""
-    host = newcomer(rig)
-    host.cmd = internals.altered(rig.repo / ".venv/bin/python", internals.CLAIMS_FALSE_POWER)
-    with case(rig, "a home claims false power", [host], "kill", "sent", away=[host]):
-        host.start()
-        time.sleep(4 * rig.period)
 
 
 @lane("B8 B10", **NO_HOME | {"fleet": ((1000, 1),) * 3 + ((1, 0),) * 4, "levels": (1,)})

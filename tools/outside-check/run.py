@@ -24,6 +24,7 @@ def play(repo, out, name, seed):
     import check
     import fork_lanes  # noqa: F401
     import lanes
+    import lie_lanes  # noqa: F401
     import open_lanes  # noqa: F401 (it, and the files that it imports, add theirs to lanes.LANES)
     import played_lanes
     import rig
