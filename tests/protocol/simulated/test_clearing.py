@@ -93,7 +93,8 @@ def generators_apart(homes: int, hosts: int, faults: Faults):
 
 
 def with_a_host_that_stalls_for_three_intervals():
-    faults = Faults(slow_hosts=1, slow_delay_ms=2000)
+    """A preparation begins 2 s before its gate, so each stall outlasts it."""
+    faults = Faults(slow_hosts=1, slow_delay_ms=2500)
     cluster = cluster_for(
         ordinary(200, 4),
         host=generators_apart(200, 8, faults),
