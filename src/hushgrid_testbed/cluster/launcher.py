@@ -20,7 +20,6 @@ from typing import Any, Self
 import numpy as np
 
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, Server, server_name
-from hushgrid.fleet.directory import DIRECTORY_FILE
 from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
@@ -32,7 +31,7 @@ from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
-from hushgrid.transport.config import load_config
+from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
 from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
