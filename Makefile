@@ -2,7 +2,7 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 # Many tests start a cluster of their own, so each worker gets several cores.
-WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : n / 3)))
+WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : 2 * n / 5)))
 PORT ?= 8470
 LINGER_S ?= 10
 
