@@ -143,3 +143,15 @@ About 2,800 new seeds were played while the mends went in. The last 515 were on 
 The rules for overload came after that run, and with them only 40314 still fails. The other three were not mended on purpose, so they stay in the README. The island has a test of the tally. The last two have no test.
 
 After an outage of several periods, a home with a slow disk saves each missed record before its bid. With four records that takes over 12 s in the simulator, and it misses the first interval.
+
+### What the judge lets through
+
+Someone who did not write the port read its checks. They found nothing that hides a wrong price or a wrong fresh setpoint. These are gentler than before:
+
+- The slack on the balance rose from 0.1 mW to at most 0.5 mW an agent.
+- A device that disagrees with the record only lacks a price. Mild stories need 99% to have one, where they needed all.
+- Only each pass's last total in a cell is checked for exactness.
+- Homes that share a liar's proof are excused.
+- The check on masks skips homes that share a host. The default prover hides nothing, so it can't show a leak through proofs.
+
+One gap is older: nobody checks whom a cheating server gets named in the intervals that it cheats in.

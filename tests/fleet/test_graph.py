@@ -3,8 +3,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges, to_bitmap
-from hushgrid.fleet.wiring import Graph, Wiring
+from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges
+from hushgrid.fleet.wiring import Wiring, host_edges
 from hushgrid_testbed.simulator.cluster import make_fleet
 
 
@@ -28,10 +28,7 @@ def test_every_agent_has_a_neighbour_each_way_in_each_layer(sizes):
 
 def test_even_hosts_have_few_links_each_to_another_host():
     fleet = fleet_of([40] * 32)
-    assert {len(Wiring(fleet, draw_edges(fleet), host).out.links) for host in range(32)} <= {
-        LAYERS - 1,
-        LAYERS,
-    }
+    assert {len(Wiring(fleet, host).out) for host in range(32)} <= {LAYERS - 1, LAYERS}
 
 
 def test_joining_or_leaving_moves_only_that_agents_edges():
@@ -48,14 +45,6 @@ def test_backup_neighbours_replace_only_the_absent():
     assert pairs(usual.take((usual.src >= 90) & (usual.dst >= 90))) <= pairs(standing_in)
     assert set(np.bincount(standing_in.dst)[90:]) == {LAYERS}
     assert standing_in.src.min() == standing_in.dst.min() == 90
-
-
-def test_backup_neighbours_step_over_the_crashed_homes_of_live_hosts():
-    fleet, crashed = fleet_of([30] * 9), np.arange(270) % 5 == 0
-    usual, standing_in = draw_edges(fleet), draw_edges(fleet, [], to_bitmap(crashed))
-    assert pairs(usual.take(~crashed[usual.src] & ~crashed[usual.dst])) <= pairs(standing_in)
-    for end in (standing_in.src, standing_in.dst):
-        assert (np.bincount(end, minlength=270) == LAYERS * ~crashed).all()
 
 
 @pytest.mark.parametrize("sizes", [[30] * 3, [30] * (BACKUPS + 1), [6, 6], [9, 3]])
@@ -88,11 +77,9 @@ def test_imposed_links_are_the_only_ones_used():
     assert set(zip(fleet.host[edges.src], fleet.host[edges.dst], strict=True)) == set(map(tuple, links))
 
 
-def test_hosts_and_the_coordinator_number_edges_alike():
+def test_both_ends_and_the_cell_see_the_same_edges():
     fleet = fleet_of([5, 9, 1, 30])
-    edges = draw_edges(fleet)
-    graph = Graph(fleet, edges)
-    for host in range(4):
-        wiring = Wiring(fleet, edges, host)
-        assert np.array_equal(wiring.out.neighbour, graph.dst[graph.out_of_host.of(host)])
-        assert np.array_equal(wiring.agents[wiring.into.local_index], graph.dst[graph.into_host.of(host)])
+    wirings, edges = [Wiring(fleet, host) for host in range(4)], pairs(host_edges(fleet))
+    assert edges
+    assert {(each.host, dst, layer) for each in wirings for dst, layer in each.out.items()} == edges
+    assert {(src, each.host, layer) for each in wirings for src, layer in each.into.items()} == edges

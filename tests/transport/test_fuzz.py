@@ -3,7 +3,7 @@ import pytest
 
 from benchmarks.transport.fuzz_frames import fuzz
 from hushgrid.market.connection import Terms
-from hushgrid.protocol.messages import AuditStanding, Malformed, OpenedPrice, RecoveryReply, decode, encode
+from hushgrid.protocol.messages import AuditStanding, Branch, HandIn, Malformed, OpenedPrice, decode, encode
 from hushgrid.protocol.record import FIELDS, VERSION, BadRecord, Record, parse_record
 
 
@@ -14,9 +14,12 @@ def test_hostile_frames_are_accepted_or_refused_and_never_crash_a_decoder():
 
 
 def test_a_small_frame_cannot_ask_for_millions_of_objects():
-    empty = memoryview(b"")
+    def with_branches(count):
+        return HandIn(plan=1, number=1, branches=[Branch(plan=1, hosts=[0], row=b"")] * count)
+
+    assert decode(encode(with_branches(1))) == with_branches(1)
     with pytest.raises(Malformed):
-        decode(encode(RecoveryReply(1, 1, [empty] * 100_000, [])))
+        decode(encode(with_branches(100_000)))
     with pytest.raises(Malformed):
         decode(encode(AuditStanding(1, b"", [OpenedPrice(1, 0.0, False)] * 200_000)))
 

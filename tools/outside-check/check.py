@@ -300,7 +300,7 @@ class Judge:
         codes, newest = {p["code"] for p in health["problems"]}, health["newest"]
         was_lost = self.ledger_lost(t) or self.ledger_lost(t - CONSOLE_LAG_S)
         allowed = {"ledger_diverged"} if was_lost else set()
-        allowed |= {"false_total"} if self.h.get("altered_server") else set()
+        allowed |= {"false_total"} if t >= self.h.get("server_lied_at", float("inf")) else set()
         self.hold(
             "D20",
             not codes & FALSE_ALARMS - allowed,

@@ -24,7 +24,6 @@ STREET = DEFAULTS | {
 
 def corrupt(rig, nodes):
     rig.history["altered_host"] |= any(node.role == "h" for node in nodes)
-    rig.history["altered_server"] = any(node.role != "h" for node in nodes)
     with case(rig, "(nodes are altered, but tell no lie yet)", nodes, "kill", "sent"):
         kill(nodes)
         for node in nodes:
@@ -46,6 +45,8 @@ def tell(rig, lies, free=None):
     name = ", ".join(sorted({*lies.values()}))
     with case(rig, f"lie: {name}", [*lies], when="before", free=free):
         since, interval = now(), round((now() - rig.t0) / rig.period)
+        if any(node.role != "h" for node in lies):
+            rig.history.setdefault("server_lied_at", since)
         for node, lie in lies.items():
             orders(node).write_text(lie)
         while interval not in rig.clients.records and now() < rig.gate(interval + 1) - 1:

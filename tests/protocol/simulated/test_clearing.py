@@ -92,9 +92,9 @@ def generators_apart(homes: int, hosts: int, faults: Faults):
     return np.where(fleet.generator, (faults.slow(fleet)[0] + 1) % hosts, fleet.host)
 
 
-def with_a_host_that_stalls_for_three_intervals():
-    """A preparation begins 2 s before its gate, so each stall outlasts it."""
-    faults = Faults(slow_hosts=1, slow_delay_ms=2500)
+def with_a_host_that_stalls_for_three_intervals(delay_ms):
+    """A preparation begins 2 s before its gate."""
+    faults = Faults(slow_hosts=1, slow_delay_ms=delay_ms)
     cluster = cluster_for(
         ordinary(200, 4),
         host=generators_apart(200, 8, faults),
@@ -109,10 +109,17 @@ def with_a_host_that_stalls_for_three_intervals():
 
 
 def test_a_host_that_stalls_through_the_preparation_is_not_waited_for_and_is_back_when_it_recovers():
-    cluster = with_a_host_that_stalls_for_three_intervals()
+    cluster = with_a_host_that_stalls_for_three_intervals(2500)
     assert audit(cluster) == []
     assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
     assert max(times_s(cluster)) < 0.5
+
+
+def test_one_whose_stall_ends_at_the_gate_costs_at_most_one_more_stall():
+    cluster = with_a_host_that_stalls_for_three_intervals(2000)
+    assert audit(cluster) == []
+    assert reasons(cluster) == [None] * 4
+    assert max(times_s(cluster)) < 2.5
 
 
 def test_when_every_host_is_slow_nobody_is_left_out():

@@ -131,12 +131,15 @@ def test_a_liar_makes_every_row_reach_the_operator_but_exposes_no_home_that_stay
     assert not exposures[played.opened_sets[-1].participants].any()
 
 
-def test_a_row_that_the_network_holds_up_is_a_known_exposure():
-    """With gossip there are no trees, so each row that is held up is a single home's."""
+@pytest.mark.parametrize("consensus", ["tree", "gossip"])
+def test_a_row_that_the_network_holds_up_is_a_known_exposure(consensus):
+    """With gossip, each row that is held up is a single home's. In a tree, that is so only by chance."""
     effort = Effort((OPERATOR, NO_AUDITOR), classes=(mishaps.HELD_UP.label, ORDINARY))
-    scores = Rehearsal(150, tuning=Tuning("gossip"), mishaps=(mishaps.HELD_UP,), effort=effort).attack(seed=1)
+    scores = Rehearsal(150, tuning=Tuning(consensus), mishaps=(mishaps.HELD_UP,), effort=effort).attack(
+        seed=1
+    )
     assert not failures(scores)
-    assert Exposure.LATE in exposed(scores, OPERATOR, mishaps.HELD_UP.label)
+    assert consensus == "tree" or Exposure.LATE in exposed(scores, OPERATOR, mishaps.HELD_UP.label)
     assert not exposed(scores, OPERATOR, ORDINARY) | exposed(scores, NO_AUDITOR, mishaps.HELD_UP.label)
 
 
