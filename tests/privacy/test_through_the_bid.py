@@ -83,7 +83,7 @@ def test_a_home_does_the_same_work_however_its_bid_meets_the_ladder():
         for first in range(0, len(grid) - 100, 100):
             with mock.patch.object(Bids, "_drop_kw", autospec=True, side_effect=Bids._drop_kw) as drop_kw:
                 bids.net_kw(grid[first : first + 100], LIMITS)
-            work.add(tuple((len(call.args[1]), len(call.args[2])) for call in drop_kw.call_args_list))
+            work.add(tuple((len(call.args[0].agent), len(call.args[1])) for call in drop_kw.call_args_list))
     assert work == {((4, 100),)}
 
 

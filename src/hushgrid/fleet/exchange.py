@@ -4,6 +4,8 @@ Each is derived from an Ed25519 key that its holder has anyway, so there is no o
 The directory lists the public halves.
 """
 
+from functools import lru_cache
+
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -35,6 +37,7 @@ class ExchangeKey:
         return _HPKE.decrypt(encrypted, self._private, purpose)
 
 
+@lru_cache(maxsize=1 << 16)  # a host has one key, but the testbed runs thousands of hosts in a process
 def public_half(secret: bytes) -> bytes:
     return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
 

@@ -44,6 +44,8 @@ class Identity:
         self.exchange_key = ExchangeKey(self.key)
         self.authority = public_key(authority)
         self._issuer = authority.public_bytes(Encoding.DER)
+        self._genuine: dict[Peer, tuple[bytes, Credential, bytes]] = {}
+        """By peer: the last genuine certificate that it showed, so that a pass need not read it again."""
         self.certificate = certificate.public_bytes(Encoding.DER)
         self.credential = _credential(peer, certificate)
         self.revoked_auditor_keys = revoked_auditor_keys(certificate)
@@ -54,9 +56,16 @@ class Identity:
             self.dialling = tls_context(ssl.PROTOCOL_TLS_CLIENT, *files)
             self.answering.num_tickets = 0
 
-    def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
-        """Another node's credential and key, if this node's authority issued it that DER certificate."""
-        return vouched_for(self._issuer, certificate, peer)
+    def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, bytes] | None:
+        """Another node's credential and raw key, if this node's authority issued it that DER certificate.
+
+        Revocation and expiry are for the caller to check.
+        """
+        if peer not in self._genuine or self._genuine[peer][0] != certificate:
+            if (vouched := vouched_for(self._issuer, certificate, peer)) is None:
+                return None
+            self._genuine[peer] = certificate, vouched[0], vouched[1].public_bytes_raw()
+        return self._genuine[peer][1:]
 
 
 @lru_cache(maxsize=256)  # nodes that share a process all check the same concentrators and reader

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, Limits, among
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Limits, among, distinct
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
 _FEW_AGENTS = 8  # on a host with no more, one home could be told from the time that the host takes
@@ -38,9 +38,11 @@ class Row(NamedTuple):
 def share_given_up(price: Floats, low: Floats, high: Floats) -> Floats:
     """How far each row has fallen at a price, from 0 to 1. It is right for any finite `low` and `high`."""
     with np.errstate(over="ignore"):
-        scale = np.where(np.isinf(high - low), 0.5, 1.0)
-        span = np.where(high > low, high * scale - low * scale, 1.0)
-        share: Floats = np.maximum(np.minimum((price * scale - low * scale) / span, 1.0), price > high)
+        span, is_above = np.where(high > low, high - low, 1.0), price > high
+        if np.count_nonzero(is_vast := np.isinf(span)):
+            scale = np.where(is_vast, 0.5, 1.0)
+            price, low, span = price * scale, low * scale, np.where(is_vast, high / 2 - low / 2, span)
+        share: Floats = np.maximum(np.minimum((price - low) / span, 1.0), is_above)
     return share
 
 
@@ -102,7 +104,12 @@ class Bids:
         return zlib.crc32(self.to_bytes())
 
     def select(self, rows: Flags) -> "Bids":
-        return Bids(self.names, *(column[rows] for column in self._columns))
+        return Bids(self.names, *[column[rows] for column in self._columns])
+
+    def of(self, agents: Index) -> "Bids":
+        """Returns these agents' rows, with no copy if they are all that it has."""
+        rows = among(self.agent, agents)
+        return self if np.count_nonzero(rows) == len(rows) else self.select(rows)
 
     @property
     def physical_limits_kw(self) -> Floats:
@@ -133,7 +140,7 @@ class Bids:
         if (physical_kw := self.physical_kw) is not None:
             sound &= np.isfinite(physical_kw).all(axis=1) & (physical_kw[:, 0] <= physical_kw[:, 1])
         size_kw = np.where(sound, np.maximum(np.abs(self.p_max_kw), np.abs(self.p_min_kw)), np.inf)
-        agents, local_index = np.unique(self.agent, return_inverse=True)
+        agents, local_index = distinct(self.agent)
         unsound = np.bincount(local_index, size_kw, len(agents)) > MAX_AGENT_KW
         if rating_of is not None:
             drawn_kw = np.bincount(local_index, self.p_max_kw, len(agents))
@@ -149,7 +156,7 @@ class Bids:
 
     def power_kw(self, price: float, limits: Limits = NO_LIMITS) -> Floats:
         """Each row's power at one price."""
-        return self.p_max_kw - self._drop_kw(np.arange(len(self.agent)), np.array([price]), limits).ravel()
+        return self.p_max_kw - self._drop_kw(np.array([price]), limits).ravel()
 
     def net_kw(self, probes: Floats, limits: Limits) -> Floats:
         """Returns the net power of all the rows together, at each of the ascending `probes`.
@@ -157,24 +164,27 @@ class Bids:
         For many agents it skips the rows that are level over the probes. For a few it works out every row,
         or the time that it takes would show at which prices they respond.
         """
-        may_skip = len(np.unique(self.agent)) > _FEW_AGENTS
-        below = may_skip & (self.price_hi < min(max(probes[0], limits[0]), limits[1]))
-        above = self.price_lo > max(probes[-1], limits[0])
-        skipped = may_skip & (below | above | (self.p_max_kw <= self.p_min_kw))
-        net_kw = np.full(len(probes), np.where(below, self.p_min_kw, self.p_max_kw).sum())
-        moving = np.flatnonzero(~skipped)
-        step = max(1, _CELLS_AT_ONCE // max(1, len(moving)))
-        for first in range(0, len(probes), step):
-            some = slice(first, first + step)
-            net_kw[some] -= self._drop_kw(moving, probes[some], limits).sum(axis=1)
+        level_kw, moving = self.p_max_kw, self
+        if len(distinct(self.agent)[0]) > _FEW_AGENTS:
+            below = self.price_hi < min(max(probes[0], limits[0]), limits[1])
+            above = self.price_lo > max(probes[-1], limits[0])
+            level_kw = np.where(below, self.p_min_kw, self.p_max_kw)
+            moving = self.select(~(below | above | (self.p_max_kw <= self.p_min_kw)))
+        step = max(1, _CELLS_AT_ONCE // max(1, len(moving.agent)))
+        drops_kw = [
+            np.einsum("pr->p", moving._drop_kw(probes[first : first + step], limits))
+            for first in range(0, len(probes), step)
+        ]
+        net_kw: Floats = np.add.reduce(level_kw) - np.concatenate(drops_kw)
         return net_kw
 
-    def _drop_kw(self, rows: Ints, prices: Floats, limits: Limits) -> Floats:
-        """How far below `p_max_kw` each row is, as prices by rows."""
-        low, high = self.price_lo[rows], self.price_hi[rows]
-        share = share_given_up(np.clip(prices, *limits)[:, None], low, high)
-        share[prices > limits[1]] += (low == limits[1]) & (high == low)
-        return share * (self.p_max_kw[rows] - self.p_min_kw[rows])
+    def _drop_kw(self, prices: Floats, limits: Limits) -> Floats:
+        """How far below `p_max_kw` each row is, as ascending prices by rows."""
+        (floor, cap), low, high = limits, self.price_lo, self.price_hi
+        share = share_given_up(np.minimum(np.maximum(prices, floor), cap)[:, None], low, high)
+        if prices[-1] > cap:
+            share[prices.searchsorted(cap, "right") :] += (low == cap) & (high == low)
+        return share * (self.p_max_kw - self.p_min_kw)
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:

@@ -7,7 +7,7 @@ import numpy as np
 from hushgrid.market.bids import Bids
 from hushgrid.market.rewriting import held_within
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
+from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among, distinct
 
 
 @dataclass(frozen=True)
@@ -38,7 +38,7 @@ def dispatch(
     if schedule.switched_off:
         bids = bids.switched_off(np.array(schedule.switched_off, np.int32))
     width = max(1, len(bids.names))
-    devices, owner = np.unique(bids.agent.astype(np.int64) * width + bids.device, return_inverse=True)
+    devices, owner = distinct(bids.agent.astype(np.int64) * width + bids.device)
     agent, device = (part.astype(np.int32) for part in np.divmod(devices, width))
 
     def by_device(rows_kw: Floats) -> Floats:
@@ -59,12 +59,13 @@ def dispatch(
         setpoint_kw[kept] = np.where(expired[kept], 0.0, last.setpoint_kw[was])
     if schedule.switched_off:
         expired &= ~np.isin(agent, schedule.switched_off)
-    within_bid_kw = np.clip(setpoint_kw, by_device(bids.p_min_kw), by_device(bids.p_max_kw))
-    imbalance_kw = np.where(among(agent, left_out), 0.0, schedule.imbalance_kw)
-    setpoint_kw = np.where(fresh, within_bid_kw, held_within(bids, owner, setpoint_kw, imbalance_kw))
+    within_kw = np.minimum(np.maximum(setpoint_kw, by_device(bids.p_min_kw)), by_device(bids.p_max_kw))
+    if len(held):
+        imbalance_kw = np.where(among(agent, left_out), 0.0, schedule.imbalance_kw)
+        within_kw[held] = held_within(bids, owner, setpoint_kw, imbalance_kw)[held]
     never = np.full(len(devices), np.nan)
     head = schedule.interval, schedule.hash, schedule.price, bids.names
-    return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, never, schedule.switched_off)
+    return Setpoints(*head, agent, device, within_kw, stale_for, expired, never, schedule.switched_off)
 
 
 def cut_to(bids: Bids, setpoints: Setpoints, limits: Limits) -> Setpoints:

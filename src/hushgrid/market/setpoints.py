@@ -86,7 +86,7 @@ class Setpoints:
 
     def remembering(self, older: "Setpoints | None") -> "Setpoints":
         """With the older setpoints of agents that have none here. A missing bid must not erase them."""
-        if older is None:
+        if older is None or not len(older.agent):
             return self
         kept = older.select(~among(older.agent, self.agent) & ~older.expired)
         return self.joined(replace(kept, stale_for=kept.stale_for + np.int32(self.interval - kept.interval)))
@@ -101,8 +101,8 @@ class Setpoints:
 
     def _with_rows(self, names: tuple[str, ...], columns: Iterable[np.ndarray]) -> "Setpoints":
         agent, device, setpoint_kw, stale_for, expired, acted_at = columns
-        rows = replace(self, names=names, agent=agent, device=device, setpoint_kw=setpoint_kw)
-        return replace(rows, stale_for=stale_for, expired=expired, acted_at=acted_at)
+        head, tail = (self.interval, self.hash, self.price, names), (self.switched_off, self.imbalance_kw)
+        return Setpoints(*head, agent, device, setpoint_kw, stale_for, expired, acted_at, *tail)
 
     @property
     def _columns(self) -> tuple[np.ndarray, ...]:

@@ -51,12 +51,17 @@ def prove(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike, fr
 
 def roots_of(context: Context, member: Member, secret: bytes, bid_kw: ArrayLike) -> bytes:
     """Returns the roots of the rounded bid's falls, and the spare ones, as 4 bytes each."""
+    return dithered_roots(context, member, bid_kw, _dither(context, member, secret))
+
+
+def dithered_roots(
+    context: Context, member: Member, bid_kw: ArrayLike, dither: NDArray[np.int64] | int
+) -> bytes:
     bid = np.asarray(bid_kw, np.float64)
     if bid.shape != (context.probes,) or np.isnan(bid).any():
         raise ValueError(f"a bid must have a number at each of the ladder's {context.probes} prices")
     units = np.ceil(bid.clip(-member.rating_kw, member.rating_kw) * (UNITS_PER_KW / member.scale))
     shape = curve.shape(context.probes, member.roots_per_probe)
-    dither = _dither(context, member, secret)
     dithered = np.minimum(units.astype(np.int64), member.rating - dither) + dither
     return native.round_bid(shape, member.rating, dithered.astype("<i8").tobytes())
 

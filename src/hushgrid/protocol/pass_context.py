@@ -1,9 +1,13 @@
 """What a pass's proofs, seals and masks are bound to. Every role works it out in this one way."""
 
+from functools import lru_cache
+
 from hushgrid.consensus.members import name_of_plan
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.proof import Context
 from hushgrid.protocol.messages import Announce
+
+_context = lru_cache(maxsize=256)(Context)  # hosts that share a process hash it once
 
 
 def of_the_fleet(announce: Announce) -> Context:
@@ -13,4 +17,4 @@ def of_the_fleet(announce: Announce) -> Context:
 
 def of_a_plan(announce: Announce, cell: Fleet, plan: int) -> Context:
     """Returns the context of one cell's proofs and masks. Its seals are those of the fleet's."""
-    return Context(announce.digest, tuple(announce.probes), announce.token, name_of_plan(cell, plan))
+    return _context(announce.digest, tuple(announce.probes), announce.token, name_of_plan(cell, plan))

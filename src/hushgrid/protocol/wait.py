@@ -39,8 +39,8 @@ class Wait:
             self._spread_s = max(2 * (took_s - self._third_s), self.patience_s / 2)
 
     def late_at(self) -> float:
-        """If no third replies, the missing are late once there has been no reply for a patience."""
+        """If no third replies, the missing are late once there has been no reply for a while."""
         if self._third_s is None:
-            return self._heard_at + self.patience_s
+            return self._heard_at + self.patience_s + timeouts.QUEUE_S_A_HOST * len(self.missing)
         stragglers_s = min(self._third_s / 2, self.patience_s, self._spread_s)
         return self._began_at + self._third_s + stragglers_s + self.patience_s / timeouts.ROUNDS_IN_A_PATIENCE

@@ -46,7 +46,6 @@ from hushgrid.system.files import Watch
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig
 from hushgrid.transport.fetching import Fetcher
-from hushgrid.transport.host_keys import HostKeys
 from hushgrid.transport.offer import Offer
 
 KEPT_FILE = "adopted-directory.signed"
@@ -89,7 +88,6 @@ class FileMembership(ListedKeys):
         self.fetcher = Fetcher(self.part)
         self._recent: deque[Mapping[bytes, bytes]] = deque(maxlen=_RECENT_DIRECTORIES)
         """The parts of a server's last few directories, which others may still be fetching."""
-        self._host_keys = HostKeys()
         self._highest_caller = -1
         """Of the hosts that were turned away as unlisted."""
         self._directory_watch = Watch(config.directory)
@@ -292,7 +290,7 @@ class FileMembership(ListedKeys):
         return self.identity.certificate
 
     def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
-        match self._host_keys.vouched_for(self.identity, certificate, host):
+        match self.identity.vouched_for(certificate, Peer("host", host)):
             case (credential, key) if credential.expires_at >= time.time():
                 is_signed = _signed_by(key, SIGNATURE_CONTEXT + data, signature)
                 return is_signed and not self.directory.has_revoked(credential)

@@ -22,6 +22,7 @@ import struct
 from collections import deque
 
 from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -170,7 +171,9 @@ class Session:
             raise Rejected("bad_certificate")
         credential, key = vouched
         try:
-            key.verify(signature, _CONTEXT + self._names + start + theirs + rest)
+            Ed25519PublicKey.from_public_bytes(key).verify(
+                signature, _CONTEXT + self._names + start + theirs + rest
+            )
             shared = self._secret.exchange(X25519PublicKey.from_public_bytes(theirs))
         except (InvalidSignature, ValueError) as error:
             raise Rejected("forged") from error

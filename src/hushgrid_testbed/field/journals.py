@@ -105,7 +105,8 @@ class _Save(NamedTuple):
     kind: Kind
     interval: int
     entry: bytes
-    waiting: greenlet
+    waiting: greenlet | None
+    """Only the last of a run has it."""
 
 
 class SharedDisk(Journals):
@@ -122,14 +123,14 @@ class SharedDisk(Journals):
         self.catch_up()
         os.ftruncate(self._file, self._end)
 
-    def save(self, home: int, kind: Kind, interval: int, data: bytes) -> None:
+    def save(self, home: int, run: Sequence[Entry]) -> None:
         """From a greenlet that the event loop has started."""
-        entry = wrap(_name(home, kind, interval), data)
-        if len(entry) >> _SIZE_BITS:
-            raise OSError(f"an entry of {len(entry)} bytes is too large for a home's journal")
+        saves = [_Save(home, kind, at, wrap(_name(home, kind, at), data), None) for kind, at, data in run]
+        if (size := max(len(save.entry) for save in saves)) >> _SIZE_BITS:
+            raise OSError(f"an entry of {size} bytes is too large for a home's journal")
         waiting = getcurrent()
         assert waiting.parent is not None
-        self._unsaved.append(_Save(home, kind, interval, entry, waiting))
+        self._unsaved += [*saves[:-1], saves[-1]._replace(waiting=waiting)]
         if not self._writing:
             self._writing = True
             self._loop.call_later(_GATHER_S, self._write_unsaved)
@@ -157,10 +158,11 @@ class SharedDisk(Journals):
 
     def _resume(self, saves: list[_Save], failure: OSError | None) -> None:
         for save in saves:
-            if failure:
-                save.waiting.throw(failure)
-            else:
+            if not failure:
                 self._note(save.home, save.kind, save.interval, len(save.entry))
+            if save.waiting is not None and failure:
+                save.waiting.throw(failure)
+            elif save.waiting is not None:
                 save.waiting.switch()
         self._loop.call_later(_GATHER_S, self._write_unsaved)
 
@@ -181,16 +183,15 @@ class HomeJournal:
         """It has no drafts."""
 
     def save(self, kind: Kind, interval: int, data: bytes, bids: bytes | None = None) -> None:
-        if bids is not None:
-            self.save("bids", interval, bids)
-        if not self.crashed:
-            self._disk.save(self._home, kind, interval, data)
-        if self.crashed:
-            raise Crashed
+        entry = kind, interval, data
+        self.save_run([entry] if bids is None else [("bids", interval, bids), entry])
 
     def save_run(self, entries: Sequence[Entry]) -> int:
-        self.save(*entries[0])
-        return 1
+        if not self.crashed:
+            self._disk.save(self._home, entries)
+        if self.crashed:
+            raise Crashed
+        return len(entries)
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         return self._disk.load(self._home, kind, interval)

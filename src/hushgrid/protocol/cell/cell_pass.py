@@ -119,18 +119,19 @@ class CellPass:
             if has_all_bids or self._context.now() >= checked_at + timeouts.CHECK_PROOFS_EVERY_S:
                 checked_at = self._context.now()
                 self._check_proofs()
-            if not (owing := self._owing()):
+            self._call_parents()
+            if not ((owing := self._owing()) or self.tally.owing_branch):
                 return True
             has_time = self._context.now() < hurry_at
             to_ask, silent = self._debtors.review(owing, self.present, has_time)
             if silent and has_time and self._are_too_many(self.lost | {*silent}, hurry_at):
                 silent = []
-            self._call_parents()
             self._ask(to_ask)
             lost = sorted({*silent} | (owing & self._gone.keys()))
             for host in lost:
                 self._lose(host, self._gone.get(host, "silent"))
-            self._awaited, review_at = owing, self._context.now() + timeouts.REVIEW_EVERY_S
+            self._awaited = owing | self.tally.owing_branch
+            review_at = self._context.now() + timeouts.REVIEW_EVERY_S
             while self._awaited and not lost and self._context.now() < review_at:
                 yield
                 if self.book.has_a_batch:
@@ -159,9 +160,15 @@ class CellPass:
     # What is owed.
 
     def _owing(self) -> set[int]:
+        """A root owes its branch only once it has had the last call."""
         tally, examination = self.tally, self._examination
         owing = self.present - self.book.members.keys()
-        owing.update(tally.owing_branch, tally.owing_row, tally.owing_keys, tally.owing_cuts)
+        owing.update(
+            tally.owing_branch - self._last_calls.uncalled,
+            tally.owing_row,
+            tally.owing_keys,
+            tally.owing_cuts,
+        )
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
 
     def _call_parents(self) -> None:
@@ -276,8 +283,7 @@ class CellPass:
             for edge, seed in hand_in.seeds.items():
                 examination.take_seed(host, edge, seed)
         has_paid = self._things_held() > held
-        waits_for_the_cell = host in self._last_calls.uncalled and host in self.book.members
-        self._debtors.hear(host, has_paid or waits_for_the_cell)
+        self._debtors.hear(host, has_paid)
         if has_paid:
             self._awaited.discard(host)
 

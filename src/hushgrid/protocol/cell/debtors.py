@@ -3,6 +3,7 @@
 Silence is timed by the `echo_clock`. A host's patience follows from the directory, the ladder and its round
 trip, and grows once most echoes have come back late. No host has a history. One that answers without paying
 is at work. It has a fixed time for that, unless so many are at work that they are probably in one queue.
+While a large queue is getting shorter, nobody in it is asked again, since that would only lengthen it.
 """
 
 import math
@@ -22,6 +23,8 @@ _ECHOES = 15
 _ROUND_TRIPS = 4
 _LAGS = 2
 _SPARED_SHARE = 0.002
+_QUEUE_SHARE = 0.1
+"""So many of a large cell are a queue, and it has moved once so many of it have paid."""
 
 
 class Patience(NamedTuple):
@@ -103,6 +106,8 @@ class Debtors:
         self._queue_ends_at = 0.0
         """Once a crowd has paid, the rest get as long again as it took."""
         self._queue_moved_at = -math.inf
+        self._long_queue = 0, 0.0
+        """How many owed when that last rose, or fell by a share, and when."""
 
     def have_been_asked(self, hosts: Collection[int]) -> None:
         now = self.clock.now
@@ -130,18 +135,25 @@ class Debtors:
         now, shows = self.clock.now, self.clock.shows
         if len(owing) < len(self._debts):
             self._queue_moved_at = now
-        self._debts = {host: self._debts.get(host) or self._new_debt(host) for host in sorted(owing)}
-        at_work = sum(debt.heard_at > debt.since for debt in self._debts.values())
+        for host in self._debts.keys() - owing:
+            del self._debts[host]
+        new = {host: self._new_debt(host) for host in sorted(owing - self._debts.keys())}
+        self._debts |= new
         if a_crowd_owes := is_a_crowd(len(owing), len(present)):
             self._queue_ends_at = max(self._queue_ends_at, 2 * now - self._queue_began_at)
         else:
             self._queue_began_at = now
+        if self._is_a_moving_queue(len(owing), len(present)):
+            for debt in new.values():
+                debt.note_an_ask(now, self._ask_every_s)
+            return [*new], []
+        at_work = sum(debt.heard_at > debt.since for debt in self._debts.values())
         if has_time and at_work > max(FEW_HOSTS, _SPARED_SHARE * len(present)):
             self._queue_ends_at = max(self._queue_ends_at, now + self._silence_s)
         can_be_spared = len(owing) <= FEW_HOSTS and sum(self._sizes[host] for host in owing) <= FEW_HOSTS
         patience = self._patience if can_be_spared else self._stretched
         to_ask, absent = [], []
-        for host, debt in self._debts.items():
+        for host, debt in sorted(self._debts.items()):
             if shows > debt.since and is_absent(debt, patience(host), shows, self._queue_ends_at):
                 absent.append(host)
             if a_crowd_owes and self._is_in_the_queue(debt):
@@ -153,6 +165,12 @@ class Debtors:
                 debt.repeated_at = now
                 to_ask.append(host)
         return to_ask, absent
+
+    def _is_a_moving_queue(self, owing: int, present: int) -> bool:
+        if not (1 - _QUEUE_SHARE) * self._long_queue[0] < owing <= self._long_queue[0]:
+            self._long_queue = owing, self.clock.now
+        is_long = owing > max(timeouts.CROWD, _QUEUE_SHARE * present)
+        return is_long and self.clock.now < self._long_queue[1] + timeouts.QUEUE_S_A_HOST * owing
 
     def _new_debt(self, host: int) -> Debt:
         """Many unanswered echoes count as asks. So the dead are timed together, and not one after another."""

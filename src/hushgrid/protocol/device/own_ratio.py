@@ -25,6 +25,8 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
+_QUEUES = 3
+"""The ratio waits behind the record, the answers to that, and its own copies."""
 _PASSED_TO = 3
 """So many neighbours get it from a single home. Any other host gives it to all, as on imposed links."""
 
@@ -45,7 +47,9 @@ class OwnRatio:
 
     def take_record(self, record: Record) -> None:
         self._record = record
-        self._ask = Resend(self._context.now() + timeouts.RATIO_COMES_WITHIN_S, timeouts.RATIO_COMES_WITHIN_S)
+        queues_s = _QUEUES * timeouts.QUEUE_S_A_HOST * self._played.wiring.fleet.hosts
+        within_s = timeouts.RATIO_COMES_WITHIN_S + queues_s
+        self._ask = Resend(self._context.now() + within_s, timeouts.RATIO_COMES_WITHIN_S)
         gossiping = self._played.gossiping
         if record.consensus == "gossip" and gossiping and gossiping.reported:
             self._totals_kw = _borne_out(record, gossiping.reported)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 
 import numpy as np
 
-from hushgrid.market.units import Floats, among
+from hushgrid.market.units import Floats
 from hushgrid.proof import Context, Member, Proved
 from hushgrid.protocol.device.jobs import ProveBids
 
@@ -20,7 +20,7 @@ def prove_bids(job: ProveBids, prove: Prover, for_each: ForEach = map) -> list[P
 
     def prove_one(member: Member) -> Proved:
         agents = np.array(member.agents, np.int32)
-        first, second = (bids.select(among(bids.agent, agents)).net_kw(probes, job.limits) for _ in range(2))
+        first, second = (bids.of(agents).net_kw(probes, job.limits) for _ in range(2))
         proved = prove(job.context, member, job.secret, first, job.fresh)
         if not np.array_equal(first, second):
             raise OSError("two workings of the same bid differ; test this machine's memory")

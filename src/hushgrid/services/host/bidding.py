@@ -68,6 +68,8 @@ class Bidding:
         self._take_outlook = take_outlook
         self._frozen: Frozen | None = None
         self._on_disk: Frozen | None = None
+        self._noted: list[NotedPass] = []
+        """The passes that it last saved."""
         self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
         """Read by a clock that the market had not confirmed."""
         self._awaiting_pass: tuple[Frozen, float] | None = None
@@ -119,9 +121,7 @@ class Bidding:
         self._frozen = frozen
         if not self.newest_gate or self.newest_gate.interval <= interval:
             self.newest_gate = frozen
-        enrolled = among(frozen.sound.agent, agents)
-        sound = frozen.sound if enrolled.all() else frozen.sound.select(enrolled)
-        return frozen.for_a_pass(sound)
+        return frozen.for_a_pass(frozen.sound.of(agents))
 
     def note(self, announce: Announce, agents: Index, fleet: Fleet) -> bool:
         interval = announce.interval
@@ -144,11 +144,12 @@ class Bidding:
             return True
         if any(each.announce == announce and each != noted for each in earlier):
             raise OSError("this pass has been joined under another directory")
-        passes = passes_to_bytes([*(each for each in earlier if each != noted), noted])
+        passes = [*(each for each in earlier if each != noted), noted]
         # Bids that were loaded are saved again, since whoever wrote them may have died before the sync.
         bids = None if self._on_disk is frozen else frozen.to_bytes()
-        self._entries.save_now("passes", interval, passes, bids)
-        self._on_disk = frozen
+        self._noted = []  # a save that fails may yet have reached the disk
+        self._entries.save_now("passes", interval, passes_to_bytes(passes), bids)
+        self._on_disk, self._noted = frozen, passes
         if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
             self._awaiting_pass = None
         return True
@@ -167,6 +168,8 @@ class Bidding:
         return self._entries.load("bids", interval, partial(Frozen.from_bytes, interval)) or unconfirmed
 
     def passes(self, interval: int) -> list[NotedPass]:
+        if self._noted and self._noted[0].announce.interval == interval:
+            return self._noted
         return self._entries.load("passes", interval, passes_from_bytes) or []
 
     def read_for_holding(self, interval: int, agents: Index, head: Record | None) -> Frozen:
@@ -187,8 +190,9 @@ class Bidding:
         """Those that the directory lacked at the gate: they are newer, or this host had seen them retired."""
         fleet = self._membership.fleet
         is_new = agents >= frozen.enrolled_below
-        retired = agents[~is_new & ~among(agents, fleet.agent_numbers[fleet.active])]
-        return np.concatenate([retired[~among(retired, frozen.whole.agent)], agents[is_new]])
+        if len(retired := agents[~(is_new | among(agents, frozen.whole.agent))]):
+            retired = retired[~among(retired, fleet.agent_numbers[fleet.active])]
+        return np.concatenate([retired, agents[is_new]])
 
     def _stop_awaiting_pass(self) -> None:
         if self._awaiting_pass is None:

@@ -79,6 +79,17 @@ class Entries:
         finally:
             self._is_put_off = False
 
+    @contextmanager
+    def together(self) -> Iterator[None]:
+        """Saves the entries that are given meanwhile only at the end, with one sync."""
+        was_put_off, self._is_put_off = self._is_put_off, True
+        try:
+            yield
+        finally:
+            self._is_put_off = was_put_off
+            if not was_put_off:
+                self.retry()
+
     def retry(self) -> None:
         with reporting_a_full_disk():
             self._flush()

@@ -1,7 +1,8 @@
 """Loads what `protocol.device.steering` needs, saves what it decides, and hands that to the equipment.
 
 After construction every method runs on the worker thread, in the order submitted. The order of saves:
-- A record or a hold is saved before the equipment moves, so a restart never falls back to an older setpoint.
+- A hold or a record is saved before the equipment moves, so a restart never falls back to an older setpoint.
+- But no device waits for the disk if it ends with the record's pass, which shows that they may have acted.
 - A record's setpoints are saved once the equipment has taken them. So after a crash it is sent again.
 - A record that is too late is saved after its setpoints, or it would seem one that may have been acted on.
 - One that moves nothing waits for the next that is queued, so that a run of them takes one sync.
@@ -10,6 +11,7 @@ After construction every method runs on the worker thread, in the order submitte
 
 import logging
 from collections import deque
+from contextlib import nullcontext
 from dataclasses import replace
 
 import numpy as np
@@ -143,18 +145,24 @@ class Store:
         record = job.record
         with self._entries.put_off(not is_last_queued and not job.is_for_devices):
             self._save_what_was_not_taken()
+            judged = self._judge(record)
             if job.fresh_until.has_passed(self._senses):
                 try:
-                    self._follow(job)
+                    self._follow(job, judged)
                 finally:
                     self._entries.save("record", record.interval, record.body)
             else:
-                self._entries.save("record", record.interval, record.body)
-                self._follow(job)
+                with (
+                    self._entries.together()
+                    if judged.joined and not self.state.memory.holds
+                    else nullcontext()
+                ):
+                    self._entries.save("record", record.interval, record.body)
+                    self._follow(job, judged)
         self._entries.journal.prepare()
 
-    def _follow(self, job: FollowRecord) -> None:
-        record, judged = job.record, self._judge(job.record)
+    def _follow(self, job: FollowRecord, judged: Judged) -> None:
+        record = job.record
         if judged.fault:
             log.error("the record of interval %d is refused (%s): holding", record.interval, judged.fault)
         elif record.status == "fresh" and judged.frozen and job.fresh_until.has_passed(self._senses):
