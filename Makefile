@@ -1,4 +1,5 @@
-PYTHON ?= python3
+# A distribution's own Python is built with optimisations that a hand-built one often lacks.
+PYTHON ?= $(shell /usr/bin/python3 -c 'import tomllib; print("/usr/bin/python3")' 2>/dev/null || echo python3)
 VENV ?= .venv
 BIN := $(VENV)/bin
 # Many tests start a cluster of their own, so each worker gets several cores.

@@ -96,7 +96,7 @@ class Emulator:
         patch("hushgrid.protocol.device.masking.commit", commit_sealed).start()
         self._make_proof_tables = cache(make_proof_tables)
         self._stage = ProcessStage(run.notes(number), run.counts(number))
-        self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop)
+        self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop, self.workers.resume)
         self._feed = SharedFeed(run.feed(number), plan.intervals)
         self._directory = Watch(run.setup / DIRECTORY_FILE)
         self._up: dict[int, tuple[Home, contextvars.Context]] = {}
@@ -163,8 +163,9 @@ class Emulator:
         before, self._turned_at = self._turned_at, time.monotonic()
         if (gap_s := self._turned_at - before) > _FAR_BEHIND_S:
             log.warning("the emulator is behind", extra={"fields": {"by_s": round(gap_s, 1)}})
-        self._collect_the_crashed()
-        self._start_some(_STARTS_A_TURN if gap_s < _BEHIND_S else 1)
+        if not (self._started and self.workers.is_busy):  # a real home's restart takes no other's time
+            self._collect_the_crashed()
+            self._start_some(_STARTS_A_TURN if gap_s < _BEHIND_S else 1)
         self._follow_directory()
         if self._down and not self._up and not self._to_start:
             self._close()  # no home is left to hear the record

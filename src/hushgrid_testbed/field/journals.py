@@ -10,7 +10,7 @@ import os
 import struct
 from array import array
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, get_args
@@ -112,8 +112,14 @@ class _Save(NamedTuple):
 class SharedDisk(Journals):
     """For the emulator itself. Saves that come during one fsync share the next."""
 
-    def __init__(self, path: Path, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(
+        self,
+        path: Path,
+        loop: asyncio.AbstractEventLoop,
+        resume: Callable[[greenlet], object] = greenlet.switch,
+    ) -> None:
         super().__init__(path)
+        self._resume_job = resume
         self._loop = loop
         self._writer = ThreadPoolExecutor(1, "disk")
         self._unsaved: list[_Save] = []
@@ -163,7 +169,7 @@ class SharedDisk(Journals):
             if save.waiting is not None and failure:
                 save.waiting.throw(failure)
             elif save.waiting is not None:
-                save.waiting.switch()
+                self._resume_job(save.waiting)
         self._loop.call_later(_GATHER_S, self._write_unsaved)
 
 

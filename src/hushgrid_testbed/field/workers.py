@@ -20,10 +20,18 @@ class Workers:
         self._loop = loop
         self._waiting: deque[greenlet] = deque()
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._waiting)
+
     def start(self, work: Callable[[], None]) -> None:
         """Runs `work` on a greenlet, in the caller's context, after all that was started before it."""
         worker = greenlet(work)
         worker.gr_context = contextvars.copy_context()
+        self.resume(worker)
+
+    def resume(self, worker: greenlet) -> None:
+        """Lets one go on in its turn, once it has waited for the disk."""
         if not self._waiting:
             self._loop.call_soon(self._run_some, time.monotonic())
         self._waiting.append(worker)

@@ -77,10 +77,13 @@ class CellPass:
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
-        self._debtors = Debtors(context, self._fleet, setting.pace, self.patience)
+        far = [host for host in sorted(setting.hosts) if setting.extra_trips_s[host] > timeouts.PROMPT_S]
+        far.sort(key=lambda host: -setting.extra_trips_s[host])
+        self._debtors = Debtors(context, self._fleet, setting.pace, self.patience, far=far)
         self._last_calls = LastCalls(setting.plan, self._debtors.clock)
         self._examination: Examination | None = None
         self._not_begun: set[int] = set()
+        """Those that may have lost their `Begin`. They get it again with their next ask."""
         self._heard: dict[int, int] = {}
         """By host: the number of its newest `HandIn`."""
         self._awaited: set[int] = set()
@@ -92,6 +95,7 @@ class CellPass:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
         self._debtors.have_been_asked(self.present)
         self._begin(sorted(self.present))
+        self._not_begun = set(self.present)
         return (yield from self.add_up(hurry_at))
 
     def add_up(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
@@ -262,6 +266,7 @@ class CellPass:
     def _take(self, host: int, hand_in: m.HandIn) -> None:
         """Only the first of each thing counts."""
         tally, examination, held = self.tally, self._examination, self._things_held()
+        self._not_begun.discard(host)
         self._heard[host] = max(self._heard.get(host, 0), hand_in.number)
         if hand_in.bid and host not in self.book.members:
             without = self._withouts.get(host, b"")

@@ -7,7 +7,7 @@ While a large queue is getting shorter, nobody in it is asked again, since that 
 """
 
 import math
-from collections.abc import Callable, Collection, Set
+from collections.abc import Callable, Collection, Sequence, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,7 +20,7 @@ _ASKS = 3
 _COPIES = 5
 """The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
 _ECHOES = 15
-_ROUND_TRIPS = 4
+_ROUND_TRIPS = 3
 _LAGS = 2
 _SPARED_SHARE = 0.002
 _QUEUE_SHARE = 0.1
@@ -94,8 +94,9 @@ class Debtors:
         pace: Pace,
         patience: Callable[[int], Patience],
         ask_every_s: float = timeouts.ASK_EVERY_S,
+        far: Sequence[int] = (),
     ) -> None:
-        self.clock = EchoClock(context, fleet)
+        self.clock = EchoClock(context, fleet, far)
         self._stands_s = min(timeouts.CLOCK_STANDS_S, pace.spare_s)
         self._patience = patience
         self._sizes = fleet.host_sizes
@@ -132,12 +133,12 @@ class Debtors:
         While it `has_time`, it waits for the hosts at work if they are more than the cell can spare.
         """
         self.clock.tick(present if self._debts else (), self._stands_s)
-        now, shows = self.clock.now, self.clock.shows
+        now = self.clock.now
         if len(owing) < len(self._debts):
             self._queue_moved_at = now
         for host in self._debts.keys() - owing:
             del self._debts[host]
-        new = {host: self._new_debt(host) for host in sorted(owing - self._debts.keys())}
+        new = {host: Debt(now, now, -math.inf) for host in sorted(owing - self._debts.keys())}
         self._debts |= new
         if a_crowd_owes := is_a_crowd(len(owing), len(present)):
             self._queue_ends_at = max(self._queue_ends_at, 2 * now - self._queue_began_at)
@@ -151,10 +152,9 @@ class Debtors:
         if has_time and at_work > max(FEW_HOSTS, _SPARED_SHARE * len(present)):
             self._queue_ends_at = max(self._queue_ends_at, now + self._silence_s)
         can_be_spared = len(owing) <= FEW_HOSTS and sum(self._sizes[host] for host in owing) <= FEW_HOSTS
-        patience = self._patience if can_be_spared else self._stretched
         to_ask, absent = [], []
         for host, debt in sorted(self._debts.items()):
-            if shows > debt.since and is_absent(debt, patience(host), shows, self._queue_ends_at):
+            if self._is_absent(host, debt, can_be_spared):
                 absent.append(host)
             if a_crowd_owes and self._is_in_the_queue(debt):
                 continue
@@ -172,16 +172,19 @@ class Debtors:
         is_long = owing > max(timeouts.CROWD, _QUEUE_SHARE * present)
         return is_long and self.clock.now < self._long_queue[1] + timeouts.QUEUE_S_A_HOST * owing
 
-    def _new_debt(self, host: int) -> Debt:
-        """Many unanswered echoes count as asks. So the dead are timed together, and not one after another."""
-        now = self.clock.now
-        since, echoes = self.clock.unanswered.get(host, (now, 0))
-        return Debt(since, since, -math.inf, echoes) if echoes >= _ECHOES else Debt(now, now, -math.inf)
+    def _is_absent(self, host: int, debt: Debt, can_be_spared: bool) -> bool:
+        """Many unanswered echoes count as asks. So the dead are timed together, and not one after another.
 
-    def _stretched(self, host: int) -> Patience:
-        """Returns its patience. Where most hosts have been late, a few will be later still."""
+        Where most hosts have been late while it was silent, a few will be later still.
+        """
+        clock = self.clock
+        since, echoes = clock.unanswered.get(host, (0.0, 0))
+        if echoes >= _ECHOES and (debt.asks < _ASKS or since < debt.heard_at + debt.held_back_s):
+            debt = Debt(min(since, debt.since), since, debt.asked_at, echoes)
         silence_s, work_s = self._patience(host)
-        return Patience(max(silence_s, min(_LAGS * self.clock.worst_lag_s, self._stands_s)), work_s)
+        if not can_be_spared:
+            silence_s = max(silence_s, min(_LAGS * clock.worst_lag_s(debt.since), self._stands_s))
+        return is_absent(debt, Patience(silence_s, work_s), clock.shows, self._queue_ends_at)
 
     def _is_in_the_queue(self, debt: Debt) -> bool:
         """Returns whether one of a crowd has been asked, and its answer is probably only waiting its turn."""

@@ -279,9 +279,8 @@ class Delivery:
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
         self.acted_at, silence_s = self._context.now(), self.orders.settings.silence_s
         self._wait = Wait(self.acted_at, due, silence_s)
-        again_s = max(timeouts.FIRST_RESEND_S, timeouts.RESEND_S_A_HOST * len(due))
         for host in due:
-            self.hosts[host].records_again = Resend(wait_s=again_s)
+            self.hosts[host].records_again = Resend()
             self._send_records(host, records, records.last, deliver.newest)
         return due
 

@@ -4,10 +4,13 @@ Ten times a second, the cell sends an echo to some hosts that it draws by lot. T
 round was sent that five sixths of them have returned, if the round before it is back too. So while a broker,
 a line or this process is behind, the clock is behind by as much. If only half return, it runs 2 s late, and
 it never stands for more than 10 s. It runs at most at twice the real speed, so it never jumps.
+
+Far hosts take long to be found dead. So a large cell sends them every round too, but does not wait for those.
 """
 
 import random
-from collections.abc import Collection
+from collections import deque
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -35,7 +38,7 @@ class _Round:
 
 
 class EchoClock:
-    def __init__(self, context: Context, fleet: Fleet) -> None:
+    def __init__(self, context: Context, fleet: Fleet, far: Sequence[int] = ()) -> None:
         self.now = 0.0
         """Real seconds since it was made, less those for which this process was paused."""
         self.shows = 0.0
@@ -43,13 +46,14 @@ class EchoClock:
         """When the newest round was sent that half of the hosts have returned."""
         self.quarter_shows = 0.0
         """The same for a quarter of them."""
-        self.worst_lag_s = 0.0
-        """The longest that five sixths of the hosts have taken to return a round."""
         self.unanswered: dict[int, tuple[float, int]] = {}
         """By host: when the first echo since its last answer was sent, and how many have been."""
         self._context = context
         self._fleet = fleet
         self._draw = random.Random(context.nonce())
+        self._far = far[: 2 * _HOSTS_A_ROUND]
+        self._lags: deque[tuple[float, float]] = deque()
+        """When a round came back, and how long it took, for each that took longer than all since."""
         self._rounds: dict[int, _Round] = {}
         self._ticked_at = context.now()
         self._sent_at = self._echoed = 0.0
@@ -77,7 +81,13 @@ class EchoClock:
         if echoed.is_back(1 / 4):
             self.quarter_shows = max(self.quarter_shows, echoed.sent_at)
         if echoed.is_back(5 / 6):
-            self.worst_lag_s = max(self.worst_lag_s, self.now - echoed.sent_at)
+            while self._lags and self._lags[-1][1] <= self.now - echoed.sent_at:
+                self._lags.pop()
+            self._lags.append((self.now, self.now - echoed.sent_at))
+
+    def worst_lag_s(self, since: float) -> float:
+        """Returns the longest that five sixths of the hosts have taken to return a round, since then."""
+        return next((lag_s for back_at, lag_s in self._lags if back_at >= since), 0.0)
 
     def _send_a_round(self, hosts: Collection[int]) -> None:
         spent = [number for number, each in self._rounds.items() if each.sent_at < self._echoed]
@@ -86,6 +96,7 @@ class EchoClock:
         drawn = self._draw.sample(sorted(hosts), min(len(hosts), _HOSTS_A_ROUND))
         echo, self._sent_at = m.Echo(self._draw.getrandbits(32)), self.now
         self._rounds[echo.number] = _Round(self.now, len(drawn), {*drawn})
+        drawn += [host for host in self._far if host in hosts and host not in drawn]
         for host in drawn:
             since, echoes = self.unanswered.get(host, (self.now, 0))
             self.unanswered[host] = since, echoes + 1
