@@ -78,7 +78,7 @@ def test_one_host_with_an_expired_key_switches_off_no_generator(tmp_path):
         enrolled.start(AUDITOR, COORDINATOR, "host-0", "host-1", "host-2")
         enrolled.await_fresh(30)
         eventually(lambda: time.time() > expires_at)
-        controls = Controls((Change(1, "thief", 0.0, "generator 5 out"),), generators_out=(5,))
+        controls = Controls((Change(1, "thief", 0.0, "generator 5 out"),), (5,), None)
         forged = plant(enrolled, thief, 1, status="stale", controls=controls)
         await_fresh_after(config, forged)
         assert not any(record.controls for record in records_at(config))

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hushgrid.market.events import Programme
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
 
@@ -82,6 +83,7 @@ class Fleet:
     terms: tuple[HomeTerms, ...] = ()
     """The fee and the envelopes: those in force when the newest were signed, and the newest."""
     lowered_share: LoweredShare | None = None
+    programme: Programme | None = None
     protocols: Protocols = Protocols()  # noqa: RUF009
     signed_hashes: bytes = b""
     """Those of the signed charter and roll that a cell came from."""

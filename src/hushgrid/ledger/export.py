@@ -18,6 +18,7 @@ from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.stored import parse_whole
 from hushgrid.market.connection import Terms
+from hushgrid.market.events import Event
 from hushgrid.protocol.agent_lists import AgentLists, Division, runs_of_numbers, runs_of_pairs
 from hushgrid.protocol.merkle import MAX_LEAVES
 from hushgrid.protocol.record import BadRecord, Record, pack_agents
@@ -112,9 +113,11 @@ def write_parquet(records: Iterable[Record], out: Path | BinaryIO) -> None:
     terms = pa.struct((name, "bool" if name == "island" else "double") for name in Terms.__struct_fields__)
     change = {"number": "int64", "by": "string", "at": "double", "what": "string"}
     controls = {"changes": pa.list_(pa.struct(change.items())), "generators_out": pa.list_(pa.int32())}
+    figures = "cap_kw", "guard_kw", "premium"
+    event = pa.struct((name, "double" if name in figures else "int64") for name in Event._fields)
     nested = {
         "terms": terms,
-        "controls": pa.struct([*controls.items(), ("terms", terms)]),
+        "controls": pa.struct([*controls.items(), ("terms", terms), ("events", pa.list_(event))]),
         "map": pa.map_(pa.int32(), pa.float64()),
         "list": pa.list_(pa.int32()),
         "runs": pa.list_(pa.list_(pa.int32())),

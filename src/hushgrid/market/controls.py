@@ -15,6 +15,8 @@ import msgspec
 
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, next_bid
+from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
+from hushgrid.market.events import Call, terms_under
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
 
@@ -41,15 +43,17 @@ class Change(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     what: str
 
 
-class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """As the newest change left them."""
 
     changes: Annotated[tuple[Change, ...], msgspec.Meta(min_length=1, max_length=MOST_CHANGES)]
     """Those of the last gate that had any, with the newest last."""
-    generators_out: tuple[int, ...] = ()
+    generators_out: tuple[int, ...]
     """They are left out of each pass, and set to zero."""
-    terms: Terms | None = None
+    terms: Terms | None
     """In place of those in the config."""
+    events: Annotated[Events, msgspec.Meta(max_length=MOST_LISTED)] = ()
+    """A record that has none leaves the key out, so that those from before events keep their hashes."""
 
     @property
     def number(self) -> int:
@@ -67,6 +71,9 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     terms: dict[str, float] = {}
     restores_terms: bool = False
     """To the config's."""
+    call: Call | None = None
+    cancel: int | None = None
+    """The first interval of the event to cancel."""
 
     def describe(self, before: Terms | None = None) -> str:
         parts = [f"generator {agent} {'out' if out else 'back'}" for agent, out in self.generators.items()]
@@ -75,22 +82,46 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             parts.append(f"{name}{old} to {value:.12g}")
         if self.restores_terms:
             parts.append("back to the config's terms")
+        if self.cancel is not None:
+            parts.append(f"event {self.cancel} cancelled")
+        if call := self.call:
+            limits = f"a cap of {call.cap_kw:.12g} kW and a guard of {call.guard_kw:.12g} kW"
+            parts.append(f"event {call.first}, through interval {call.end - 1}, with {limits}")
         return ", ".join(parts)
 
-    def applied_to(self, before: Controls | None, configured: Terms | None) -> Controls:
-        """With this as the only change. One that would give impossible terms is listed, and does nothing."""
+    def applied_to(
+        self,
+        before: Controls | None,
+        configured: Terms | None,
+        interval: int = 0,
+        rules: EventRules = NO_EVENTS,
+    ) -> Controls:
+        """With this as the only change. One that is impossible or not allowed is listed, and does nothing."""
         out = set(before.generators_out if before else ())
         terms = before.terms if before else None
         in_force = terms_in_force(configured, before) if configured else None
+        events = before.events if before else ()
         try:
-            terms = self._terms_after(terms, in_force)
+            terms, events = (
+                self._terms_after(terms, in_force),
+                self._events_after(events, in_force, interval, rules),
+            )
         except (ValueError, TypeError) as error:
             what = f"{REFUSED}{self.describe()}, as {error}"
         else:
             what = self.describe(in_force)
             out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
-        return Controls((change,), tuple(sorted(out)), terms)
+        return Controls((change,), tuple(sorted(out)), terms, events)
+
+    def _events_after(
+        self, events: Events, in_force: Terms | None, interval: int, rules: EventRules
+    ) -> Events:
+        if self.cancel is not None:
+            events = rules.cancelled(events, self.cancel, interval)
+        if self.call and (in_force is None or in_force.island):
+            raise ValueError("this market is an island")
+        return rules.called(events, self.call, interval) if self.call else events
 
     def _terms_after(self, terms: Terms | None, in_force: Terms | None) -> Terms | None:
         if not self.terms:
@@ -228,30 +259,40 @@ class Posted(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, orders=orders, last_intervals=ends)
 
     def controls_after(
-        self, recorded: Controls | None, configured: Terms | None, interval: int = 0
+        self,
+        recorded: Controls | None,
+        configured: Terms | None,
+        interval: int = 0,
+        rules: EventRules = NO_EVENTS,
     ) -> Controls | None:
         """Those of the next record."""
         controls = recorded
         changes: tuple[Change, ...] = ()
         for order in self.waiting(recorded, interval):
-            controls = order.applied_to(controls, configured)
+            controls = order.applied_to(controls, configured, interval, rules)
             changes += controls.changes
         return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded
 
     def at_gate(
-        self, interval: int, terms: Terms | None, tariff: float, last: AtGate, scheduled_kw: float | None
+        self,
+        interval: int,
+        terms: Terms | None,
+        tariff: float,
+        last: AtGate,
+        scheduled_kw: float | None,
+        rules: EventRules = NO_EVENTS,
     ) -> AtGate:
         """`terms` are the config's, and so is the `tariff`, which applies where no price has been posted.
 
         `last` is from the record before, and `scheduled_kw` is its net power, or None if it is stale.
         """
-        controls = self.controls_after(last.controls, terms, interval)
+        controls = self.controls_after(last.controls, terms, interval, rules)
         if terms is None:
             return AtGate(None, controls)
         price = self.wholesale_price(interval)
         reading = self.reading if self.reading and self.reading.interval == interval - 1 else None
         bid = next_bid(
-            terms_in_force(terms, controls),
+            terms_under(terms_in_force(terms, controls), controls.events if controls else (), interval),
             tariff if price is None else price,
             last.bid.residual_kw if last.bid else 0.0,
             reading.import_kw if reading else None,

@@ -81,13 +81,16 @@ def outlook_from(
     first_interval: int,
     usual_day: UsualDay = NO_DAYS,
     day_ahead: DayAhead | None = None,
+    premiums: Mapping[int, float] | None = None,
 ) -> SignedOutlook:
-    """Yet to be signed. `prices` are the fresh ones so far. Guesses fill up the first day."""
+    """Yet to be signed. `prices` are the fresh ones so far. Guesses fill up the first day.
+
+    `premiums` are those of peak events, by the first interval of their hour.
+    """
     cheap, usual, dear = np.quantile([*_FIRST_GUESSES, *prices][-DAY:], (0.1, 0.5, 0.9)).tolist()
     spread = max(dear - cheap, _LEAST_SPREAD, _LEAST_SPREAD_SHARE * abs(usual))
-    return SignedOutlook(
-        first_interval, usual, spread, "", _forecast(first_interval, usual_day, day_ahead or {})
-    )
+    forecast = _forecast(first_interval, usual_day, day_ahead or {}, premiums or {}, usual)
+    return SignedOutlook(first_interval, usual, spread, "", forecast)
 
 
 def forecast_from(outlooks: Sequence[SignedOutlook], interval: int) -> list[tuple[int, int]]:
@@ -100,14 +103,16 @@ def forecast_from(outlooks: Sequence[SignedOutlook], interval: int) -> list[tupl
     return [(first, price) for first, price in sorted(hours.items()) if first + HOUR > interval]
 
 
-def _forecast(first_interval: int, usual_day: UsualDay, day_ahead: DayAhead) -> tuple[int, ...]:
-    """None until every hour has a price."""
+def _forecast(
+    first_interval: int, usual_day: UsualDay, day_ahead: DayAhead, premiums: Mapping[int, float], usual: float
+) -> tuple[int, ...]:
+    """It is empty until every hour has a price. For an event's sake, `usual` stands in for those missing."""
     prices = []
     for first in range(first_interval, first_interval + DAY, HOUR):
         mean, count = usual_day[first // HOUR % HOURS]
-        if not count and first not in day_ahead:
+        if not count and first not in day_ahead and not premiums:
             return ()
-        prices.append(round(day_ahead.get(first, mean)))
+        prices.append(round(day_ahead.get(first, mean if count else usual) + premiums.get(first, 0.0)))
     return tuple(prices)
 
 

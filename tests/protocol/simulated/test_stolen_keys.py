@@ -52,7 +52,7 @@ def with_only(record, agent, division=None):
 
 
 def with_controls(record, generators_out=(), number=1, at=0.0):
-    return replace(record, controls=Controls((Change(number, "thief", at, ""),), generators_out))
+    return replace(record, controls=Controls((Change(number, "thief", at, ""),), generators_out, None))
 
 
 POISONS = {

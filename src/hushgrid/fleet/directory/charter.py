@@ -11,6 +11,7 @@ from hushgrid.fleet.directory import parts
 from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, Count
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
 from hushgrid.fleet.fleet import PROTOCOL, LoweredShare
+from hushgrid.market.events import Programme
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.addresses import parse_address
 
@@ -98,6 +99,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Zero if none is in service. Otherwise their number, rounded up to a power of two."""
     roll_versions: Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_CELLS)] = ()
     """By cell: the oldest roll that may be used with it. See `Roll.charter_version`."""
+    programme: Programme | None = None
+    """Without one, no peak event can be called."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap

@@ -325,6 +325,7 @@ def whole_fleet(
         min_homes=charter.min_homes,
         min_share=charter.min_share,
         lowered_share=charter.lowered_share,
+        programme=charter.programme,
         hosts=index.hosts,
         agents=index.agents,
         host_cell=_host_cell(index, cells, held),

@@ -133,6 +133,7 @@ class Roll:
             min_homes=charter.min_homes if is_whole else 0,
             min_share=charter.min_share if is_whole else 0.0,
             lowered_share=charter.lowered_share if is_whole else None,
+            programme=charter.programme,
             hosts=len(self.hosts),
             host=self.host,
             generator=self.generator,

@@ -60,6 +60,7 @@ def draft_of(flat: FlatDirectory) -> Draft:
         min_homes=int(fleet.min_homes),
         min_share=float(fleet.min_share),
         lowered_share=fleet.lowered_share,
+        programme=fleet.programme,
         fees=tuple(Fee(terms.version, terms.first_interval, float(terms.fee)) for terms in fleet.terms),
         coordinators=flat.coordinators,
         record_keys=flat.record_keys,

@@ -12,6 +12,7 @@ would show the difference. These rules keep that from happening.
 5. A fresh record names the exact set, and has the totals of its proved bids. So does an imbalance.
    Nothing is opened after an interval's record.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
+   Its forecast has the premium of each peak event, and those must be within the board's programme.
 
 The auditor also opens each interval only between its gate and its deadline, by its own clock.
 
@@ -29,6 +30,8 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.connection import curve_kw
+from hushgrid.market.event_rules import EventRules, Events
+from hushgrid.market.events import premiums
 from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interval_of, outlook_from
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
@@ -266,8 +269,16 @@ def _names_the_set(record: Record, fixed: SetFixed) -> bool:
     )
 
 
-def next_outlook(log: IntervalLog, day_ahead: DayAhead) -> SignedOutlook | None:
+def next_outlook(log: IntervalLog, day_ahead: DayAhead, events: Events = ()) -> SignedOutlook | None:
     """Rule 6. Any record will do once the last one applies, or the operator could keep that one for ever."""
     if log.outlooks and log.interval < log.outlooks[-1].first_interval:
         return None
-    return outlook_from(log.prices, HOUR * math.ceil(log.interval / HOUR) + HOUR, log.usual_day, day_ahead)
+    first_interval = HOUR * math.ceil(log.interval / HOUR) + HOUR
+    return outlook_from(log.prices, first_interval, log.usual_day, day_ahead, premiums(events, log.interval))
+
+
+def check_events(record: Record, last: Record | None, fleet: Fleet, timetable: Timetable) -> None:
+    """Rule 6. An event changes the forecast, so the operator may call only what the board has allowed."""
+    before = last.events if last else ()
+    if not EventRules(fleet.programme, timetable).allows(before, record.events, record.interval):
+        raise Refused("outside_the_programme")

@@ -31,6 +31,7 @@ _ADVICE: dict[str, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
     "other_directory": "it has another directory than this coordinator",
+    "outside_the_programme": "a peak event is outside the board's newest programme, and will be refused",
     "log_lost": "it has lost its log, and will serve the next gate",
     "log_in_doubt": "its log may have been put back to a copy, and it will serve the next gate",
     "old_outlook": "the last record lacked its newest outlooks, and it will serve the next gate",
@@ -169,7 +170,7 @@ class AuditorLink:
             return
         if isinstance(reply, m.AuditRefusal):
             self._refusal = reply.reason
-            if reply.reason == "other_directory":
+            if reply.reason in ("other_directory", "outside_the_programme"):
                 self._send_directory({replica})
             another_may_vouch = reply.reason == "log_in_doubt" and self._membership.auditors > 1
             is_soon = self._waited_s() < timeouts.AUDITOR_ANSWERS_WITHIN_S

@@ -103,7 +103,7 @@ AuditRefusalReason = Literal[
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
     "old_outlook", "log_in_doubt", "set_grew", "unproved", "unconfirmed",
-    "not_leading", "out_of_turn", "new_schedule",
+    "not_leading", "out_of_turn", "new_schedule", "outside_the_programme",
 ]  # fmt: skip
 
 

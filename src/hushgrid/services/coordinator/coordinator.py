@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import Any
 
 from hushgrid.market.controls import AtGate, Posted
+from hushgrid.market.event_rules import EventRules
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
 from hushgrid.protocol.coordinator.coordinator import CoordinatorMachine
@@ -88,14 +89,15 @@ class Coordinator(CellsDriver):
     def _read_controls(self, previous: Record | None) -> AtGate:
         posted = Posted.for_chain(self._notices.notice("grid"), self._timetable)
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
+        rules = EventRules(self._membership.fleet.programme, self._timetable)
         if previous is None:
-            return posted.at_gate(0, terms, tariff, AtGate(), 0.0)
+            return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules)
         gate_at = self._timetable.gate_at(previous.interval + 1)
         if gate_at is not None and self._world.wall() > (over_at := gate_at + self._timetable.fresh_for_s):
             # In an outage, readings go on being filed under a schedule that devices may have left.
             posted = posted.without_a_reading_after(over_at)
         last = AtGate(previous.grid, previous.controls)
-        return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw)
+        return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw, rules)
 
     def _append(self, record: Record) -> Record | None:
         try:

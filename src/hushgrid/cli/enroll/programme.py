@@ -1,0 +1,52 @@
+"""`hushgrid enroll DIR programme`: the peak events that the operator may call."""
+
+import argparse
+from typing import Any
+
+import msgspec
+
+from hushgrid.authority.deployment import Deployment
+from hushgrid.market.events import MOST_HOURS, Programme
+from hushgrid.system.errors import BadInput
+
+_LEAST_PREMIUM = 10.0
+"""Anything less moves no device, and was probably meant per kWh."""
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--premium", type=float, help="added to the forecast in an event, per MWh")
+    parser.add_argument("--events-a-month", type=int, metavar="N")
+    parser.add_argument("--most-hours", type=int, metavar="N", help=f"of one event; at first {MOST_HOURS}")
+    parser.add_argument("--end", action="store_true", help="allow no further events")
+
+
+def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    """What is not given stays as it is, so with no option this only reports."""
+    servers = deployment.register.servers
+    given = {
+        name: value for name in Programme.__struct_fields__ if (value := getattr(arguments, name)) is not None
+    }
+    if arguments.end and given:
+        raise BadInput("--end takes no other option")
+    if given:
+        servers.change_charter(programme=_with(servers.charter.programme, given, servers.charter.price_cap))
+    elif arguments.end:
+        servers.change_charter(programme=None)
+    if (programme := servers.charter.programme) is None:
+        return "There is no programme, so no event can be called. Any that have been called still run."
+    return (
+        f"Events a month: {programme.events_a_month}. Hours in each, at most: {programme.most_hours}. "
+        f"An event that is called from now on adds {programme.premium:g} per MWh to the forecast."
+    )
+
+
+def _with(before: Programme | None, given: dict[str, Any], price_cap: float) -> Programme:
+    values = (msgspec.structs.asdict(before) if before else {}) | given
+    if not {"premium", "events_a_month"} <= values.keys():
+        raise BadInput("a new programme needs --premium and --events-a-month")
+    if not _LEAST_PREMIUM <= values["premium"] <= price_cap:
+        raise BadInput(f"--premium is per MWh, from {_LEAST_PREMIUM:g} to the price cap of {price_cap:g}")
+    try:
+        return Programme(**values)
+    except ValueError as error:
+        raise BadInput(str(error)) from error

@@ -1,0 +1,111 @@
+"""Peak events: a few announced hours in which the grid connection's import is held to a cap.
+
+The board signs a `Programme`, and the operator calls each `Event` within it. Events are among the controls,
+so every record lists them. The auditor adds the premium to the forecast, and homes store energy ahead.
+That would set a new peak, so a second limit, the guard, holds for a day before and after.
+
+An hour is 12 intervals here, as in the outlook.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from hushgrid.market.connection import Terms
+from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.market.units import MAX_PRICE
+
+MOST_HOURS = 4
+MOST_A_MONTH = 31
+_OUTLOOK_LAG = 2 * HOUR
+"""An outlook applies at most this long after the start of the hour in which it is signed."""
+
+
+class Programme(msgspec.Struct, frozen=True, array_like=True):
+    """The events that the board allows."""
+
+    premium: float
+    """It is added to the forecast for each hour of an event, per MWh."""
+    events_a_month: int
+    most_hours: int = MOST_HOURS
+
+    def __post_init__(self) -> None:
+        if not 0 < self.premium <= MAX_PRICE:
+            raise ValueError(f"the premium must be above 0 and at most {MAX_PRICE:g}, not {self.premium:g}")
+        if not 1 <= self.events_a_month <= MOST_A_MONTH:
+            raise ValueError(f"a month may have from 1 to {MOST_A_MONTH} events, not {self.events_a_month}")
+        if not 1 <= self.most_hours <= MOST_HOURS:
+            raise ValueError(f"an event may last from 1 to {MOST_HOURS} hours, not {self.most_hours}")
+
+
+class Call(NamedTuple):
+    """What the operator chooses of an event."""
+
+    first: int
+    end: int
+    cap_kw: float
+    guard_kw: float
+
+
+class Event(NamedTuple):
+    """It runs from interval `first` up to, but not including, `end`."""
+
+    first: int
+    end: int
+    cap_kw: float
+    guard_kw: float
+    premium: float
+    called_in: int
+    """The interval of the first record that listed it."""
+    cancelled_in: int | None = None
+    """The interval from which it no longer runs."""
+
+    @property
+    def intervals(self) -> range:
+        """Returns those in which the cap holds."""
+        return range(self.first, self.end if self.cancelled_in is None else self.cancelled_in)
+
+    @property
+    def guarded(self) -> range:
+        """Returns the intervals in which homes may be charging ahead of it, or catching up after it."""
+        after = DAY if self.intervals else _OUTLOOK_LAG
+        return range(max(self.called_in, self.first - DAY), self.intervals.stop + after)
+
+    def is_announced_by(self, interval: int) -> bool:
+        """Returns whether an outlook that is signed with that interval's record may have its premium."""
+        hour_began = interval - interval % HOUR
+        return self.called_in <= hour_began and self.first < hour_began + _OUTLOOK_LAG + DAY
+
+
+def event_at(events: Iterable[Event], interval: int) -> Event | None:
+    """Returns the event that runs in that interval. No two overlap."""
+    return next((event for event in events if interval in event.intervals), None)
+
+
+def to_come(events: Iterable[Event], interval: int) -> list[Event]:
+    """Returns the events that run in that interval or a later one, the soonest first."""
+    return sorted(event for event in events if event.cancelled_in is None and interval < event.end)
+
+
+def terms_under(terms: Terms, events: Iterable[Event], interval: int) -> Terms:
+    """Returns the terms with the cap or guard as their target, and at least the premium above it."""
+    for event in events:
+        most_kw = event.cap_kw if interval in event.intervals else event.guard_kw
+        if interval in event.guarded and most_kw < terms.limit_kw:
+            target_kw, peak_price = min(terms.target_kw, most_kw), max(terms.peak_price, event.premium)
+            terms = msgspec.structs.replace(terms, target_kw=target_kw, peak_price=peak_price)
+    return terms
+
+
+def premiums(events: Iterable[Event], signed_in: int) -> dict[int, float]:
+    """Returns what to add to a forecast that is signed in that interval, by each hour's first interval.
+
+    If the forecast's hours are not the clock's, an event covers two of them only in part.
+    """
+    added: dict[int, float] = {}
+    for event in events:
+        for interval in event.intervals if event.is_announced_by(signed_in) else ():
+            hour = interval - interval % HOUR
+            added[hour] = added.get(hour, 0.0) + event.premium / HOUR
+    return added
