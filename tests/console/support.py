@@ -24,7 +24,7 @@ from hushgrid.cli.main import main
 from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
 from hushgrid.console.board import Board
-from hushgrid.console.diagnosis import Report
+from hushgrid.console.report import Report
 from hushgrid.console.settings import HttpConfig, Role, mint_token
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.directory import AuditorListing, RecordKey

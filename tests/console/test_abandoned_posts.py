@@ -10,7 +10,7 @@ from contextlib import closing
 import httpx
 import pytest
 
-from hushgrid.console import controls
+from hushgrid.console import replies
 from hushgrid.console.settings import split_listen
 from hushgrid.market.controls import Posted
 from hushgrid.protocol.timeouts import POST_STANDS_S
@@ -82,7 +82,7 @@ def test_what_was_held_up_on_its_way_to_the_store_is_not_posted(site, monkeypatc
         other = threading.Thread(target=lambda: confirmed.append(post_to_another_console(site)))
         other.start()
         other.join()
-        monkeypatch.setattr(controls, "POST_STANDS_S", 0.0, raising=False)
+        monkeypatch.setattr(replies, "POST_STANDS_S", 0.0, raising=False)
         return change(topic, edit)
 
     monkeypatch.setattr(board._store, "change", held_up)

@@ -23,6 +23,7 @@ ALLOWED = {
     "/api/names": PEOPLE,
     "/api/controls": PEOPLE,
     "/api/alarms": PEOPLE,
+    "/api/cells/{cell}/missing": {"operator"},
     "/api/verify": {"operator"},
     "/api/export": {"operator"},
     "/metrics": {"operator", "metrics"},
@@ -52,7 +53,7 @@ def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
     assert client.get("/healthz").json() == {"alive": True}
     assert client.get("/openadr3/auth/server").json().keys() == {"tokenURL"}
     for template, roles in ALLOWED.items():
-        path = template.format(interval=0, program_id="clearing-price", event_id="interval-0")
+        path = template.format(interval=0, cell=0, program_id="clearing-price", event_id="interval-0")
         for wrong in (
             {},
             bearer("hg_wrong"),

@@ -9,8 +9,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hushgrid.console.alarms import acknowledgements, with_acknowledgement
-from hushgrid.console.views import Acknowledgement
+from hushgrid.console.alarms import Acknowledged, acknowledgements, with_acknowledgement
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.sqlite import SqliteLedger
 from hushgrid.market.controls import Order, Posted, Reading, Span
@@ -90,7 +89,7 @@ def test_a_leader_does_not_take_a_file_that_it_cannot_read_for_no_posts(tmp_path
 
 def test_no_flipped_bit_gives_another_acknowledgement() -> None:
     """One that was dated in the future would silence its alarm for good."""
-    given = Acknowledgement(by="ana", at=1.8e9)
+    given = Acknowledged(by="ana", at=1.8e9)
     data = with_acknowledgement(b"", "stale", given)
     assert acknowledgements(data) == {"stale": given}
     for bit in range(8 * len(data)):

@@ -14,7 +14,8 @@ from pathlib import Path
 import httpx
 
 from hushgrid.console.board import Board
-from hushgrid.console.views import ClusterHealth, CoordinatorState, Refusal, Summary, power_text
+from hushgrid.console.health_views import ClusterHealth, CoordinatorState
+from hushgrid.console.views import Refusal, Summary, power_text
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
@@ -77,7 +78,8 @@ def _ask(url: str, token: str | None, ca_file: str | None) -> ClusterHealth:
 def _lines(health: ClusterHealth) -> Iterator[str]:
     rows = list(_interval_rows(health.newest, health.deadline_s)) if health.newest else []
     rows += _coordinator_rows(health.coordinator) if health.coordinator else []
-    rows += [(problem.severity.upper(), problem.message) for problem in health.problems]
+    for problem in health.problems:
+        rows += [(problem.severity.upper(), problem.message), ("", f"{problem.cost} {problem.action}")]
     if not health.problems:
         rows.append(("problems", "none" if health.newest else "none; no interval has been committed yet"))
     return (f"{label:<13} {text}" for label, text in rows)

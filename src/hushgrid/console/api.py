@@ -6,14 +6,15 @@ from typing import Annotated
 from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
 
 from hushgrid.console.board import Board
+from hushgrid.console.health_views import ClusterHealth, MissingHost
+from hushgrid.console.layout import missing_hosts
+from hushgrid.console.problems.advice import ProblemCode
 from hushgrid.console.records import RECENT_RECORDS, Recent
 from hushgrid.console.reissue import Reissue
 from hushgrid.console.replies import Answers, Slots, refusals
 from hushgrid.console.views import (
-    ClusterHealth,
     ForecastHour,
     HistoryPage,
-    ProblemCode,
     Schedule,
     Summary,
     forecast_of,
@@ -131,6 +132,13 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         health = board.health
         in_full = _is_operator(request)
         return of_health.get((health,), in_full, lambda: health if in_full else health.for_a_viewer())
+
+    @router.get("/cells/{cell}/missing", responses=refusals(404, 424))
+    async def missing(cell: Annotated[int, Path(ge=0)]) -> list[MissingHost]:
+        """The hosts of one cell that are left out or in trouble. An undivided fleet is cell 0."""
+        if (listed := board.directory().cells.get(cell)) is None:
+            raise HTTPException(404, f"The directory has no cell {cell}.")
+        return missing_hosts(listed.roll, archive.recent(), board.live_report)
 
     return router
 

@@ -15,7 +15,7 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from hushgrid.console import api, audit, controls, openadr, page, stream
+from hushgrid.console import alarm_routes, api, audit, controls, openadr, page, stream
 from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
 from hushgrid.console.board import Board
 from hushgrid.console.metrics import ClusterMetrics
@@ -43,6 +43,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     archive, metrics = api.Archive(board), ClusterMetrics(board, keyring)
     app.include_router(api.routes(board, archive))
     app.include_router(controls.routes(board))
+    app.include_router(alarm_routes.routes(board))
     app.include_router(stream.routes(board, keyring))
     app.include_router(audit.routes(board, keyring))
     feed = openadr.Feed(board.timetable, http.currency, board.records.clock.now)

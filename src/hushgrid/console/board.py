@@ -14,12 +14,15 @@ import msgspec
 
 from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.damage import Damage
-from hushgrid.console.diagnosis import SHARED_KEY, Report, diagnose, if_live, overdue
-from hushgrid.console.market_problems import control_problems, price_problems
+from hushgrid.console.diagnosis import diagnose
+from hushgrid.console.health_views import ClusterHealth
+from hushgrid.console.layout import Layout, layout_of
 from hushgrid.console.orders import Orders
+from hushgrid.console.problems.ledger import SHARED_KEY, overdue
+from hushgrid.console.problems.market import control_problems, price_problems
 from hushgrid.console.records import RECENT_RECORDS, Recent, Records
 from hushgrid.console.reissue import Reissue, reissue
-from hushgrid.console.views import ClusterHealth
+from hushgrid.console.report import Report, if_live
 from hushgrid.fleet.ledger_access import is_shared_key
 from hushgrid.ledger.genuine import GenuineReader
 from hushgrid.ledger.location import open_reader
@@ -30,6 +33,7 @@ from hushgrid.ledger.signer import Signer
 from hushgrid.market.controls import Posted
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
+from hushgrid.system.errors import BadInput
 
 POLL_S = 0.5
 
@@ -42,6 +46,8 @@ class Board:
         self.reader = GenuineReader(open_reader(config.ledger), signer.directory, config.data_dir)
         self.posts = Posts(config, self._store, signer)
         self.notices = SignedNotices(self._store, signer)
+        self.directory = signer.directory
+        self.layout = Layout()
         self.timetable = config.timetable
         self.grid = config.grid
         self.names: dict[str, str] = {}
@@ -67,9 +73,13 @@ class Board:
         late = overdue(self.records.recent, self._report, self.timetable, time.time(), self._started_at)
         return health.model_copy(update={"problems": [*late, *health.problems]}) if late else health
 
+    @property
+    def live_report(self) -> Report | None:
+        return if_live(self._report, time.time())
+
     def reissue(self, recent: Recent) -> Reissue | None:
         """What takes the place of a record that is overdue at this moment."""
-        live = if_live(self._report, time.time())
+        live = self.live_report
         return reissue(recent, live.health if live else None, self.timetable, self.records.clock.now())
 
     @property
@@ -101,12 +111,16 @@ class Board:
             clearing_s = dict(sorted(merged.items())[-RECENT_RECORDS:])
             if clearing_s != self.clearing_s:
                 self.clearing_s = clearing_s
+        with suppress(BadInput):  # the coordinator reports a directory that it can't use
+            self.layout = layout_of(self.directory())
         health = self._diagnose(now)
         self._health = health.model_copy(update={"problems": self.alarms.follow(health.problems, now)})
 
     def _diagnose(self, now: float) -> ClusterHealth:
         recent, report = self.records.recent, self._report
-        health = diagnose(recent, self.damage, report, self.timetable, self.names, now, self._started_at)
+        health = diagnose(
+            recent, self.damage, report, self.timetable, self.layout, self.names, now, self._started_at
+        )
         health.problems.extend(control_problems(recent.head, self.posted, self.orders.lost))
         if self._shares_a_key:
             health.problems.append(SHARED_KEY)
@@ -120,7 +134,8 @@ class Board:
         self.poll_health()
         for problem in self._health.problems:
             if problem.code not in before and problem.severity == "critical":
-                _log.warning(problem.message, extra={"fields": {"problem": problem.code}})
+                fields = {"problem": problem.code, "action": problem.action}
+                _log.warning(problem.message, extra={"fields": fields})
 
 
 def _repeat(poll: Callable[[], None]) -> None:

@@ -9,29 +9,21 @@ only while it is young and its client still waits. That is checked within the st
 
 import asyncio
 import math
-import time
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Annotated, Literal
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Path, Request
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
-from hushgrid.console.alarms import with_acknowledgement
 from hushgrid.console.board import Board
-from hushgrid.console.connections import waited_s
 from hushgrid.console.orders import controls_and_next_interval
-from hushgrid.console.replies import Slots, refusals
+from hushgrid.console.replies import Slots, Wait, refusals
 from hushgrid.console.views import (
-    Acknowledgement,
     ControlChange,
     ControlsState,
-    EndedProblem,
     GridTerms,
-    ProblemCode,
     View,
-    without_names_of_homes,
 )
 from hushgrid.market.controls import REFUSED, Controls, Order, Posted, Reading, Span, terms_in_force
 from hushgrid.market.posts import Post
@@ -109,20 +101,6 @@ class FiledPrices(View):
     last_interval: int
 
 
-class _Wait:
-    """A client's, for the answer to its post."""
-
-    def __init__(self, request: Request) -> None:
-        self._scope = request.scope
-        self._began_at = time.monotonic() - (waited_s(request.scope) or 0.0)
-
-    def check(self) -> None:
-        if waited_s(self._scope) is None or time.monotonic() - self._began_at > POST_STANDS_S:
-            raise HTTPException(
-                424, "This was held up for too long, so send it again, or to another console."
-            )
-
-
 class _Writer:
     def __init__(self, board: Board) -> None:
         self._board = board
@@ -131,7 +109,7 @@ class _Writer:
     async def post(self, request: Request, edit: Edit) -> Posted:
         with self._slots.take():
             try:
-                return await asyncio.to_thread(self._post, _Wait(request), edit)
+                return await asyncio.to_thread(self._post, Wait(request), edit)
             except OverflowError as error:
                 raise HTTPException(429, f"{error}. Try again later.") from error
             except Unavailable as error:
@@ -154,16 +132,7 @@ class _Writer:
         self._board.orders.accept(posted.orders[-1])
         return _state(self._board, posted)
 
-    async def acknowledge(self, request: Request, code: str, acknowledgement: Acknowledgement) -> None:
-        _Wait(request).check()  # or it could silence a problem that its sender never saw
-        alarms, notices = self._board.alarms, self._board.notices
-        alarms.own = alarms.own | {code: acknowledgement}
-        with self._slots.take(), suppress(Unavailable):  # the alarm may be that the ledger is away
-            await asyncio.to_thread(
-                notices.change, "acknowledged", lambda data: with_acknowledgement(data, code, acknowledgement)
-            )
-
-    def _post(self, wait: _Wait, edit: Edit) -> Posted:
+    def _post(self, wait: Wait, edit: Edit) -> Posted:
         board = self._board
         head = board.reader.head()
 
@@ -180,7 +149,6 @@ def routes(board: Board) -> APIRouter:
     writer = _Writer(board)
     _add_inputs(router, board, writer)
     _add_controls(router, board, writer)
-    _add_alarms(router, board, writer)
     return router
 
 
@@ -251,6 +219,11 @@ def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
         _connection(board)
         if not (given := body.model_dump(exclude_none=True)):
             raise HTTPException(400, "Give at least one of the terms.")
+        for name in given.keys() & {"peak_price", "export_spread"}:
+            if given[name] > (most := board.layout.price_range):
+                raise HTTPException(
+                    400, f"{name}: must be at most {most:,.0f} per MWh, the cap less the floor."
+                )
         return await writer.order(
             request, Order(request.state.token.name, board.records.clock.now(), terms=given)
         )
@@ -274,23 +247,6 @@ def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
         return await writer.order(
             request, Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
         )
-
-
-def _add_alarms(router: APIRouter, board: Board, writer: _Writer) -> None:
-    @router.get("/alarms")
-    async def ended_alarms(request: Request) -> list[EndedProblem]:
-        """The last 100 problems that this console has seen end, newest first. /api/health has the rest."""
-        ended = board.alarms.ended
-        return ended if request.state.token.role == "operator" else list(map(without_names_of_homes, ended))
-
-    @router.post("/alarms/{code}/acknowledge", responses=refusals(404, 424, 429))
-    async def acknowledge(code: ProblemCode, request: Request) -> Acknowledgement:
-        """On every console, until the problem ends or gets worse. Metrics go on reporting it."""
-        if all(problem.code != code for problem in board.health.problems):
-            raise HTTPException(404, f"There is no problem {code} at the moment.")
-        acknowledgement = Acknowledgement(by=request.state.token.name, at=time.time())
-        await writer.acknowledge(request, code, acknowledgement)
-        return acknowledgement
 
 
 def _connection(board: Board) -> GridConfig:

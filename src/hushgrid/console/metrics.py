@@ -15,7 +15,9 @@ from prometheus_client.registry import Collector
 
 from hushgrid.console.access import Keyring
 from hushgrid.console.board import Board
-from hushgrid.console.views import CoordinatorState, ProblemCode, Summary
+from hushgrid.console.health_views import CoordinatorState
+from hushgrid.console.problems.advice import ProblemCode
+from hushgrid.console.views import Summary
 
 _QUANTILES = (0.5, 0.99, 1.0)
 

@@ -3,11 +3,10 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from hushgrid.console.views import Problem, Releases
+from hushgrid.console.health_views import Releases
+from hushgrid.console.problems.problem import MOST_NAMED, Problem, problem
 from hushgrid.protocol.coordinator.health import CellHealth
 from hushgrid.protocol.releases import commonest
-
-_MOST_NAMED = 8
 
 
 def releases_in(cells: list[CellHealth]) -> Releases | None:
@@ -18,7 +17,7 @@ def releases_in(cells: list[CellHealth]) -> Releases | None:
         hosts.update(cell.releases.hosts)
         speakers.update(cell.releases.speakers)
     sitting_out = sum(cell.releases.sitting_out for cell in cells)
-    most_spoken = dict(speakers.most_common(_MOST_NAMED))
+    most_spoken = dict(speakers.most_common(MOST_NAMED))
     return Releases(hosts=commonest(hosts), speakers=most_spoken, sitting_out=sitting_out) if hosts else None
 
 
@@ -29,8 +28,8 @@ def protocol_problems(cells: list[CellHealth]) -> Iterator[Problem]:
     troubled.sort(key=lambda cell: -cell.releases.sitting_out)
     hosts = sum(cell.releases.sitting_out for cell in troubled)
     sentences = [f"Hosts sit out because of their cell's protocol: {hosts:,}. They still get records."]
-    sentences += map(_cause, troubled[:_MOST_NAMED])
-    yield Problem(code="other_protocol", severity="warning", message=" ".join(sentences))
+    sentences += map(_cause, troubled[:MOST_NAMED])
+    yield problem(code="other_protocol", severity="warning", message=" ".join(sentences), extent=hosts)
 
 
 def _cause(cell: CellHealth) -> str:

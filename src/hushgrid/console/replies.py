@@ -1,6 +1,7 @@
 """How answers leave: encoded once for all who ask, in one shape for errors, and within limits when long."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from http import HTTPStatus
@@ -8,11 +9,13 @@ from typing import Any
 
 from pydantic import BaseModel
 from starlette.exceptions import HTTPException
+from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 from starlette.types import Message, Receive, Scope, Send
 
-from hushgrid.console.connections import protected
+from hushgrid.console.connections import protected, waited_s
 from hushgrid.console.views import Refusal
+from hushgrid.protocol.timeouts import POST_STANDS_S
 
 _ANSWERS_KEPT = 32
 _LONGEST_S = 3600
@@ -64,6 +67,20 @@ class Slots:
             yield
         finally:
             self._free += 1
+
+
+class Wait:
+    """A client's wait for the answer to its post."""
+
+    def __init__(self, request: Request) -> None:
+        self._scope = request.scope
+        self._began_at = time.monotonic() - (waited_s(request.scope) or 0.0)
+
+    def check(self) -> None:
+        if waited_s(self._scope) is None or time.monotonic() - self._began_at > POST_STANDS_S:
+            raise HTTPException(
+                424, "This was held up for too long, so send it again, or to another console."
+            )
 
 
 class LongResponse(StreamingResponse):

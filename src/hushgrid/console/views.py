@@ -1,57 +1,18 @@
-"""Every shape that the API answers with.
+"""The shapes that the API answers with, but for those of the cluster's health.
 
-Each is built from committed records or from the coordinator's report, and neither holds a home's bid or
+Each is built from committed records or from the operator's own posts, and neither holds a home's bid or
 setpoint. Power is in kW with consumption positive, prices are per MWh, and times are Unix seconds.
 """
 
-from typing import Literal, Self, TypeVar
+from typing import Literal, Self
 
 from pydantic import BaseModel, ConfigDict
 
+from hushgrid.console.problems.advice import ProblemCode
 from hushgrid.console.reissue import Reissue, record_of
 from hushgrid.market.outlook import HOUR, forecast_from
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
-
-ProblemCode = Literal[
-    "ledger_unreachable",
-    "ledger_diverged",
-    "ledger_damaged",
-    "ledger_replica",
-    "ledger_key_shared",
-    "overdue",
-    "stale",
-    "over_limit",
-    "meter_stale",
-    "prices_missing",
-    "posts_damaged",
-    "posts_revoked",
-    "control_failed",
-    "participation_low",
-    "share_lowered",
-    "coordinator_silent",
-    "coordinator_blocked",
-    "directory_conflict",
-    "no_auditor",
-    "auditor_blocked",
-    "auditor_replica",
-    "broker_down",
-    "broker_cut_off",
-    "concentrator_down",
-    "false_total",
-    "gossip_unused",
-    "hosts_cut_off",
-    "hosts_gone",
-    "hosts_slow",
-    "hosts_misbehaving",
-    "host_disks_damaged",
-    "other_protocol",
-    "generators_not_acting",
-    "homes_not_acting",
-    "out_of_balance",
-    "record_refused",
-    "price_unchecked",
-]
 
 WHY_STALE = {
     "deadline": "No answer could be shown right before the deadline.",
@@ -64,16 +25,6 @@ WHY_STALE = {
     "auditor_refused": "The auditor refused to open the totals, or to countersign the record.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
-}
-
-_WITHOUT_NAMES = {
-    "hosts_slow": "Some hosts were too slow to take part.",
-    "hosts_misbehaving": "Some hosts refused, sent nonsense or spoiled a total.",
-    "hosts_cut_off": "Some hosts are cut off for going over budget.",
-    "other_protocol": "Some hosts sit out, because of the release that they or a server run.",
-    "host_disks_damaged": "Some hosts have set damaged files aside in the last day.",
-    "homes_not_acting": "Many participants did not confirm acting.",
-    "record_refused": "Devices refuse the schedule and hold their last setpoints.",
 }
 
 
@@ -262,149 +213,6 @@ class ControlsState(View):
     """Newest first."""
 
 
-class Acknowledgement(View):
-    by: str
-    at: float
-
-
-class Problem(View):
-    code: ProblemCode
-    severity: Literal["critical", "warning"]
-    message: str
-    about: list[str] = []
-    """The brokers, generators or the like that it concerns. One more makes it a new alarm."""
-    since: float | None = None
-    """When this console first saw it as it is."""
-    acknowledged: Acknowledgement | None = None
-
-
-class EndedProblem(Problem):
-    until: float
-
-
-class Hosts(View):
-    """Host numbers, by how they look from this coordinator. Behind a broker, a follower's view may lag.
-
-    With several cells, the lists have all of cell 0, and on the leader a few troubled hosts of each other.
-    For a viewer they are empty, since a host may be one home.
-    """
-
-    counts: dict[Literal["up", "slow", "gone"], int]
-    """Of every cell on the leader. A follower counts cell 0 alone, and none as slow."""
-    up: list[int]
-    slow: list[int] | None
-    """Null on a follower: only the leader can tell a slow host from one that is up."""
-    gone: list[int]
-    agents_missing: int | None
-    """On the hosts that are slow or gone. Null if the lists do not have them all."""
-
-
-class Releases(View):
-    """How many connected hosts run each release, by their own word."""
-
-    hosts: dict[str, int]
-    """By release. Beyond the eight commonest, they count as "other"."""
-    speakers: dict[int, int]
-    """By the protocol of a pass. A host may speak several."""
-    sitting_out: int
-    """They don't speak their cell's protocol, or the server that runs the cell doesn't."""
-
-
-class Cell(View):
-    """How many of a cell's hosts are in each state, and what serves them."""
-
-    cell: int
-    concentrator: int | None
-    """Null if the leader runs it, or nobody does."""
-    pair: int
-    """Of brokers."""
-    up: int
-    slow: int
-    gone: int
-    protocol: int | None = None
-    """Of its next pass. Null while the cell is unheard."""
-    releases: Releases | None = None
-
-
-class Concentrators(View):
-    """Their numbers, by whether this coordinator is connected to them."""
-
-    up: list[int]
-    gone: list[int]
-
-
-class AuditorReplicas(View):
-    """Replica numbers, by whether this coordinator is connected to them."""
-
-    up: list[int]
-    gone: list[int]
-
-
-class Brokers(View):
-    """Addresses, by how they look from this coordinator. With direct links there are none."""
-
-    up: list[str]
-    down: list[str]
-    cut_off: list[str]
-    """They take connections, but nothing from the leader comes through them."""
-    pairs: list[list[str]]
-    """As the directory lists them."""
-
-
-class DeviceChecks(View):
-    """How many participants found a record's totals from their own ratio, and how many could not tell."""
-
-    interval: int
-    agreeing: int
-    unknown: int
-
-
-class CoordinatorState(View):
-    number: int
-    leading: bool
-    phase: str
-    hosts: Hosts
-    auditor: AuditorReplicas
-    brokers: Brokers
-    concentrators: Concentrators
-    cells: list[Cell]
-    """Only on the leader of a fleet of several."""
-    dropped: dict[str, int]
-    """Messages dropped since the coordinator started, by reason."""
-    cut_off: dict[int, str]
-    """Hosts that this coordinator refuses for now, and what for."""
-    device_checks: DeviceChecks | None
-    """Of the newest record, or the one before. Only the leader hears them."""
-    releases: Releases | None = None
-    """Of all cells. Only the leader knows."""
-
-
-class ClusterHealth(View):
-    at: float
-    problems: list[Problem]
-    """The gravest first."""
-    newest: Summary | None
-    coordinator: CoordinatorState | None
-    """Null while it does not report."""
-    period_s: float | None
-    deadline_s: float
-    finished: bool
-    """The timetable has a last interval, and it is committed."""
-
-    def for_a_viewer(self) -> Self:
-        """With counts, but nothing that tells which home is away."""
-        state = self.coordinator
-        if state:
-            lists: dict[str, list[int] | None] = {
-                "up": [],
-                "gone": [],
-                "slow": None if state.hosts.slow is None else [],
-            }
-            state = state.model_copy(update={"hosts": state.hosts.model_copy(update=lists), "cut_off": {}})
-        problems = [without_names_of_homes(problem) for problem in self.problems]
-        return self.model_copy(update={"coordinator": state, "problems": problems})
-
-
 class Verification(View):
     intact: bool
     records: int
@@ -419,16 +227,6 @@ class Refusal(View):
     title: str
     status: int
     detail: str
-
-
-_AnyProblem = TypeVar("_AnyProblem", bound=Problem)
-
-
-def without_names_of_homes(problem: _AnyProblem) -> _AnyProblem:
-    message = _WITHOUT_NAMES.get(problem.code)
-    return (
-        problem.model_copy(update={"message": f"{message} An operator sees which."}) if message else problem
-    )
 
 
 def forecast_of(head: Record, timetable: Timetable) -> list[ForecastHour]:

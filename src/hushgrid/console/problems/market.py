@@ -3,7 +3,8 @@
 import math
 from collections.abc import Iterator
 
-from hushgrid.console.views import Problem, power_text
+from hushgrid.console.problems.problem import Problem, problem
+from hushgrid.console.views import power_text
 from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.controls import REFUSED, Order, Posted
 from hushgrid.protocol.record import Record
@@ -28,37 +29,32 @@ def grid_problems(head: Record, meter_problem: str | None) -> Iterator[Problem]:
             side, limit = "export", power_text(terms.export_limit_kw)
             what = f"Export is {excess} over its limit of {limit}, even at the price floor."
         message = f"{what} That is the schedule of interval {head.interval}."
-        yield Problem(code="over_limit", severity="critical", message=message, about=[side])
+        yield problem(
+            code="over_limit", severity="critical", message=message, about=[side], extent=_doublings(over_kw)
+        )
     if head.meter_stale:
         why = f" Its MQTT broker can't be reached: {meter_problem}." if meter_problem else ""
         message = (
             f"The meter was silent or absurd before interval {head.interval}, so the residual is held at "
-            f"{power_text(head.residual_kw or 0.0)}, and the true import may be off the schedule.{why}"
+            f"{power_text(head.residual_kw or 0.0)}.{why}"
         )
-        yield Problem(code="meter_stale", severity="warning", message=message)
+        yield problem(code="meter_stale", severity="warning", message=message)
 
 
 def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> Iterator[Problem]:
     if posted.was_damaged:
-        message = (
-            "Something that was posted beside the ledger was damaged or forged, and is not used. What the "
-            "coordinators had copies of still stands. Check who can write to the store, and post the "
-            "wholesale prices again, and any control that no record lists."
-        )
-        yield Problem(code="posts_damaged", severity="critical", message=message)
+        message = "Something that was posted beside the ledger was damaged or forged, and is not used."
+        yield problem(code="posts_damaged", severity="critical", message=message)
     if posted.revoked:
         void = [f"{kind} from coordinator {signer}" for kind, signer in posted.revoked.items()]
-        message = (
-            f"Posts that were signed with a revoked key are not used: {' and '.join(void)}. Make the true "
-            "ones again at another console, and check the controls that records already list."
-        )
-        yield Problem(code="posts_revoked", severity="critical", message=message, about=void)
+        message = f"Posts that were signed with a revoked key are not used: {' and '.join(void)}."
+        yield problem(code="posts_revoked", severity="critical", message=message, about=void)
     changes = head.controls.changes if head and head.controls else ()
     failed = [f"lost: {order.describe()}" for order in lost]
     failed += [change.what for change in changes if change.what.startswith(REFUSED)]
     if failed:
-        message = f"A change was accepted but is not in force ({'; '.join(failed)}). Make it again."
-        yield Problem(code="control_failed", severity="critical", message=message, about=failed)
+        message = f"A change was accepted but is not in force ({'; '.join(failed)})."
+        yield problem(code="control_failed", severity="critical", message=message, about=failed)
 
 
 def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:
@@ -67,14 +63,14 @@ def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -
         record.interval >= restored.interval and record.committed_at < restored.at for record in records
     ):
         message = "The posted prices are from an old backup, so any that were posted after it are lost."
-        yield Problem(code="prices_missing", severity="warning", message=message)
+        yield problem(code="prices_missing", severity="warning", message=message)
         return
     if not records or records[-1].wholesale_price != tariff:
         return
     had_others = any(record.wholesale_price not in (None, tariff) for record in records)
     if had_others and posted.wholesale_price(records[-1].interval + 1) is None:
         message = f"The posted prices have run out or been lost, so the config's {tariff:g} is in use."
-        yield Problem(code="prices_missing", severity="warning", message=message)
+        yield problem(code="prices_missing", severity="warning", message=message)
 
 
 def participation_problems(head: Record, homes_needed: int | None) -> Iterator[Problem]:
@@ -86,16 +82,21 @@ def participation_problems(head: Record, homes_needed: int | None) -> Iterator[P
     is_near = homes_needed is not None and head.homes - homes_needed <= left_out
     if homes_needed is not None:
         message += f" With fewer than {homes_needed:,}, intervals are refused."
-    yield Problem(code="participation_low", severity="critical" if is_near else "warning", message=message)
+    yield problem(
+        code="participation_low",
+        severity="critical" if is_near else "warning",
+        message=message,
+        extent=_doublings(left_out),
+    )
 
 
 def lowered_share_problems(head: Record, lowered: LoweredShare | None) -> Iterator[Problem]:
     if lowered and head.interval < lowered.last_interval:
         message = (
-            f"The board has lowered the least share of homes to {lowered.share:.0%}, so fewer homes hide "
-            f"each other. That ends by itself after interval {lowered.last_interval}."
+            f"The board has lowered the least share of homes to {lowered.share:.0%}. "
+            f"That ends by itself after interval {lowered.last_interval}."
         )
-        yield Problem(code="share_lowered", severity="warning", message=message)
+        yield problem(code="share_lowered", severity="warning", message=message)
 
 
 def cure_for_an_outage(connected_share: float, enrolled: int, needed: int, min_homes: int) -> Iterator[str]:
@@ -106,3 +107,8 @@ def cure_for_an_outage(connected_share: float, enrolled: int, needed: int, min_h
             "No broker or concentrator is down. If a carrier's outage keeps those hosts away, ask the board "
             f"to run: hushgrid enroll DIR outage --min-share {share:g} (that ends by itself)."
         )
+
+
+def _doublings(amount: float) -> int:
+    """Returns the extent of a problem whose size wanders, so that not every small rise counts as worse."""
+    return math.ceil(abs(amount)).bit_length()

@@ -1,0 +1,102 @@
+"""A problem as the API shows it: what has failed, what that costs, and what to do."""
+
+from collections.abc import Iterable
+from typing import Literal, TypeVar
+
+from hushgrid.console.problems.advice import ADVICE, ProblemCode
+from hushgrid.console.views import View
+
+Severity = Literal["critical", "warning"]
+MOST_NAMED = 8
+
+_WITHOUT_NAMES = {
+    "hosts_gone": "Some hosts are not connected.",
+    "hosts_slow": "Some hosts were too slow to take part.",
+    "hosts_misbehaving": "Some hosts refused, sent nonsense or spoiled a total.",
+    "hosts_cut_off": "Some hosts are cut off for going over budget.",
+    "other_protocol": "Some hosts sit out, because of the release that they or a server run.",
+    "host_disks_damaged": "Some hosts have set damaged files aside in the last day.",
+    "homes_not_acting": "Many participants did not confirm acting.",
+    "record_refused": "Devices refuse the schedule and hold their last setpoints.",
+}
+
+
+class Acknowledgement(View):
+    by: str
+    at: float
+
+
+class Problem(View):
+    code: ProblemCode
+    severity: Severity
+    title: str
+    message: str
+    """What has failed."""
+    cost: str
+    action: str
+    about: list[str]
+    """The hosts, brokers, generators or the like that it concerns."""
+    extent: int = 0
+    """A number that rises as it spreads, such as a count of hosts."""
+    since: float | None = None
+    """When this console first saw it."""
+    worsened_at: float | None = None
+    """When it last began, turned critical, rose in `extent` or came to be about something more."""
+    acknowledged: Acknowledgement | None = None
+    """Null unless it was given for the problem as it is now."""
+    acknowledged_earlier: Acknowledgement | None = None
+    """One that was given before it got worse."""
+
+
+class EndedProblem(Problem):
+    until: float
+
+
+_AnyProblem = TypeVar("_AnyProblem", bound=Problem)
+
+
+def problem(
+    code: ProblemCode,
+    severity: Severity,
+    message: str,
+    about: Iterable[object] = (),
+    extent: int = 0,
+    cost: str = "",
+    action: str = "",
+) -> Problem:
+    """Returns it with the usual advice for its code, wherever no other is given."""
+    usual = ADVICE[code]
+    return Problem(
+        code=code,
+        severity=severity,
+        title=usual.title,
+        message=message,
+        cost=cost or usual.cost,
+        action=action or usual.action,
+        about=[*map(str, about)],
+        extent=extent,
+    )
+
+
+def without_names_of_homes(found: _AnyProblem) -> _AnyProblem:
+    hidden: dict[str, object] = {"action": ADVICE[found.code].action}
+    if message := _WITHOUT_NAMES.get(found.code):
+        hidden |= {"message": f"{message} An operator sees which.", "about": []}
+    return found.model_copy(update=hidden)
+
+
+def some(things: Iterable[object]) -> str:
+    """Lists the first few."""
+    texts = [*map(str, things)]
+    return ", ".join(texts[:MOST_NAMED]) + (" and more" if len(texts) > MOST_NAMED else "")
+
+
+def name_of(names: dict[str, str], kind: str, number: int) -> str:
+    """Returns what `[http.names]` calls it, or else its kind and number."""
+    return names.get(f"{kind}-{number}", f"{kind} {number}")
+
+
+def duration(seconds: float) -> str:
+    if seconds < 120:
+        return f"{seconds:.0f} s"
+    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:,.0f} h"
