@@ -82,7 +82,7 @@ def test_what_was_held_up_on_its_way_to_the_store_is_not_posted(site, monkeypatc
         other = threading.Thread(target=lambda: confirmed.append(post_to_another_console(site)))
         other.start()
         other.join()
-        monkeypatch.setattr(replies, "POST_STANDS_S", 0.0, raising=False)
+        monkeypatch.setattr(replies, "POST_STANDS_S", 0.0)
         return change(topic, edit)
 
     monkeypatch.setattr(board._store, "change", held_up)

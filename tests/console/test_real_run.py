@@ -41,7 +41,9 @@ def everything_served(client: httpx.Client) -> str:
     for template, operations in client.get("/openapi.json").json()["paths"].items():
         if "get" in operations and template != "/api/stream":
             for n in range(INTERVALS):
-                paths.add(template.format(interval=n, event_id=f"interval-{n}", program_id="clearing-price"))
+                paths.add(
+                    template.format(interval=n, cell=0, event_id=f"interval-{n}", program_id="clearing-price")
+                )
     texts = [client.get(path).raise_for_status().text for path in paths]
     parquet = client.get("/api/export?format=parquet").raise_for_status().content
     texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
