@@ -7,6 +7,7 @@ authority may send:
   The auditor is offered each directory, so that the operator can't keep it on an old one.
 - an empty frame. The server announces the offer that it has yet to adopt, if any, and then tells the time.
 - questions for parts, as in `transport.fetching`.
+- `WHICH_SOFTWARE`. The server names its release, and the protocols that it speaks.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from hushgrid.authority.storage import AUTHORITY_KEY_FILE
@@ -28,8 +30,10 @@ from hushgrid.fleet.directory.held import open_bundle
 from hushgrid.fleet.directory.index import DirectoryIndex, open_index
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol.releases import Software
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
+from hushgrid.transport.enquiries import WHICH_SOFTWARE
 from hushgrid.transport.fetching import MOST_FRAME_BYTES, Fetcher
 from hushgrid.transport.framing import HEADER_BYTES, pieces
 
@@ -129,6 +133,14 @@ class Enquiry:
             return max(told - time.time(), float(asked_at - told), 0.0)
 
         return [*self._with_each(ask, if_far_behind=BACKDATED.total_seconds()).values()]
+
+    def software(self) -> dict[Peer, Software]:
+        async def ask(call: _Call) -> Software:
+            await call.receive()
+            call.send(WHICH_SOFTWARE)
+            return msgspec.msgpack.decode(await call.receive(), type=Software)
+
+        return self._with_each(ask)
 
     async def _newest(self, call: _Call) -> Held:
         announced = [await call.receive()]

@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Collection, Mapping
 
+import msgspec
+
 from hushgrid.fleet.fleet import PROTOCOL, Fleet
 from hushgrid.protocol.messages import Hello, Releases
 from hushgrid.system.release import RELEASE
@@ -10,6 +12,17 @@ from hushgrid.system.release import RELEASE
 SPOKEN = (PROTOCOL,)
 """The protocols of the passes that this release can run."""
 _MOST_COUNTED = 8  # a host may name any release, and each becomes a label of a metric
+
+
+class Software(msgspec.Struct, frozen=True, array_like=True):
+    """What a server tells the authority that it runs. It only gains fields."""
+
+    release: str
+    protocols: tuple[int, ...]
+
+
+def own_software() -> Software:
+    return Software(RELEASE, SPOKEN)
 
 
 def can_join(hello: Hello, cell: Fleet, interval: int) -> bool:

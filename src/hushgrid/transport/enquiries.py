@@ -2,10 +2,15 @@
 
 import time
 
+import msgspec
+
+from hushgrid.protocol.releases import own_software
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.fetching import MOST_FRAME_BYTES, is_about_parts
 from hushgrid.transport.link import Link
 from hushgrid.transport.membership import FileMembership
+
+WHICH_SOFTWARE = b"hushgrid software\n"
 
 
 def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -> None:
@@ -25,6 +30,8 @@ def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -
     if not frame:
         send(membership.waiting_offer())
         send(int(time.time()).to_bytes(8))
+    elif frame == WHICH_SOFTWARE:
+        send(msgspec.msgpack.encode(own_software()))
     elif is_about_parts(frame):
         membership.fetcher.hear(link, frame, send)
     elif hashes := membership.to_fetch(frame):

@@ -13,7 +13,18 @@ from typing import Any
 
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.settings import GENERATOR_RATING_KW
-from hushgrid.cli.enroll import certificates, chain, joining, nodes, overview, programme, rules, terms, upkeep
+from hushgrid.cli.enroll import (
+    certificates,
+    chain,
+    joining,
+    nodes,
+    overview,
+    programme,
+    rules,
+    terms,
+    upgrades,
+    upkeep,
+)
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
@@ -55,6 +66,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     rules.add_outage_arguments(action("outage", rules.outage, "lower that share for some hours"))
     programme.add_arguments(
         action("programme", programme.change, "allow peak events, or show what is allowed")
+    )
+    upgrades.add_protocol_arguments(
+        action("protocol", upgrades.protocol, "show which pass each cell speaks, or switch cells")
     )
     sites = action("sites", nodes.place_servers, "say at which site each server is")
     sites.add_argument("sites", nargs="+", metavar="SITE=SERVER,...", help="such as north=auditor-0,broker-0")

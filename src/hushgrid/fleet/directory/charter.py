@@ -67,6 +67,14 @@ class Fee(msgspec.Struct, frozen=True, array_like=True):
     per_mwh: float
 
 
+class Updates(msgspec.Struct, frozen=True, array_like=True):
+    """Where boxes find the board's releases."""
+
+    url: str
+    first_root: str
+    """The SHA-256, in hex, of the first list of the keys that sign releases."""
+
+
 class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """`sign_next` fills in `version`, `concentrators` and `roll_versions`."""
 
@@ -101,6 +109,7 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """By cell: the oldest roll that may be used with it. See `Roll.charter_version`."""
     programme: Programme | None = None
     """Without one, no peak event can be called."""
+    updates: Updates | None = None
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap

@@ -1,8 +1,9 @@
 """Which passes a device joins. Its journal keeps these refusals good across a restart."""
 
-from hushgrid.fleet.fleet import PROTOCOL, Fleet
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.price_grid import is_a_ladder
 from hushgrid.protocol.messages import MAX_PASSES, MAX_PASSES_JOINED, Announce, RefusalReason
+from hushgrid.protocol.releases import SPOKEN
 
 
 def objection(
@@ -13,7 +14,7 @@ def objection(
         return "replayed_announcement"
     if announce.interval > next_interval:
         return "not_caught_up"
-    if fleet.protocols.at(announce.interval) != PROTOCOL:
+    if fleet.protocols.at(announce.interval) not in SPOKEN:
         return "other_protocol"  # only the authority chooses it
     if not is_a_ladder(announce.ladder, fleet.limits):
         return "impossible_announcement"

@@ -1,0 +1,45 @@
+"""The board switches cells from one protocol of the pass to another, and back."""
+
+import dataclasses
+from collections.abc import Iterable
+
+from hushgrid.authority.deployment import Deployment
+from hushgrid.fleet.fleet import Protocols
+from hushgrid.fleet.names import peer_name
+from hushgrid.protocol.releases import Software, own_software
+from hushgrid.system.errors import BadInput
+
+_NOTICE = 2
+"""In gates. The next may close before the roll has reached every home."""
+
+
+def protocols_of(deployment: Deployment) -> list[int]:
+    """Returns by cell the protocol that it speaks, or is about to."""
+    cells = deployment.register.hosts.cells
+    return [cells[cell].protocols.current for cell in range(len(cells))]
+
+
+def switch(deployment: Deployment, cells: Iterable[int], protocol: int) -> int:
+    """Returns the first interval in which they speak it. A cell that already does is left as it is."""
+    _require_speaker("this machine", own_software(), protocol)
+    for replica, software in deployment.enquiry(deployment.nodes("auditor")).software().items():
+        _require_speaker(peer_name(replica), software, protocol)
+    if doubt := deployment.clock_problem(if_unconfirmed=None):
+        raise BadInput(f"nothing was signed. Set this machine's clock: {doubt}")
+    servers, members = deployment.register.servers, deployment.register.hosts.cells
+    if protocol not in servers.charter.protocols:
+        servers.change_charter(protocols=(*servers.charter.protocols, protocol))
+    first = deployment.last_closed_interval() + _NOTICE
+    for cell in cells:
+        if (spoken := members[cell].protocols).current != protocol:
+            switched = Protocols(protocol, first, spoken.at(first - 1))
+            members[cell] = dataclasses.replace(members[cell], protocols=switched)
+    return first
+
+
+def _require_speaker(who: str, software: Software, protocol: int) -> None:
+    if protocol not in software.protocols:
+        raise BadInput(
+            f"nothing was signed, because {who} runs release {software.release}, which speaks protocol "
+            f"{' and '.join(map(str, software.protocols))}, and not {protocol}. See docs/upgrades.md"
+        )

@@ -1,0 +1,74 @@
+"""`hushgrid enroll DIR protocol`, with no market running."""
+
+import pytest
+
+from hushgrid.authority.register import Register
+from hushgrid.fleet.fleet import PROTOCOL
+from tests.findings.enrolled import Enrolled, hushgrid
+from tests.support import eventually
+
+NEXT = PROTOCOL + 1
+
+
+@pytest.fixture
+def board(tmp_path, monkeypatch):
+    """Only the authority's own machine speaks the next protocol."""
+    monkeypatch.setattr("hushgrid.protocol.releases.SPOKEN", (PROTOCOL, NEXT))
+    with Enrolled(tmp_path, 1, "--cell-hosts", 4, "--period-s", 86_400, broker=True) as grid:
+        grid.enroll("hosts --count 12")
+        yield grid
+
+
+def fleet_of(board):
+    return Register.load(board.grid / "authority").directory.fleet
+
+
+def spoken(board, interval):
+    fleet = fleet_of(board)
+    return [fleet.cell(cell).protocols.at(interval) for cell in fleet.cells]
+
+
+def test_cells_are_switched_one_by_one_and_back_with_a_gate_of_notice(board):
+    assert f"interval 1: 2.\nProtocol {PROTOCOL}: cells 0-1, 3" in board.enroll(f"protocol {NEXT} --cells 2")
+    assert spoken(board, 0) == [PROTOCOL] * 4
+    assert spoken(board, 1) == [PROTOCOL, PROTOCOL, NEXT, PROTOCOL]
+    untouched = fleet_of(board).cell(1).version
+    board.enroll(f"protocol {NEXT} --cells 0,2-3")
+    assert spoken(board, 1) == [NEXT, PROTOCOL, NEXT, NEXT]
+    assert fleet_of(board).cell(1).version == untouched
+    board.enroll(f"protocol {PROTOCOL} --cells all")
+    version = fleet_of(board).version
+    assert spoken(board, 0) == spoken(board, 1) == [PROTOCOL] * 4
+    assert f"Protocol {PROTOCOL}: cells 0-3" in board.enroll("protocol")
+    assert fleet_of(board).version == version
+
+
+def test_cells_that_are_founded_after_a_switch_speak_the_new_protocol(board):
+    board.enroll(f"protocol {NEXT} --cells all")
+    for count in (3, 3, 3, 8):
+        board.enroll(f"hosts --count {count}")
+    assert {*spoken(board, 1)} == {NEXT} and len(spoken(board, 1)) > 6
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        (f"{NEXT + 1} --cells 1", "this machine runs release"),
+        (f"{NEXT} --cells 1 4", "among cells 0-3"),
+        (f"{NEXT} --cells 2-1", "among cells 0-3"),
+        (f"{NEXT}", "both a protocol and --cells"),
+        ("--cells 1", "both a protocol and --cells"),
+    ],
+)
+def test_a_mistyped_switch_signs_nothing(board, words, cause):
+    version = fleet_of(board).version
+    code, printed = hushgrid("enroll", board.grid, "protocol", *words.split())
+    assert code == 2 and cause in printed and fleet_of(board).version == version
+
+
+def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board):
+    board.start("auditor-0")
+    eventually(lambda: "Warning" not in board.enroll("protocol"))
+    code, printed = hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)
+    assert code == 2 and "auditor-0 runs release" in printed
+    assert spoken(board, 1) == [PROTOCOL] * 4
