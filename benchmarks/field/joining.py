@@ -34,8 +34,8 @@ INVITATIONS = 10_000
 PATIENCE_S = 600
 
 
-async def join(text: str) -> None:
-    invitation, key = Invitation.parse(text), Ed25519PrivateKey.generate()
+async def join(text: str, key: Ed25519PrivateKey | None = None) -> None:
+    invitation, key = Invitation.parse(text), key or Ed25519PrivateKey.generate()
     name, context = invited_name(invitation.grant.number), trusting(invitation.broker_authority)
     with Visit(invitation.brokers, lambda: (context, invitation.token), answer_subject(name)) as visit:
         answer = await visit.ask(

@@ -31,7 +31,7 @@ def prove_openly(
     each = member.roots_per_probe
     roots = roots_of(context, member, secret, bid_kw)
     a = np.frombuffer(roots, "<u4").astype(np.uint64)
-    on_falls, on_roots, draws = _fixed(probes, each)
+    on_falls, on_roots, draws = fixed_parts(probes, each)
     witness = curve.shape(probes, each), roots, draws
 
     falls = (a[: probes * each] ** 2).reshape(probes, each).sum(axis=1)
@@ -51,7 +51,7 @@ def prove_openly(
 
 
 @lru_cache(maxsize=8)
-def _fixed(probes: int, each: int) -> tuple[bytes, bytes, bytes]:
+def fixed_parts(probes: int, each: int) -> tuple[bytes, bytes, bytes]:
     """Returns the points of C (each F, then -F0 and B), those of T1 (each H, then B), and the draws."""
     roots = transcript.roots_in(probes, each)
     base = curve.generator("B")

@@ -1,0 +1,264 @@
+"""The real leader, auditor, etcd and console clear a large fleet, while homes join and renew.
+
+    python -m benchmarks.stand_ins --homes N --intervals K --out DIR [--period-s S] [--save FILE]
+
+Cells are stood in for, and the unaltered auditor checks a proof from every home: see docs/stand-ins.md.
+`check` then judges the records, and must fail two errors that are planted in one. It prints a line for each
+interval, and at the end its figures as JSON. It fails if there is any finding.
+
+Small cells give the leader a large fleet's cells for little work, as with `--homes 40000 --cell-hosts 50`.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import json
+import os
+import statistics
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import httpx
+import psutil
+from msgspec.structs import replace
+
+from benchmarks.stand_ins.churn import Churn
+from benchmarks.stand_ins.deployment import Servers
+from hushgrid.authority.cells import LARGEST_CELL
+from hushgrid.authority.register import Register
+from hushgrid.fleet.directory import CELL_HOSTS
+from hushgrid.ledger.etcd_store import connect
+from hushgrid.ledger.location import open_reader
+from hushgrid.market.outlook import DAY
+from hushgrid.market.timetable import Timetable
+from hushgrid.system.process import allow_open_files
+from hushgrid_testbed.check.verdict import ClearingTimes, Findings
+from hushgrid_testbed.stand_in.judge import judge, judge_price
+from hushgrid_testbed.stand_in.market import Market
+
+PASS_S_A_HOME = 120e-6  # of CPU, at its stand-in and at the auditor together
+START_S_A_HOME = 300e-6
+POLL_S = 0.5
+
+
+def logged(servers: Servers, role: str, message: str) -> Iterator[dict]:
+    """Yields the lines with that message, from the logs of the processes whose names begin with `role`."""
+    for name in servers.processes:
+        if name.startswith(role):
+            lines = servers.log(name).read_text().split("\n")[:-1]
+            yield from (json.loads(line) for line in lines if f'"{message}"' in line)
+
+
+def with_children(process: psutil.Process) -> list[psutil.Process]:
+    with contextlib.suppress(psutil.Error):
+        return [process, *process.children(recursive=True)]
+    return []
+
+
+def added_up(processes: Iterable[psutil.Process], figure) -> float:
+    total = 0.0
+    for process in processes:
+        with contextlib.suppress(psutil.Error):
+            total += figure(process)
+    return total
+
+
+def cpu_s(processes: Iterable[psutil.Process]) -> float:
+    return added_up(processes, lambda process: sum(process.cpu_times()[:2]))
+
+
+class Watch:
+    """It follows the consoles as a browser would. The leader is idle from a delivery until the next gate."""
+
+    def __init__(self, servers: Servers, timetable: Timetable, intervals: int) -> None:
+        self._servers, self._timetable, self._intervals = servers, timetable, intervals
+        self.delivery_s: dict[int, float] = {}
+        self.idle: list[tuple[float, float]] = []
+        """The leader's CPU seconds, and the seconds in which it spent them."""
+        self.memory_gb: dict[str, float] = defaultdict(float)
+        self.cpu_s: dict[str, float] = defaultdict(float)
+
+    async def run(self) -> None:
+        timetable, last = self._timetable, None
+        await asyncio.sleep(timetable.first_gate_at - time.time())
+        self._count_cpu(-1)
+        async with httpx.AsyncClient(trust_env=False) as client:
+            while time.time() < timetable.gate_at(self._intervals) - POLL_S:
+                leader = await self._poll(client)
+                interval = timetable.interval_at(time.time())
+                now = leader and (leader, interval, cpu_s([self._servers.processes[leader]]), time.time())
+                if now and last and now[:2] == last[:2]:
+                    self.idle.append((now[2] - last[2], now[3] - last[3]))
+                last = now if interval in self.delivery_s else None
+                await asyncio.sleep(POLL_S)
+        self._count_cpu(1)
+
+    async def _poll(self, client: httpx.AsyncClient) -> str | None:
+        """Returns the coordinator that has delivered the newest record."""
+        for name, (address, token) in self._servers.consoles.items():
+            with contextlib.suppress(httpx.HTTPError):
+                headers = {"Authorization": f"Bearer {token}"}
+                answer = await client.get(f"http://{address}/api/health", headers=headers)
+                if (newest := answer.raise_for_status().json()["newest"]) and newest["clearing_s"]:
+                    if newest["interval"] not in self.delivery_s:
+                        self._note(newest)
+                    return name
+        return None
+
+    def _note(self, newest: dict) -> None:
+        self.delivery_s[newest["interval"]] = newest["clearing_s"]
+        print(
+            "interval {interval}: {status} at {price}, {clearing_s:.2f} s".format(**newest), file=sys.stderr
+        )
+        for role, processes in self._by_role().items():
+            used_gb = added_up(processes, lambda process: process.memory_info().rss) / 1e9
+            self.memory_gb[role] = round(max(self.memory_gb[role], used_gb), 2)
+
+    def _count_cpu(self, sign: int) -> None:
+        for role, processes in self._by_role().items():
+            self.cpu_s[role] += sign * cpu_s(processes)
+
+    def _by_role(self) -> dict[str, list[psutil.Process]]:
+        roles = defaultdict(list)
+        for name, process in self._servers.processes.items():
+            roles[name.rstrip("-0123456789")] += with_children(process)
+        return roles
+
+
+def spread(times_s: Iterable[float]) -> dict[str, float] | None:
+    times = ClearingTimes.of([*times_s])
+    return times and {name: round(getattr(times, f"{name}_s"), 2) for name in ("median", "p99", "worst")}
+
+
+def etcd_bytes(servers: Servers) -> int:
+    """Returns how much of one member's database is in use, once its old revisions are gone."""
+    with contextlib.closing(connect(servers.etcd.ledger)) as client:
+
+        def call(method: str, **request) -> dict:
+            return client.post(f"{servers.etcd.ledger.endpoints[0]}/v3/{method}", json=request).json()
+
+        call("kv/compaction", revision=call("maintenance/status")["header"]["revision"], physical=True)
+        call("maintenance/defragment")
+        return int(call("maintenance/status")["dbSizeInUse"])
+
+
+def judged(servers: Servers, market: Market, intervals: int) -> dict:
+    fleet = Register.load(servers.grid / "authority").directory.fleet
+    with contextlib.closing(open_reader(servers.etcd.ledger)) as reader:
+        lines = (record.to_json() for interval in range(intervals) for record in reader.read(interval, 1))
+        entries, findings = judge(market, fleet, intervals, lines)
+    findings, fresh = [*map(str, findings)], [each for each in entries.values() if each.status == "fresh"]
+    caught = {}
+    for last in fresh[-1:]:
+        planted = {
+            "a price that is 1% too high": replace(last, price=last.price + max(0.03, abs(last.price) / 100)),
+            "two absent homes counted": replace(last, left_out=last.left_out[2:]),
+        }
+        for error, entry in planted.items():
+            judge_price(market, fleet, entry, found := Findings())
+            caught[error] = found.kept[0].what if found.kept else None
+            findings += [] if found.kept else [f"the judge missed {error}"]
+    return {
+        "cells": len(fleet.cells) - 1,
+        "enrolled_at_the_end": max((each.homes_enrolled for each in fresh), default=0),
+        "fresh": len(fresh),
+        "passes": sum(each.passes for each in fresh),
+        "planted": caught,
+        "findings": findings,
+    }
+
+
+def times(servers: Servers, timetable: Timetable, intervals: int) -> dict:
+    commits = {line["interval"]: line["at"] for line in logged(servers, "coordinator", "committed")}
+    commits = {interval: at for interval, at in commits.items() if interval < intervals}
+    totals = dict(sorted((line["interval"], line["at"]) for line in logged(servers, "stand-ins", "summed")))
+    return {
+        "gate_to_commit_s": spread(at - timetable.gate_at(interval) for interval, at in commits.items()),
+        "last_total_to_commit_s": spread(commits[each] - totals[each] for each in commits.keys() & totals),
+    }
+
+
+def play(servers: Servers, timetable: Timetable, intervals: int, seed: int) -> dict:
+    churn, watch = Churn(servers, intervals), Watch(servers, timetable, intervals)
+    servers.start_all()
+    names = servers.start_stand_ins(seed)
+    while len([*logged(servers, "stand-ins", "started")]) < len(names) or len(servers.etcd.serving()) < 3:
+        ended = [name for name, process in servers.processes.items() if process.poll() is not None]
+        assert not ended, f"see {servers.log(ended[0])}"
+        time.sleep(POLL_S)
+    empty_bytes = etcd_bytes(servers)
+    servers.start_coordinators()
+    print(f"The first gate is in {timetable.first_gate_at - time.time():.0f} s.", file=sys.stderr)
+
+    async def both() -> None:
+        await asyncio.gather(churn.run(timetable), watch.run())
+
+    asyncio.run(both())
+    for name in servers.consoles:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            servers.processes[name].terminate()
+            servers.processes[name].wait()
+    records = len([*logged(servers, "coordinator", "committed")])
+    grown_bytes = (etcd_bytes(servers) - empty_bytes) / max(1, records)
+    idle = watch.idle or [(0.0, 1.0)]
+    return times(servers, timetable, intervals) | {
+        "gate_to_delivery_s": spread(watch.delivery_s.values()),
+        "leader_idle_cores": {
+            "median": round(statistics.median(spent_s / within_s for spent_s, within_s in idle), 3),
+            "mean": round(sum(each[0] for each in idle) / sum(each[1] for each in idle), 3),
+            "samples": len(watch.idle),
+        },
+        "etcd_kb_an_interval": round(grown_bytes / 1e3, 1),
+        "etcd_gb_a_year": round(365 * DAY * grown_bytes / 1e9, 2),
+        "joins": len(churn.joins_s),
+        "join_s": spread(churn.joins_s),
+        "renewals": len([*logged(servers, "enrolment", "renewed")]),
+        "renewal_s": spread(churn.renewals_s),
+        "cpu_s_an_interval": {role: round(spent_s / intervals, 2) for role, spent_s in watch.cpu_s.items()},
+        "memory_gb": watch.memory_gb,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser()
+    add = parser.add_argument
+    add("--homes", type=int, required=True)
+    add("--intervals", type=int, default=5)
+    add("--out", type=Path, required=True, metavar="DIR", help="a new folder")
+    add("--cell-hosts", type=int, default=CELL_HOSTS)
+    add("--coordinators", type=int, default=1)
+    add("--period-s", type=float, help="default: enough for two passes on the cores that it may use")
+    add("--start-s", type=float, help="from the servers' start until the first gate; default: likewise")
+    add("--stand-ins", type=int, help="processes of concentrators (default: half of those cores)")
+    add("--seed", type=int, default=0)
+    add("--save", type=Path, help="append the figures to this JSON-lines file")
+    arguments, cores = parser.parse_args(), len(os.sched_getaffinity(0))
+    homes, intervals, folder = arguments.homes, arguments.intervals, arguments.out.absolute()
+    if homes <= LARGEST_CELL * arguments.cell_hosts:
+        parser.error("so few homes are one cell, which the leader runs itself; lower --cell-hosts")
+    if folder.exists():
+        parser.error(f"{folder} is there already")
+    period_s = arguments.period_s or round(4 + 2.5 * PASS_S_A_HOME * homes / cores)
+    start_s = arguments.start_s or 25 + homes * (2e-5 + START_S_A_HOME / cores)
+    stand_ins = arguments.stand_ins or max(1, cores // 2)
+    allow_open_files()
+    began = time.monotonic()
+    servers = Servers(folder, homes, arguments.cell_hosts, arguments.coordinators, stand_ins)
+    servers.enrol()
+    figures = {"homes": homes, "intervals": intervals, "cores": cores, "period_s": period_s}
+    figures |= {"concentrators": servers.concentrators, "enrol_s": round(time.monotonic() - began)}
+    with contextlib.closing(servers):
+        figures |= play(servers, servers.set_the_timetable(period_s, start_s), intervals, arguments.seed)
+        figures |= judged(servers, Market(arguments.seed), intervals)
+    print(json.dumps(figures))
+    if arguments.save:
+        with arguments.save.open("a") as file:
+            print(json.dumps(figures), file=file)
+    sys.exit(bool(figures["findings"]))
+
+
+if __name__ == "__main__":
+    main()
