@@ -15,6 +15,7 @@ from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.home.config import load_home
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.sunspec import SimulatedBattery
+from tests.authority.accounts import invite, table
 from tests.authority.joining import HOSTS, PERIOD_S, running
 from tests.findings.enrolled import COORDINATOR, hushgrid
 from tests.services.test_walkthrough import committed_kw
@@ -105,3 +106,31 @@ def test_a_device_that_cannot_be_read_costs_no_invitation_and_the_file_that_is_w
     assert config.page.password and config.host.timetable.period_s == PERIOD_S
     for name in ("home.toml", "node.key", "broker.jwt"):
         assert (tmp_path / "home" / name).stat().st_mode & 0o077 == 0
+
+
+def test_a_new_box_takes_over_a_running_home_and_then_its_member_moves_out(tmp_path):
+    """Nobody copies a file or restarts a node, and the old box is left running."""
+    with (
+        running(tmp_path) as board,
+        SimulatedBattery(soc_percent=30) as old,
+        SimulatedBattery(soc_percent=30) as new,
+    ):
+        board.serve()
+
+        def start(name: str, row: dict, battery: SimulatedBattery) -> None:
+            join = "join", row["invitation"], "--dir", board.machine(name), "--wait-s", PATIENCE_S
+            code, printed = hushgrid(*join, "--sunspec", f"127.0.0.1:{battery.port}")
+            assert code == 0 and f"Joined as host-{HOSTS}." in printed, printed
+            board.run(name, "home", "home.toml")
+            eventually(lambda: battery.setpoint_kw)
+
+        def status(name: str) -> str:
+            return hushgrid("home", board.machine(name) / "home.toml", "--status")[1]
+
+        start("old", invite(board.grid, "account,enrolled_kw\nA,5\n")["A"], old)
+        start("new", table(board.grid, "member", "A", "--replace-box")["A"], new)
+        assert load_home(board.machine("new") / "home.toml").host.renews
+        eventually(lambda: "STALE" in status("old") and "STALE" not in status("new"))
+        board.enroll("member A --move-out")
+        board.await_fresh(10 * HOSTS)
+        eventually(lambda: "STALE" in status("new"))

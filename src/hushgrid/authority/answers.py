@@ -73,15 +73,21 @@ def _decide(register: Register, applicant: _Applicant) -> Issued | Refusal | Non
             return Refusal(grant.expired)
         if grant.rating_kw > MAX_AGENT_KW:
             return Refusal("this invitation gives the home no rating; ask the board for a new one")
+        if grant.for_host is not None and not _has_a_home(register, grant.for_host):
+            return Refusal("this invitation is for a home that the board has retired; ask it for a new one")
         return Refusal("this folder's key is enrolled already; use its first invitation") if own else None
     standing = [issued for issued in own if not register.is_revoked(issued)]
     if not standing or not register.issued.was_invited(host := parse_peer(standing[-1].node)):
         return Refusal("this home is revoked, or did not join by invitation; ask the board")
     if standing[-1].exchange_key != applicant.keys.exchange:
         return Refusal("this home's key is not the one that was enrolled; ask the board")
-    if not len(register.hosts.agents_of(host.number)):
+    if not _has_a_home(register, host.number):
         return Refusal("the board has retired this home")
     return standing[-1]
+
+
+def _has_a_home(register: Register, host: int) -> bool:
+    return host < register.hosts.count and len(register.hosts.agents_of(host)) > 0
 
 
 class Answerer:
@@ -144,7 +150,7 @@ class Answerer:
                 due.add(decision)
             elif grant and decision is None:
                 key = keys.signing.public_bytes_raw()
-                newcomers[key] = Newcomer(grant.number, key, keys.exchange, grant.rating_kw)
+                newcomers[key] = Newcomer(grant.number, key, keys.exchange, grant.rating_kw, grant.for_host)
         if not (due or newcomers):
             return
         self._check_against_auditor(deployment)

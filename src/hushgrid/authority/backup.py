@@ -7,6 +7,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from hushgrid.authority.accounts import Accounts
 from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
 from hushgrid.authority.storage import REGISTER_FILE
@@ -47,6 +48,7 @@ def _checked_version(draft: Path, folder: Path) -> int:
         with contextlib.closing(register.store):
             register.store.check()
             collections.deque(register.issued, 0)
+            Accounts(register).all()
             return register.directory.fleet.version
     except BadInput as error:
         raise BadInput(f"no backup was made, since the register in {folder} is damaged. {error}") from error

@@ -1,5 +1,6 @@
 """Every certificate that the authority has issued, and the questions that are asked of them."""
 
+import json
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, Self
@@ -78,6 +79,10 @@ class Certificates:
 
     def with_serial(self, serial: int) -> Issued | None:
         return next(map(self._checked, self._rows("serial = ?", serial)[-1:]), None)
+
+    def with_serials(self, serials: Iterable[int]) -> dict[int, Issued]:
+        rows = self._rows("serial in (select value from json_each(?))", json.dumps([*serials]))
+        return {issued.serial: issued for issued in map(self._checked, rows)}
 
     def was_invited(self, peer: Peer) -> bool:
         return any(is_an_invitations(issued.serial) for issued in self.of_node(peer))

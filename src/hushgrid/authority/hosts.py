@@ -81,6 +81,21 @@ class Hosts:
         """Returns its active ones."""
         return self.cells[self.cell_of(host)].agents_of(host)["number"]
 
+    def first_agents(self, hosts: Iterable[int]) -> dict[int, int]:
+        """Returns by host the agent that it was enrolled with, even if that has left."""
+        found: dict[int, int] = {}
+        for cell, own in self.by_cell(hosts).items():
+            first = dict(self.cells[cell].agents[["host", "number"]][::-1].tolist())
+            found |= {host: first[host] for host in own}
+        return found
+
+    def homes(self, agents: Iterable[int]) -> Iterator[tuple[int, int, bool]]:
+        """Yields each of these that is or was a home, with its host and whether it is active."""
+        for cell, own in self._agents_by_cell(np.fromiter(agents, np.int32)).items():
+            table = self.cells[cell].agents
+            rows = table[table["number"].searchsorted(own)]
+            yield from rows[~rows["generator"]][["number", "host", "active"]].tolist()
+
     def has_address(self, address: str) -> bool:
         return bool(self._store.rows("select 1 from hosts where address = ?", address))
 

@@ -13,21 +13,35 @@ from hushgrid.fleet.invitations import GRACE_S, Grant, Invitation, draw_number
 from hushgrid.system.errors import BadInput
 
 
-def invite(folder: Path, count: int, expires_at: float, rating_kw: float | None) -> Iterator[Invitation]:
-    """The register learns of one only when it is used, so the folder is not locked while they are made."""
-    with opened(folder) as deployment:
+class Inviter:
+    """It needs the folder only to begin with, so no join waits while invitations are signed."""
+
+    def __init__(self, deployment: Deployment, expires_at: float, rating_kw: float | None) -> None:
         require_brokers(deployment)
-        access = BrokerAccess(deployment.register.authority)
-        trusted = broker_authority(deployment, access)
-    authority, servers = deployment.register.authority.key, deployment.register.servers
-    public = authority.public_key().public_bytes_raw()
-    brokers = servers.index.brokers[servers.usable_pairs[-1]]  # the first pair is kept for the generators
-    rating_kw = rating_kw or deployment.settings.home_rating_kw
-    for _ in range(count):
+        servers = deployment.register.servers
+        self._authority = deployment.register.authority.key
+        self._public = self._authority.public_key().public_bytes_raw()
+        self._access = BrokerAccess(deployment.register.authority)
+        self._trusted = broker_authority(deployment, self._access)
+        self._brokers = servers.index.brokers[servers.usable_pairs[-1]]  # the first is for the generators
+        self._expires_at = expires_at
+        self._rating_kw = rating_kw or deployment.settings.home_rating_kw
+
+    def make(self, number: int, for_host: int | None = None) -> Invitation:
         key = Ed25519PrivateKey.generate()
-        grant = Grant(draw_number(), key.public_key().public_bytes_raw(), expires_at, rating_kw)
-        token = access.invitation_token(grant.number, expires_at + GRACE_S)
-        yield Invitation(public, grant.signed(authority), key.private_bytes_raw(), brokers, trusted, token)
+        grant = Grant(
+            number, key.public_key().public_bytes_raw(), self._expires_at, self._rating_kw, for_host
+        )
+        token = self._access.invitation_token(number, self._expires_at + GRACE_S)
+        signed = grant.signed(self._authority)
+        return Invitation(self._public, signed, key.private_bytes_raw(), self._brokers, self._trusted, token)
+
+
+def invite(folder: Path, count: int, expires_at: float, rating_kw: float | None) -> Iterator[Invitation]:
+    """Makes invitations for no account. The register learns of one only when it is used."""
+    with opened(folder) as deployment:
+        inviter = Inviter(deployment, expires_at, rating_kw)
+    return (inviter.make(draw_number()) for _ in range(count))
 
 
 def withdraw(register: Register, numbers: set[int]) -> None:

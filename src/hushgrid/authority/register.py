@@ -52,6 +52,8 @@ class Newcomer(NamedTuple):
     key: bytes
     exchange_key: bytes
     rating_kw: float
+    for_host: int | None = None
+    """The host that it takes over, if it is a new box in an enrolled home."""
 
 
 class Register:
@@ -272,11 +274,21 @@ class Register:
         return sorted(peer for peer in keyless if not all(map(self.is_revoked, self.issued.of_node(peer))))
 
     def admit(self, newcomers: Sequence[Newcomer], expires_at: float) -> list[Issued]:
-        """Gives each a host of its own. Its certificate is signed from its row whenever it asks for one."""
-        hosts = self.hosts.add(np.array([each.rating_kw for each in newcomers]), 1)
-        dates, now = dict(self.servers.charter.revoked_before), int(time.time())
-        counter, joins = self.version * _COUNTERS_A_VERSION + 1, {}
-        for host, (serial, key, exchange_key, _) in zip(hosts, newcomers, strict=True):
+        """Gives each a host. Its certificate is signed from its row whenever it asks for one.
+
+        A host that is taken over loses its other certificates in the same change, so it never has two boxes.
+        """
+        hosts = {each.for_host: each for each in newcomers if each.for_host is not None}
+        taken_over = [Peer("host", host) for host in hosts]
+        if replaced := [issued for peer in taken_over for issued in self.certificates(peer)]:
+            self.revoke(replaced, NO_INTERVAL)
+        if homes := [each for each in newcomers if each.for_host is None]:
+            hosts.update(
+                zip(self.hosts.add(np.array([each.rating_kw for each in homes]), 1), homes, strict=True)
+            )
+        dates, now, joins = self._revoked_before(taken_over), int(time.time()), {}
+        counter = max([self.version * _COUNTERS_A_VERSION, *(issued.counter for issued in replaced)]) + 1
+        for host, (serial, key, exchange_key, *_) in hosts.items():
             name = peer_name(Peer("host", host))
             joins[host] = Issued(
                 name, serial, key, expires_at, exchange_key, max(now, dates.get(name, 0)), counter

@@ -1,7 +1,7 @@
 """How the authority's key and its register lie on the disk. The register is one SQLite file.
 
-Who is enrolled is kept only as the signed parts of the directory, so damage to that shows. Each certificate's
-row has a checksum. The other tables say which part to open, and can be made again from the parts.
+Who is enrolled is kept only as the signed parts of the directory, so damage to that shows. The row of each
+certificate and account has a checksum. The other tables say which part to open, and can be made again.
 """
 
 import contextlib
@@ -26,7 +26,8 @@ Fact = Literal["index", "handed_over", "last_command", "held_back"]
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
 was saved; and the newest version that must wait for steps of the board's."""
 
-_SCHEMA_VERSION = 1
+_SCHEMA_VERSION = 2
+_ACCOUNTS = "create table if not exists accounts(key text primary key, account blob)"
 _SCHEMA = f"""
     pragma user_version = {_SCHEMA_VERSION};
     create table facts(name text primary key, value);
@@ -35,6 +36,7 @@ _SCHEMA = f"""
     create table hosts(host integer primary key, cell integer, address text);
     create index hosts_by_address on hosts(address) where address is not null;
     create table agents(agent integer primary key, host integer, active integer);
+    {_ACCOUNTS};
     create table revoked(serial integer primary key);
     create table certificates(
         role text, number integer, place integer, serial integer, key blob, expires_at real,
@@ -69,6 +71,8 @@ class Store:
         with _naming(path):
             db = sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", LOCK_WAIT_S, uri=True)
             db.executescript(_SETTINGS)
+            if db.execute("pragma user_version").fetchall() == [(1,)]:
+                db.executescript(f"begin immediate; {_ACCOUNTS}; pragma user_version = 2; commit")
         store = cls(db, path)
         if store.value("pragma user_version") != _SCHEMA_VERSION:
             raise BadInput(f"{path}: it is from a later release, or damaged; upgrade hushgrid, or restore it")

@@ -52,6 +52,8 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
     """The public half of the invitation's."""
     expires_at: float
     rating_kw: float
+    for_host: int | None = None
+    """Its holder takes over this host from the box that has it, and adds no home."""
 
     @property
     def expired(self) -> str:
@@ -68,7 +70,11 @@ class Grant(msgspec.Struct, frozen=True, array_like=True):
 
 
 def draw_number() -> int:
-    return MOST_DRAWN_SERIAL + 1 + secrets.randbelow(MOST_DRAWN_SERIAL - 1)
+    return number_from(secrets.token_bytes(32))
+
+
+def number_from(random: bytes) -> int:
+    return MOST_DRAWN_SERIAL + 1 + int.from_bytes(random) % (MOST_DRAWN_SERIAL - 1)
 
 
 def is_an_invitations(serial: int) -> bool:

@@ -151,7 +151,8 @@ def find_header(
     for number, line in enumerate(islice(lines, HEADER_WITHIN_LINES), 1):
         for separator in _SEPARATORS:
             titles, _ = split_line(line, separator)
-            places = places_of(titles, (*required, *optional)) if len(titles) > 1 else {}
+            is_split = len(titles) > 1 or (len(required) == 1 and not set(line) & set(_SEPARATORS))
+            places = places_of(titles, (*required, *optional)) if is_split else {}
             header = Header(number, separator, titles, {name: found[0] for name, found in places.items()})
             if places.keys() >= set(required):
                 if why := fault_of_titles(titles, places, converts):

@@ -17,6 +17,7 @@ from hushgrid.cli.enroll import (
     certificates,
     chain,
     joining,
+    members,
     nodes,
     overview,
     programme,
@@ -50,6 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     host = action("host", nodes.add_host, "add a host with its agents")
     hosts = action("hosts", nodes.add_hosts, "add many hosts at once, such as homes on their own connections")
     joining.add_invite_arguments(action("invite", None, "print invitations, for `hushgrid join`"))
+    members.add_arguments(action("member", members.move_out, "show members, replace boxes, or move them"))
     joining.add_withdraw_arguments(
         action("withdraw", joining.withdraw, "end invitations that have not been used")
     )
@@ -173,6 +175,9 @@ def main(arguments: argparse.Namespace) -> int:
         return 0
     if arguments.action in _SIGNING_NOTHING:
         _SIGNING_NOTHING[arguments.action](arguments)
+        return 0
+    if arguments.action == "member" and not arguments.move_out:
+        members.show_or_invite(arguments)
         return 0
     return _change(arguments)
 

@@ -3,25 +3,28 @@
 import argparse
 import re
 import sys
-import time
-from datetime import UTC, datetime
+from pathlib import Path
 
 from hushgrid.authority import invitations, service
 from hushgrid.authority.deployment import Deployment
-from hushgrid.cli.ratings import parse_rating
+from hushgrid.cli.enroll import members
+from hushgrid.cli.enroll.values import add_invitation_arguments, expiry
+from hushgrid.cli.months import parse_month
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.system.errors import BadInput
 
-_DAYS = 14.0
-_MOST_DAYS = 365
 _MOST_AT_ONCE = 1_000_000
 
 
 def add_invite_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--count", type=int, default=1, help="one a line (default %(default)s)")
-    parser.add_argument("--days", type=float, default=_DAYS, help="until they expire (default %(default)g)")
-    parser.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
+    for_whom = parser.add_mutually_exclusive_group().add_argument
+    for_whom("--from", dest="sheet", type=Path, metavar="CSV", help="account, name, bus and enrolled_kw")
+    for_whom("--count", type=int, default=1, help="for no account, one a line (default %(default)s)")
+    parser.add_argument(
+        "--kw-from", type=parse_month, metavar="MONTH", help="when a changed kW begins (default: this month)"
+    )
+    add_invitation_arguments(parser)
 
 
 def add_withdraw_arguments(parser: argparse.ArgumentParser) -> None:
@@ -35,18 +38,17 @@ def add_serve_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def invite(arguments: argparse.Namespace) -> None:
+    if arguments.sheet:
+        members.invite_from(arguments)
+        return
+    if arguments.kw_from:
+        raise BadInput("--kw-from is for the members in a spreadsheet, so give --from too")
     if not 1 <= arguments.count <= _MOST_AT_ONCE:
         raise BadInput(f"--count must be from 1 to {_MOST_AT_ONCE:,}")
-    if not 0 < arguments.days <= _MOST_DAYS:
-        raise BadInput(f"an invitation can last up to {_MOST_DAYS} days, not {arguments.days:g}")
-    expires_at = time.time() + 86_400 * arguments.days
+    expires_at = expiry(arguments.days)
     for invitation in invitations.invite(arguments.folder, arguments.count, expires_at, arguments.rating_kw):
         print(invitation.text())
-    print(
-        f"Each line enrols one home until {datetime.fromtimestamp(expires_at, UTC):%Y-%m-%d %H:%M} UTC. "
-        f"Keep them from the operator, and keep this running: hushgrid enroll {arguments.folder} serve",
-        file=sys.stderr,
-    )
+    print(members.how_to_use(arguments.folder, expires_at), file=sys.stderr)
 
 
 def withdraw(deployment: Deployment, arguments: argparse.Namespace) -> str:

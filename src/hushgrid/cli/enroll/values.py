@@ -1,15 +1,38 @@
-"""Reads the nodes, agents and signing requests that the options of `hushgrid enroll` name."""
+"""Reads the nodes, agents, signing requests and times that the options of `hushgrid enroll` name."""
 
+import argparse
 import re
+import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
 
 from hushgrid.authority.register import Register
+from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import PublicKeys, requested_keys
 from hushgrid.fleet.names import Peer, parse_peer
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
+
+_DAYS = 14.0
+_MOST_DAYS = 365
+
+
+def add_invitation_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--days", type=float, default=_DAYS, help="an invitation lasts (default %(default)g)")
+    parser.add_argument("--rating-kw", type=parse_rating, help="each new home's; default: as given to init")
+
+
+def expiry(days: float) -> float:
+    """Returns when an invitation of so many days ends."""
+    if not 0 < days <= _MOST_DAYS:
+        raise BadInput(f"an invitation can last up to {_MOST_DAYS} days, not {days:g}")
+    return time.time() + 86_400 * days
+
+
+def utc(at: float) -> str:
+    return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def read_request(path: Path | None) -> PublicKeys | None:

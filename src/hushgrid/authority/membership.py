@@ -1,0 +1,69 @@
+"""What the board does for members: it invites their homes, replaces their boxes, and moves them out."""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from hushgrid.authority.accounts import Accounts, Member
+from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.invitations import Inviter, withdraw
+from hushgrid.fleet.directory import NO_INTERVAL
+from hushgrid.fleet.invitations import Invitation
+from hushgrid.fleet.names import Peer
+from hushgrid.system.errors import BadInput
+
+
+def is_yet_to_join(member: Member) -> bool:
+    """A member who has moved out is not, even if a spreadsheet still lists them."""
+    return member.home is None and (member.is_new or member.is_invited)
+
+
+def check_have_no_home(members: Sequence[Member]) -> None:
+    for member in members:
+        if member.home:
+            raise BadInput(f"{_named(member)} has a home. Give --replace-box, or first --move-out")
+
+
+def check_have_own_box(deployment: Deployment, members: Sequence[Member]) -> None:
+    for member in members:
+        if member.home is None:
+            raise BadInput(f"{_named(member)} has no box to replace. For a new home, give --move-in")
+        if len(deployment.register.hosts.agents_of(member.home.host)) > 1:
+            raise BadInput(f"{_named(member)} shares host-{member.home.host}: `renew` that with --new-key")
+
+
+def invite(
+    deployment: Deployment, members: Sequence[Member], expires_at: float, rating_kw: float | None
+) -> Iterator[Invitation]:
+    """Returns an invitation for each. If it has a home, the box that uses it takes the place of the old one.
+
+    They are signed as they are read, which should be after the register is saved.
+    """
+    if not members:
+        return iter(())
+    inviter = Inviter(deployment, expires_at, rating_kw)
+    Accounts(deployment.register).put(
+        msgspec.structs.replace(each.account, invitation=each.open_number, invited_until=expires_at)
+        for each in members
+    )
+    return (inviter.make(each.open_number, each.home.host if each.home else None) for each in members)
+
+
+def move_out(deployment: Deployment, members: Sequence[Member]) -> int:
+    """Retires their homes, cuts off their boxes and ends their invitations. Returns how many had any.
+
+    The accounts stay, since they may be owed for this month.
+    """
+    register, homes = deployment.register, [each.home for each in members if each.home]
+    withdraw(register, {each.open_number for each in members if each.is_invited})
+    deployment.retire(np.array([home.agent for home in homes], np.int32))
+    emptied = {home.host for home in homes if not len(register.hosts.agents_of(home.host))}
+    register.revoke(
+        [one for host in emptied for one in register.certificates(Peer("host", host))], NO_INTERVAL
+    )
+    return sum(each.is_invited or each.home is not None for each in members)
+
+
+def _named(member: Member) -> str:
+    return f"account {member.account.account!r}"

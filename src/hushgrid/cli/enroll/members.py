@@ -1,0 +1,173 @@
+"""`hushgrid enroll DIR member` and `invite --from`: the board's work for its members, by their accounts."""
+
+import argparse
+import contextlib
+import itertools
+import sys
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from hushgrid.authority import membership
+from hushgrid.authority.accounts import Accounts, Member
+from hushgrid.authority.deployment import Deployment, opened
+from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet, this_month
+from hushgrid.authority.register import Register
+from hushgrid.cli.enroll.values import add_invitation_arguments, expiry, utc
+from hushgrid.fleet.names import Peer
+from hushgrid.system.csv_output import write_rows
+from hushgrid.system.errors import BadInput
+
+_LISTED = ("account", "name", "bus", "enrolled_kw", "state", "host", "agent", "earlier_agents", "invitation")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("accounts", nargs="*", metavar="ACCOUNT", help="with none, it lists all as CSV")
+    parser.add_argument("--from", dest="sheet", type=Path, metavar="CSV", help="the accounts in this file")
+    step = parser.add_mutually_exclusive_group().add_argument
+    step("--replace-box", action="store_true", help="print an invitation for a new box in the same home")
+    step("--move-out", action="store_true", help="retire the home, and cut off its box")
+    step("--move-in", action="store_true", help="print an invitation for a new home, after a move")
+    add_invitation_arguments(parser)
+
+
+def invite_from(arguments: argparse.Namespace) -> None:
+    """The sheet's other columns are passed on, so that the output can feed a mail merge."""
+    expires_at, sheet = expiry(arguments.days), read_sheet(arguments.sheet)
+    with opened(arguments.folder) as deployment:
+        register = deployment.register
+        members = Accounts(register).members(enter(register, sheet, arguments.kw_from))
+        rows = [row for row, member in enumerate(members) if membership.is_yet_to_join(member)]
+        invited = [members[row] for row in rows]
+        invitations = membership.invite(deployment, invited, expires_at, arguments.rating_kw)
+        register.save(deployment.authority_folder)
+    others = [each for each in sheet.table.other_columns if each[0].strip() not in ("", *_LISTED)]
+    _print(
+        ["account", "name", *(title for title, _ in others), "invitation"],
+        (
+            [member.account.account, member.account.name, *(cells[row] for _, cells in others), made.text()]
+            for row, member, made in zip(rows, invited, invitations, strict=True)
+        ),
+    )
+    joined = sum(member.home is not None for member in members)
+    said = f"Of {len(members):,} members, {len(invited):,} are invited and {joined:,} have joined."
+    if out := len(members) - len(invited) - joined:
+        said += f" {out:,} have moved out, or had their invitation withdrawn: see `member --move-in`."
+    print(said, *([how_to_use(arguments.folder, expires_at)] if invited else []), sep="\n", file=sys.stderr)
+
+
+def how_to_use(folder: Path, expires_at: float) -> str:
+    return (
+        f"Each line enrols one home until {utc(expires_at)}. "
+        f"Keep them from the operator, and keep this running: hushgrid enroll {folder} serve"
+    )
+
+
+def move_out(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    members = _named(deployment.register, arguments)
+    moved = membership.move_out(deployment, members)
+    before = f" {len(members) - moved:,} were out already." if moved < len(members) else ""
+    return f"Moved out {moved:,} members.{before} They are still paid for the events that they took part in."
+
+
+def show_or_invite(arguments: argparse.Namespace) -> None:
+    if arguments.replace_box or arguments.move_in:
+        return _invite(arguments)
+    with opened(arguments.folder) as deployment:
+        if arguments.accounts or arguments.sheet:
+            shown = [_shown(deployment, each) for each in _named(deployment.register, arguments)]
+        else:
+            accounts = Accounts(deployment.register)
+            shown, members = [], accounts.members(accounts.all())
+    return print(*shown, sep="\n\n") if shown else _print(_LISTED, map(_listed, members))
+
+
+def _invite(arguments: argparse.Namespace) -> None:
+    expires_at = expiry(arguments.days)
+    if arguments.replace_box and arguments.rating_kw:
+        raise BadInput("a new box keeps its home's rating. To change that, use `rate`")
+    with opened(arguments.folder) as deployment:
+        members = _named(deployment.register, arguments)
+        if arguments.replace_box:
+            membership.check_have_own_box(deployment, members)
+        else:
+            membership.check_have_no_home(members)
+        invitations = membership.invite(deployment, members, expires_at, arguments.rating_kw)
+        deployment.register.save(deployment.authority_folder)
+    pairs = zip(members, invitations, strict=True)
+    _print(
+        ["account", "name", "invitation"],
+        ([member.account.account, member.account.name, made.text()] for member, made in pairs),
+    )
+    if arguments.replace_box:
+        print("An old box works until its new one joins. If it is stolen, `revoke` it now.", file=sys.stderr)
+    print(how_to_use(arguments.folder, expires_at), file=sys.stderr)
+
+
+def _named(register: Register, arguments: argparse.Namespace) -> list[Member]:
+    if not (names := arguments.accounts + (read_accounts(arguments.sheet) if arguments.sheet else [])):
+        raise BadInput("name the accounts, or give a file of them as --from")
+    accounts = Accounts(register)
+    return accounts.members(accounts.named(names))
+
+
+def _print(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    with contextlib.suppress(BrokenPipeError):  # as with `member | head`
+        write_rows(sys.stdout, itertools.chain([titles], rows))
+
+
+def _state(member: Member) -> str:
+    is_current = member.is_invited and time.time() < member.account.invited_until
+    if member.home:
+        return "awaits a new box" if is_current else "joined"
+    if member.is_invited:
+        return "invited" if is_current else "invitation expired"
+    return "moved out" if member.homes else "invitation withdrawn"
+
+
+def _earlier_agents(member: Member) -> str:
+    return " ".join(str(home.agent) for home in member.homes if not home.is_active)
+
+
+def _listed(member: Member) -> list[object]:
+    account, home = member.account, member.home
+    return [
+        *(account.account, account.name, account.bus, account.kw_in(this_month()), _state(member)),
+        *((f"host-{home.host}", home.agent) if home else ("", "")),
+        _earlier_agents(member),
+        f"hushgrid-{member.open_number}" if member.is_invited else "",
+    ]
+
+
+def _shown(deployment: Deployment, member: Member) -> str:
+    account = member.account
+    facts = {
+        "account": account.account,
+        "name": account.name,
+        "bus": account.bus,
+        "enrolled": ", then ".join(
+            f"{kw:g} kW{since and ' from '}{since}" for since, kw in account.enrolled_kw
+        ),
+        "state": _state(member),
+        **(_of_home(deployment, member.home.host, member.home.agent) if member.home else {}),
+        "earlier agents": _earlier_agents(member),
+    }
+    if member.is_invited:
+        facts["invitation"] = f"{member.open_number}, until {utc(account.invited_until)}"
+    lines = (
+        f"{name:15} {text if text.isprintable() else repr(text)}" for name, text in facts.items() if text
+    )
+    return "\n".join(lines)
+
+
+def _of_home(deployment: Deployment, host: int, agent: int) -> dict[str, str]:
+    register = deployment.register
+    cell = register.hosts.cells[register.hosts.cell_of(host)]
+    place = cell.agents["number"].searchsorted(agent)
+    facts = {"home": f"agent {agent} on host-{host}, rated {cell.agents['rating_kw'][place]:g} kW"}
+    for newest_kw in cell.limits_kw[place, -1:].tolist():
+        limits = zip(newest_kw, ("import", "export"), strict=True)
+        facts["envelope"] = ", ".join(f"{kw:g} kW of {way}" for kw, way in limits if kw < float("inf"))
+    for issued in register.certificates(Peer("host", host))[-1:]:
+        facts["certificate"] = "revoked" if register.is_revoked(issued) else f"until {utc(issued.expires_at)}"
+    return facts

@@ -1,0 +1,163 @@
+"""An account has one home at a time, with one box, and only the board knows whose that is."""
+
+import contextlib
+import shutil
+import sqlite3
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from hushgrid.fleet.invitations import Credentials
+from tests.authority.accounts import invite, table, use, with_an_auditor
+from tests.authority.joining import Board
+from tests.findings.enrolled import hushgrid
+
+SHEET = "account,name,bus,enrolled_kw\nA-1,Ann Oakley,17,5\n007,Bo Lindqvist,18,2.5\n"
+
+
+@pytest.fixture
+def board(tmp_path):
+    with with_an_auditor(tmp_path) as board:
+        yield board
+
+
+@pytest.fixture
+def grid(tmp_path):
+    """No node runs."""
+    with Board(tmp_path, 2, broker=True) as board:
+        return board.grid
+
+
+def states(grid):
+    return {account: row["state"] for account, row in table(grid, "member").items()}
+
+
+def test_a_member_who_is_invited_twice_enrols_one_home(board):
+    first, second = invite(board.grid, SHEET), invite(board.grid, SHEET.replace("007", "7"))
+    assert use(board.grid, second["007"]).host == 2
+    assert "has been used" in use(board.grid, first["007"]).reason
+    assert [*invite(board.grid, SHEET)] == ["A-1"]
+    assert states(board.grid) == {"A-1": "invited", "007": "joined"}
+    shown = board.enroll("member 7")
+    assert all(fact in shown for fact in ("Bo Lindqvist", "18", "2.5 kW", "agent 11 on host-2"))
+    others = [
+        path for path in board.grid.parent.glob("*/**/*") if path.is_file() and path.name != "register.db"
+    ]
+    assert others and not any(b"Lindqvist" in path.read_bytes() for path in others)
+
+
+def test_a_new_box_keeps_the_number_and_the_envelope_and_cuts_off_the_old_one(board, tmp_path):
+    old_key, first = Ed25519PrivateKey.generate(), invite(board.grid, SHEET)["A-1"]
+    old = use(board.grid, first, old_key)
+    (tmp_path / "envelopes.csv").write_text("agent,import_kw,export_kw\n11,4.2,3\n")
+    board.enroll(f"terms --envelopes {tmp_path / 'envelopes.csv'}")
+    second = table(board.grid, "member", "a-1", "--replace-box")["A-1"]
+    assert isinstance(use(board.grid, first, old_key), Credentials)
+    assert states(board.grid)["A-1"] == "awaits a new box"
+
+    assert use(board.grid, second).host == old.host
+    assert "is revoked" in use(board.grid, first, old_key).reason
+    assert "has been used" in use(board.grid, second).reason
+    shown = board.enroll("member A-1")
+    assert "agent 11 on host-2" in shown and "4.2 kW of import, 3 kW of export" in shown
+    assert board.register.hosts.count == 3 and "revoked" not in shown
+
+
+def test_a_stolen_box_is_revoked_first_and_replaced_later(board):
+    use(board.grid, invite(board.grid, SHEET)["A-1"])
+    board.enroll("revoke host-2")
+    assert "revoked" in board.enroll("member A-1")
+    assert use(board.grid, table(board.grid, "member", "A-1", "--replace-box")["A-1"]).host == 2
+    register = board.register
+    newest = [each for each in register.issued if each.node == "host-2"][-1]
+    assert newest.signed_at >= register.directory.revoked_before["host-2"] and not register.is_revoked(newest)
+
+
+def test_moving_out_ends_the_box_and_every_invitation_and_an_old_sheet_does_not_undo_it(board, tmp_path):
+    key, invited = Ed25519PrivateKey.generate(), invite(board.grid, SHEET)
+    use(board.grid, invited["A-1"], key)
+    spare = table(board.grid, "member", "A-1", "--replace-box")["A-1"]
+    (tmp_path / "moves.csv").write_text("Moves of May\n\nAccount\nA-1\n7\n")
+    assert "Moved out 2 members" in board.enroll(f"member --from {tmp_path / 'moves.csv'} --move-out")
+
+    assert "is revoked" in use(board.grid, invited["A-1"], key).reason
+    assert all("withdrawn" in use(board.grid, row).reason for row in (spare, invited["007"]))
+    assert not board.register.directory.fleet.active[11]
+    assert invite(board.grid, SHEET) == {}
+
+    assert use(board.grid, table(board.grid, "member", "A-1", "--move-in")["A-1"]).host == 3
+    listed = table(board.grid, "member")["A-1"]
+    assert (listed["agent"], listed["earlier_agents"]) == ("12", "11")
+
+
+def test_an_authority_that_is_restored_without_the_accounts_finds_their_homes_again(board, tmp_path):
+    backup = shutil.copytree(board.grid, tmp_path / "backup")
+    for row in invite(board.grid, SHEET).values():
+        use(board.grid, row)
+    use(board.grid, table(board.grid, "member", "A-1", "--replace-box")["A-1"])
+    board.enroll("member 007 --move-out")
+    assert hushgrid("enroll", backup, "recover")[0] == 0
+    assert invite(backup, SHEET) == {}
+    assert table(backup, "member") == table(board.grid, "member")
+
+
+def test_homes_that_were_enrolled_before_get_accounts_by_their_agents(grid):
+    assert [*invite(grid, "account,enrolled_kw,agent\na,1,0\nb,1,1\nc,1,\n")] == ["c"]
+    assert "shares host-0" in hushgrid("enroll", grid, "member", "a", "--replace-box")[1]
+    assert hushgrid("enroll", grid, "member", "a", "--move-out")[0] == 0
+    assert states(grid) == {"a": "moved out", "b": "joined", "c": "invited"}
+    assert "revoked" not in hushgrid("enroll", grid, "member", "b")[1]
+
+
+def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(grid):
+    sheet = '\ufeffMembers\r\n\r\nAccount;Name;E-mail;Enrolled (kW)\r\n-1;"=SUM(A1;A2)";@x;2,5\r\n;;;\r\n'
+    row = invite(grid, sheet)["'-1"]
+    assert (row["name"], row["E-mail"]) == ("'=SUM(A1;A2)", "'@x")
+    assert table(grid, "member")["'-1"]["enrolled_kw"] == "2.5"
+
+
+@pytest.mark.parametrize(
+    ("rows", "said"),
+    [
+        ("a,1,\nA,2,", "line 3: account 'A' is on line 2 too"),
+        ("a,1,\n,2,", "line 3: account is empty"),
+        ("a,1,\nb,,", "line 3: enrolled_kw is empty"),
+        ("a,1,\nb,-1,", "line 3: enrolled_kw is -1"),
+        ("a,1,\nb,inf,", "line 3: enrolled_kw is inf"),
+        ("a,1,\n1.23E+11,1,", "a spreadsheet has rounded"),
+        ("a,1,\nTotal,1,", "line 3: this is a row of totals"),
+        ("a,1,0\nb,1,0", "line 3: agent 0 belongs to account 'a'"),
+        ("a,1,0\nb,1,5", "line 3: agent 5 is not an enrolled home"),
+        ("a,1,0\nb,1,999", "line 3: agent 999 is not an enrolled home"),
+        ("", "from 1 to 1,000,000 members"),
+    ],
+)
+def test_a_bad_sheet_is_refused_with_its_line_and_enters_nobody(grid, tmp_path, rows, said):
+    (tmp_path / "bad.csv").write_text(f"account,enrolled_kw,agent\n{rows}\n")
+    code, printed = hushgrid("enroll", grid, "invite", "--from", tmp_path / "bad.csv")
+    assert code == 2 and said in printed and "hushgrid-" not in printed
+    assert table(grid, "member") == {}
+
+
+def test_one_unknown_account_moves_nobody_out(grid):
+    invite(grid, SHEET)
+    assert "no account 'A-2'" in hushgrid("enroll", grid, "member", "A-1", "A-2", "--move-out")[1]
+    assert "name the accounts" in hushgrid("enroll", grid, "member", "--move-out")[1]
+    assert set(states(grid).values()) == {"invited"}
+
+
+def alter(grid, script):
+    with contextlib.closing(sqlite3.connect(grid / "authority/register.db")) as db:
+        db.executescript(script)
+
+
+def test_a_register_from_before_accounts_gains_them(grid):
+    alter(grid, "drop table accounts; pragma user_version = 1")
+    assert len(invite(grid, SHEET)) == 2 and "host-1" in hushgrid("enroll", grid, "list")[1]
+
+
+def test_a_damaged_account_is_named_and_is_not_backed_up(grid, tmp_path):
+    invite(grid, SHEET)
+    alter(grid, "update accounts set account = cast(replace(account, 'Ann', 'Anm') as blob)")
+    assert "accounts is damaged" in hushgrid("enroll", grid, "member")[1]
+    assert "accounts is damaged" in hushgrid("enroll", grid, "backup", "--out", tmp_path / "copy")[1]
