@@ -33,7 +33,7 @@ def states(grid):
 
 
 def test_a_member_who_is_invited_twice_enrols_one_home(board):
-    first, second = invite(board.grid, SHEET), invite(board.grid, SHEET.replace("007", "7"))
+    first, second = invite(board.grid, SHEET), invite(board.grid, SHEET.replace("007", "7.0"))
     assert use(board.grid, second["007"]).host == 2
     assert "has been used" in use(board.grid, first["007"]).reason
     assert [*invite(board.grid, SHEET)] == ["A-1"]
@@ -120,6 +120,7 @@ def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(gri
     ("rows", "said"),
     [
         ("a,1,\nA,2,", "line 3: account 'A' is on line 2 too"),
+        ('1001,1,\n"1,001",2,', "is on line 2 too"),
         ("a,1,\n,2,", "line 3: account is empty"),
         ("a,1,\nb,,", "line 3: enrolled_kw is empty"),
         ("a,1,\nb,-1,", "line 3: enrolled_kw is -1"),

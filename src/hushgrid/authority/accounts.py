@@ -9,6 +9,7 @@ account, once it has read the spreadsheet again.
 import hmac
 import itertools
 import json
+import re
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -66,13 +67,16 @@ class Member:
         return self.account.invitation == self.open_number
 
 
+_WHOLE_NUMBER = re.compile(r"(\d+|[1-9]\d{0,2}([.,'\s])\d{3}(?:\2\d{3})*)(?:[.,]00?)?")
 _ACCOUNT = msgspec.msgpack.Decoder(Account)
 
 
 def key_of(account: str) -> str:
-    """Returns what is the same in all spellings of an account. Spreadsheets drop a number's leading zeros."""
+    """Returns what is the same in all spellings of an account. A spreadsheet formats a number as it likes."""
     key = account.strip().removeprefix("'").casefold()
-    return key.lstrip("0") or "0" if key.isdecimal() else key
+    if number := _WHOLE_NUMBER.fullmatch(key):
+        return re.sub(r"\D", "", number[1]).lstrip("0") or "0"
+    return key
 
 
 class Accounts:

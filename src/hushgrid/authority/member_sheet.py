@@ -69,7 +69,7 @@ def enter(register: Register, sheet: Sheet, month: str | None) -> list[Account]:
 
 
 def this_month() -> str:
-    return time.strftime("%Y-%m")
+    return time.strftime("%Y-%m", time.gmtime())
 
 
 def _updated(before: Account | None, row: Row, month: str | None) -> Account:

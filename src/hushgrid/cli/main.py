@@ -32,6 +32,7 @@ COMMANDS = {
     "init": Command("create a deployment and its enrolment authority", "operator"),
     "enroll": Command("issue, renew or revoke a node's keys", None),
     "join": Command("enrol this home, with an invitation from the board", None),
+    "settle": Command("write each member's credit for a month's peak events", "operator"),
     "envelopes": Command("propose homes' envelopes from a pandapower network", "network"),
     "coordinator": Command("run a coordinator", "operator"),
     "concentrator": Command("run cells of a large fleet for the leader", "operator"),

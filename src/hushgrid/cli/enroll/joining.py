@@ -9,7 +9,7 @@ from hushgrid.authority import invitations, service
 from hushgrid.authority.deployment import Deployment
 from hushgrid.cli.enroll import members
 from hushgrid.cli.enroll.values import add_invitation_arguments, expiry
-from hushgrid.cli.months import parse_month
+from hushgrid.cli.times import parse_month
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.invitations import is_an_invitations
 from hushgrid.system.errors import BadInput

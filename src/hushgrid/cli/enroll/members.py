@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import io
 import itertools
 import sys
 import time
@@ -11,14 +12,18 @@ from pathlib import Path
 from hushgrid.authority import membership
 from hushgrid.authority.accounts import Accounts, Member
 from hushgrid.authority.deployment import Deployment, opened
-from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet, this_month
+from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet
 from hushgrid.authority.register import Register
-from hushgrid.cli.enroll.values import add_invitation_arguments, expiry, utc
+from hushgrid.cli.enroll.values import add_invitation_arguments, expiry
+from hushgrid.cli.times import utc
 from hushgrid.fleet.names import Peer
 from hushgrid.system.csv_output import write_rows
 from hushgrid.system.errors import BadInput
 
-_LISTED = ("account", "name", "bus", "enrolled_kw", "state", "host", "agent", "earlier_agents", "invitation")
+_LISTED = (
+    "account", "name", "bus", "enrolled_kw", "state", "host", "agent", "earlier_agents", "earlier_kw",
+    "invitation",
+)  # fmt: skip
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -112,6 +117,8 @@ def _named(register: Register, arguments: argparse.Namespace) -> list[Member]:
 
 
 def _print(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")
     with contextlib.suppress(BrokenPipeError):  # as with `member | head`
         write_rows(sys.stdout, itertools.chain([titles], rows))
 
@@ -132,9 +139,10 @@ def _earlier_agents(member: Member) -> str:
 def _listed(member: Member) -> list[object]:
     account, home = member.account, member.home
     return [
-        *(account.account, account.name, account.bus, account.kw_in(this_month()), _state(member)),
+        *(account.account, account.name, account.bus, account.enrolled_kw[-1][1], _state(member)),
         *((f"host-{home.host}", home.agent) if home else ("", "")),
         _earlier_agents(member),
+        ", ".join(f"{kw} before {month}" for (_, kw), (month, _) in itertools.pairwise(account.enrolled_kw)),
         f"hushgrid-{member.open_number}" if member.is_invited else "",
     ]
 

@@ -3,7 +3,6 @@
 import argparse
 import re
 import time
-from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
@@ -29,10 +28,6 @@ def expiry(days: float) -> float:
     if not 0 < days <= _MOST_DAYS:
         raise BadInput(f"an invitation can last up to {_MOST_DAYS} days, not {days:g}")
     return time.time() + 86_400 * days
-
-
-def utc(at: float) -> str:
-    return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def read_request(path: Path | None) -> PublicKeys | None:

@@ -1,7 +1,12 @@
-"""Reads the month that an option names."""
+"""Reads the month that an option names, and spells a time for a report."""
 
 import argparse
 import re
+from datetime import UTC, datetime
+
+
+def utc(at: float) -> str:
+    return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def parse_month(text: str) -> str:

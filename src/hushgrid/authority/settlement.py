@@ -1,0 +1,84 @@
+"""Works out each member's credit for a month, from the ledger's lists of who took part and who acted.
+
+A home *delivered* in an interval if that record is fresh and counts it, and the next record does not say that
+it failed to act. An account's credit is its enrolled kW, times the rate, times the share of the month's event
+intervals in which a home of its delivered.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from datetime import datetime, tzinfo
+from decimal import Decimal
+from fractions import Fraction
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from hushgrid.authority.accounts import Member
+from hushgrid.market.units import Flags, Index, Ints
+from hushgrid.protocol.agent_lists import Runs
+from hushgrid.protocol.record import Record
+
+
+class Month(NamedTuple):
+    """An interval belongs to the month in which its gate closes."""
+
+    starts_at: float
+    ends_at: float
+
+    @classmethod
+    def named(cls, name: str, zone: tzinfo) -> Self:
+        year, month = map(int, name.split("-"))
+        first_days = datetime(year, month, 1), datetime(year + month // 12, month % 12 + 1, 1)
+        return cls(*(day.replace(tzinfo=zone).timestamp() for day in first_days))
+
+
+@dataclass(frozen=True)
+class Attendance:
+    event_intervals: int
+    stale: int
+    """So many of them were stale. Nobody delivered in those."""
+    delivered: Ints
+    """By member: in how many it did."""
+
+
+def attendance(members: Sequence[Member], chains: Iterable[Iterable[Record]], month: Month) -> Attendance:
+    """Reads each chain to its end. Its last record is not counted, since no later one says who acted."""
+    homes = sorted((home.agent, place) for place, member in enumerate(members) for home in member.homes)
+    agents, owners = np.array(homes, np.int32).reshape(-1, 2).T.copy()
+    delivered, event_intervals, stale = np.zeros(len(members), np.int64), 0, 0
+    for record, following in _in_events(chains, month):
+        event_intervals += 1
+        if record.status == "stale":
+            stale += 1
+        else:
+            delivered[owners[_have_delivered(agents, record, following)]] += 1  # once for each owner
+    return Attendance(event_intervals, stale, delivered)
+
+
+def credit(enrolled_kw: float, rate: Decimal, delivered: int, event_intervals: int) -> Decimal:
+    """It is exact until it is rounded to the cent. Half a cent goes to the member."""
+    amount = Fraction(str(enrolled_kw)) * Fraction(rate) * delivered / max(event_intervals, 1)
+    return Decimal(math.floor(100 * amount + Fraction(1, 2))).scaleb(-2)
+
+
+def _in_events(chains: Iterable[Iterable[Record]], month: Month) -> Iterator[tuple[Record, Record]]:
+    for chain in chains:
+        for record, following in itertools.pairwise(chain):
+            if month.starts_at <= record.gate_closed_at < month.ends_at and record.event:
+                yield record, following
+
+
+def _have_delivered(agents: Index, record: Record, following: Record) -> Flags:
+    """If the following record does not know who acted, all who took part count."""
+    assert record.lists and following.lists, "records have had lists for longer than they have had events"
+    took_part, idle = _are_in(record.lists.participants, agents), following.lists.not_acted
+    return took_part if idle is None else took_part & ~_are_in(idle, agents)
+
+
+def _are_in(runs: Runs, ascending: Index) -> Flags:
+    """It looks up the runs' ends among the numbers, which is much faster than the other way round."""
+    lengths = np.diff(ascending.searchsorted(runs.astype(np.int32)), prepend=0, append=len(ascending))
+    return np.repeat(np.arange(len(lengths)) % 2 == 1, lengths)
