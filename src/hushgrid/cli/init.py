@@ -10,6 +10,7 @@ from hushgrid.authority.chain import timetable_of
 from hushgrid.authority.deployment import creating
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
+from hushgrid.cli.enroll.currency import parse_currency
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
@@ -48,6 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--coordinator", action="append", metavar="HOST:PORT", help=f"once for each (default {_COORDINATOR})")
     add("--price-floor", type=float, default=-1000.0, help="per MWh (default -1000)")
     add("--price-cap", type=float, default=17500.0, help="per MWh (default 17500)")
+    add("--currency", type=parse_currency, metavar="CODE", help="of the prices that members see, such as EUR")
     add("--min-homes", type=int, default=100, help="with fewer, an interval is refused (default 100)")
     add("--min-share", type=float, default=0.75, help="likewise, as a share of all homes (default 0.75)")
     add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
@@ -88,6 +90,7 @@ def main(arguments: argparse.Namespace) -> int:
     )
     with creating(arguments.folder, register, settings) as deployment:
         register.servers.change_charter(chain=ChainListing(timetable, place_of(settings.etcd)))
+        register.servers.change_charter(currency=arguments.currency or "")
         if not arguments.direct:
             deployment.place_brokers(arguments.broker or [_BROKER])
         if etcd := AUDITOR_ETCD.read(arguments):

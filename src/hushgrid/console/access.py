@@ -1,6 +1,7 @@
 """Who may see what. One gate stands before every route, so a new route is closed until it is opened here.
 
-- Only /healthz and OpenADR's discovery need nothing. Its token endpoint checks client credentials itself.
+- Only /healthz, OpenADR's discovery and any members' page need nothing. OpenADR's token endpoint checks
+  client credentials itself.
 - A token comes as `Authorization: Bearer`, or in the cookie that `/?token=...` sets. Another site's page
   can make a browser send that cookie, but no header of its choice. So a change by cookie needs `PAGE_HEADER`.
 - Access tokens issued to OpenADR clients live in memory, expire, and die with the secret that bought them.
@@ -18,6 +19,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from hushgrid.console.connections import identify
 from hushgrid.console.replies import refusal
 from hushgrid.console.settings import Role, Token, find_token, mint_token
+from hushgrid.console.sign_in import sign_in_page
 
 OPEN_PATHS = ("/healthz", "/openadr3/auth/server", "/openadr3/auth/token")
 PAGE_HEADER = "X-Hushgrid-Page"
@@ -44,15 +46,6 @@ _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/metrics": ("operator", "metrics"),
     "/openadr3/": ("operator", "openadr"),
 }
-_SIGN_IN_PAGE = """<!doctype html><html lang="en"><meta charset="utf-8"><title>hushgrid: sign in</title>
-<body style="font: 16px/1.5 system-ui, sans-serif; max-width: 36em; margin: 15vh auto; padding: 0 1em">
-<h1>This console needs a token</h1>
-<p>Open the link that you were given, or paste an operator's or a viewer's token here.</p>
-<form action="/">
-<input name="token" type="password" autocomplete="current-password" aria-label="Token" size="40" autofocus>
-<button>Sign in</button></form>
-<p>To make one, run <code>hushgrid token CONFIG NAME --role viewer</code> on the machine that serves this.</p>
-"""
 
 
 class _Grant(NamedTuple):
@@ -102,13 +95,14 @@ def roles_for(path: str) -> tuple[Role, ...]:
 class Gate:
     """ASGI middleware. It leaves the caller's token in `request.state.token`."""
 
-    def __init__(self, app: ASGIApp, keyring: Keyring, cookie: str) -> None:
+    def __init__(self, app: ASGIApp, keyring: Keyring, cookie: str, also_open: tuple[str, ...] = ()) -> None:
+        self._open_paths = OPEN_PATHS + also_open
         self._app = app
         self._keyring = keyring
         self._cookie = cookie
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["path"] in OPEN_PATHS:
+        if scope["path"] in self._open_paths:
             return await self._app(scope, receive, send)
         request = Request(scope)
 
@@ -124,6 +118,8 @@ class Gate:
 
     def _intercept(self, request: Request) -> Response | None:
         path = request.scope["path"]
+        if path == "/sign-out" and request.method == "POST" and PAGE_HEADER in request.headers:
+            return self._sign_out()
         linked = request.query_params.get("token") if path == "/" else None
         token = self._keyring.holder(self._presented(request) if linked is None else linked.strip())
         if token is None:
@@ -150,9 +146,15 @@ class Gate:
         response.set_cookie(self._cookie, secret, _COOKIE_S, secure=secure, httponly=True, samesite="lax")
         return response
 
+    def _sign_out(self) -> Response:
+        response = Response(status_code=204)
+        response.delete_cookie(self._cookie, httponly=True)
+        return response
+
     def _refuse(self, request: Request, status: int, detail: str) -> Response:
         self._keyring.refused[status] += 1
         headers = {"WWW-Authenticate": "Bearer"} if status == 401 else {}
         if request.scope["path"] == "/":
-            return HTMLResponse(_SIGN_IN_PAGE, status, headers)
+            was_shown = "token" in request.query_params or self._presented(request)
+            return HTMLResponse(sign_in_page(status if was_shown else None), status, headers)
         return refusal(status, detail, headers)

@@ -81,9 +81,11 @@ def bare_app(store: str, description: str) -> FastAPI:
     return app
 
 
-def behind_the_gate(app: FastAPI, keyring: Keyring, http: HttpConfig) -> ASGIApp:
+def behind_the_gate(
+    app: FastAPI, keyring: Keyring, http: HttpConfig, also_open: tuple[str, ...] = ()
+) -> ASGIApp:
     # Browsers share cookies between ports, and several coordinators may share a machine.
-    return _with_headers(Gate(app, keyring, f"hushgrid_{split_listen(http.listen)[1]}"))
+    return _with_headers(Gate(app, keyring, f"hushgrid_{split_listen(http.listen)[1]}", also_open))
 
 
 async def _refuse(store: str, request: Request, error: Exception) -> Response:

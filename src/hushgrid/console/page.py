@@ -20,7 +20,8 @@ def routes() -> APIRouter:
 
     @router.get("/")
     async def index(request: Request) -> HTMLResponse:
-        return HTMLResponse(html.replace("{role}", request.state.token.role))
+        token = request.state.token  # its name has only letters, digits and `_.-`
+        return HTMLResponse(html.replace("{role}", token.role).replace("{name}", token.name))
 
     @router.get("/assets/{name}")
     async def asset(name: str) -> FileResponse:

@@ -17,9 +17,11 @@ from hushgrid.console.app import build_app
 from hushgrid.console.board import POLL_S, Board
 from hushgrid.console.connections import Server
 from hushgrid.console.members.app import Copy, build_members_app
+from hushgrid.console.members.public import PublicPage
 from hushgrid.console.served import load_served_config
 from hushgrid.console.settings import HttpConfig, parse_http, split_listen
 from hushgrid.ledger.audit.location import open_audit_reader
+from hushgrid.ledger.signer import Signer
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput
@@ -66,11 +68,23 @@ def _start(
     if isinstance(config, AuditorConfig):
         copy = Copy(open_audit_reader(config.log, config.timetable))
         threading.Thread(target=copy.follow, daemon=True).start()
-        return build_members_app(copy, keyring, http), None
+        return build_members_app(copy, keyring, http, _public_page(config, http, copy)), None
+    if http.members_page:
+        raise BadInput("[http] members_page is for an auditor's config, since the operator must not write it")
     board = Board(config)
     board.names = http.names
     board.start()
     return build_app(board, keyring, http), board
+
+
+def _public_page(config: AuditorConfig, http: HttpConfig, copy: Copy) -> PublicPage | None:
+    if not http.members_page:
+        return None
+    reader, directory = open_audit_reader(config.log, config.timetable), Signer.from_files(config).directory
+    title = http.names.get("market", "Your energy cooperative")
+    page = PublicPage(reader, copy.intervals, directory, config.timetable, title)
+    threading.Thread(target=page.follow, daemon=True).start()
+    return page
 
 
 def _listen(http: HttpConfig, path: Path) -> socket.socket:

@@ -49,6 +49,10 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     key_file: str | None = None
     currency: str | None = None
     """ISO 4217, for the OpenADR feed."""
+    # Gains: members see the price and the auditor's warnings with no token (nothing to measure). Off because
+    # anybody who can reach this address then can. The board turns it on. See journal/design/pages.md.
+    members_page: bool = False
+    """Only an auditor serves it."""
     tokens: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1000)] = ()
     names: dict[str, Annotated[str, msgspec.Meta(min_length=1, max_length=80)]] = {}
     """What the page calls things."""

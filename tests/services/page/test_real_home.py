@@ -108,9 +108,15 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         phone.await_text("Wrong password")
         keep_picture(phone, "wrong-password")
         phone.type("password", PASSWORD)
-        phone.await_text("+0.00 kW setpoint", "#device-car")
+        phone.await_text("waiting for cheaper power", "#device-car")
         eventually(lambda: home.charger.limit_amps(time.time()) == 0)
-        for text in ("Taking part", "+0.42 kW now", "+1.50 kW now · 55% full", "Agreed.", "masked sum"):
+        for text in (
+            "Smart control is on",
+            "Using 0.4 kW",
+            "Charging at 1.5 kW",
+            "55% full",
+            "agrees with it",
+        ):
             phone.await_text(text)
         keep_picture(phone, "waiting")
 
@@ -122,7 +128,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         profile = eventually(lambda: home.charger.first_charging)
         ends_at = datetime.datetime.fromisoformat(profile["valid_to"]).timestamp() - GRACE_S
         assert ends_at <= home.timetable.gate_at(status["household"]["interval"] + 1) + 0.5
-        phone.await_text("+7.36 kW setpoint", "#device-car")
+        phone.await_text('You chose "Charge now"', "#device-car")
         keep_picture(phone, "charging")
 
         phone.type("battery/reserve_percent", "60")
@@ -136,7 +142,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         home.start()
         phone.await_text("Sign in")
         phone.type("password", PASSWORD)
-        phone.await_text("+7.36 kW setpoint", "#device-car")
+        phone.await_text('You chose "Charge now"', "#device-car")
         status = home.next_fresh()
         assert status["choices"]["battery/reserve_percent"] == 60 and status["costs"]["today"]["cost"] > 0
         assert sum(segment[1] for segment in status["household"]["devices"]["battery"]["bid"]) == 0
@@ -144,7 +150,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         home.mqtt.client.publish("hushgrid/home/pause/set", "ON")
         phone.await_text("You have paused it")
         eventually(lambda: home.charger.limit_amps(time.time()) is None)
-        phone.press("Resume")
+        phone.press("Resume smart control")
         eventually(lambda: home.charger.limit_amps(time.time()) == 32)
 
         home.market.enroll(f"retire {HOME}")
@@ -161,6 +167,6 @@ def test_a_home_says_why_it_is_not_taking_part(home):
     market.copy("directory.signed", COORDINATOR)
     home.await_reason("refuses this home's token")
     market.stop("broker-0")
-    home.await_reason("broker can't be reached")
+    home.await_reason("cooperative can't be reached")
     market.start("broker-0")
     home.await_reason("refuses this home's token")

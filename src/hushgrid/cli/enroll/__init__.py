@@ -16,6 +16,7 @@ from hushgrid.authority.settings import GENERATOR_RATING_KW
 from hushgrid.cli.enroll import (
     certificates,
     chain,
+    currency,
     joining,
     members,
     nodes,
@@ -76,6 +77,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     sites.add_argument("sites", nargs="+", metavar="SITE=SERVER,...", help="such as north=auditor-0,broker-0")
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
     terms.add_arguments(change_terms)
+    currency.add_arguments(action("currency", currency.change, "name the currency that members see"))
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
     chain.add_arguments(change_chain)
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))

@@ -14,6 +14,7 @@ from starlette.types import ASGIApp
 
 from hushgrid.console.access import Keyring
 from hushgrid.console.app import bare_app, behind_the_gate
+from hushgrid.console.members import public
 from hushgrid.console.members.lines import Selection, as_json, selected, text_of
 from hushgrid.console.replies import LongResponse, Slots
 from hushgrid.console.settings import HttpConfig
@@ -58,7 +59,9 @@ class Copy:
         return self._intervals
 
 
-def build_members_app(copy: Copy, keyring: Keyring, http: HttpConfig) -> ASGIApp:
+def build_members_app(
+    copy: Copy, keyring: Keyring, http: HttpConfig, page: public.PublicPage | None
+) -> ASGIApp:
     app = bare_app("The auditor's log", "Which sets of homes were totalled, and at which prices.")
     readers = Slots(_READERS, "readers")
 
@@ -73,4 +76,6 @@ def build_members_app(copy: Copy, keyring: Keyring, http: HttpConfig) -> ASGIApp
     async def json_lines(selection: Annotated[Selection, Depends()]) -> Response:
         return stream(map(as_json, selected(copy.intervals(), selection)), "application/x-ndjson")
 
-    return behind_the_gate(app, keyring, http)
+    if page:
+        app.include_router(public.routes(page))
+    return behind_the_gate(app, keyring, http, public.PATHS if page else ())

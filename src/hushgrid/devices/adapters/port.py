@@ -217,8 +217,13 @@ class Port:
         """When each reading was taken. Ask before `reading`, so that none passes for newer than it is."""
         return {name: sample.at for name, sample in self._samples.copy().items() if name not in self.given}
 
+    def ages_s(self) -> dict[str, float]:
+        return {name: self._now() - at for name, at in self.read_at().items()}
+
     def latest(self, name: str) -> float | None:
-        """None if it is missing, old or nonsense."""
+        """None if it is missing, old or nonsense. Its owner's choice stands in for it, as in `reading`."""
+        if (given := self.given.get(name)) is not None:
+            return given
         sample, (low, high) = self._samples.get(name), self.ranges[name]
         if sample is None or self._now() - sample.at > self._silent_after_s:
             return None

@@ -110,6 +110,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     programme: Programme | None = None
     """Without one, no peak event can be called."""
     updates: Updates | None = None
+    currency: Annotated[str, msgspec.Meta(pattern=r"\A([A-Z]{3})?\Z")] = ""
+    """ISO 4217. It only labels the prices that members are shown."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap

@@ -18,11 +18,12 @@ from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.timeouts import RECORD_SLACK_S
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.config import HomeConfig
-from hushgrid.services.home.costs import Costs
+from hushgrid.services.home.costs import Costs, timed_of
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import (
     STATUS_FILE,
@@ -43,6 +44,8 @@ from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
 
 _USUAL_PERIOD_S = 300.0
+_RECOVERY_S = 20.0
+"""A market that is back may take this long, and then two periods, to send a home its first record."""
 
 
 def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
@@ -128,6 +131,10 @@ class _Home:
         self._status_path, self._show = config.host.data_dir / STATUS_FILE, show
         self._membership = membership
         self._saved = b""
+        self._expire_after = config.host.expire_after
+        self._holds_until: float | None = None
+        self._awaits_record_since: float | None = None
+        """Set while it hears the market, and yet a record is overdue."""
         self._shown: tuple[int | None, int] = None, 0
         self._status = HomeStatus(self._household.status(), self.world.traffic, None)
         self._summed_up: object = None
@@ -157,6 +164,7 @@ class _Home:
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
+        self._note_expiry(setpoints)
         self.adapters.catch_up()
         left_s = self._left_s(setpoints.interval)
         if not self._has_bid:
@@ -182,6 +190,7 @@ class _Home:
             setpoints = replace(setpoints, expired=np.ones_like(setpoints.expired))
         lasts_s = self._until_next_gate_s() or _USUAL_PERIOD_S
         self._recall_gate(setpoints.interval)
+        self._note_expiry(setpoints)
         self._household.resume(setpoints, lasts_s)
 
     def close(self) -> None:
@@ -192,6 +201,10 @@ class _Home:
     @property
     def _is_paused(self) -> bool:
         return any(port.paused for port in self._ports.values())
+
+    def _note_expiry(self, setpoints: Setpoints) -> None:
+        last_fresh = setpoints.interval - int(setpoints.stale_for.max(initial=0))
+        self._holds_until = self._timetable.gate_at(last_fresh + self._expire_after + 1)
 
     def _recall_gate(self, interval: int) -> None:
         """Gives the household the outlook and terms that it had before a restart."""
@@ -239,6 +252,12 @@ class _Home:
         clock = self.host.device.clock
         clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
         bid_problem = self.host.protocol_problem or self._household.bid_problem or self.host.outlook_problem
+        record, fault = self.host.newest_record
+        reach = self._reach()
+        if not (reach and reach.hears_the_market and self._is_overdue(record)):
+            self._awaits_record_since = None
+        elif self._awaits_record_since is None:
+            self._awaits_record_since = self.world.now()
         return msgspec.structs.replace(
             self._status,
             household=household,
@@ -248,7 +267,10 @@ class _Home:
             clock_problem=clock_problem,
             missed_records=self.host.missed_records,
             reason=self._reason(household, sitting_out(bid_problem, clock_problem)),
-            check=reasons.own_check(*self.host.newest_record, self.host.own_prices),
+            check=reasons.own_check(None if household.stale_for else record, fault, self.host.own_prices),
+            link_problem=reach.failure if reach else None,
+            holds_until=self._holds_until,
+            currency=self._membership.directory.charter.currency,
             choices=self._choices.values(),
             choices_problem=self._choices.problem,
         )
@@ -264,18 +286,24 @@ class _Home:
         if own_problems:
             return own_problems[-1]
         record, fault = self.host.newest_record
-        wall_s = self.world.wall()
-        overdue = self._timetable.interval_at(wall_s - self._timetable.deadline_s - RECORD_SLACK_S)
-        reach = self._reach()
-        if record is None or record.interval < (overdue or 0) or (reach and reach.failure):
-            return reasons.without_a_record(reach, self.world.now() - self._started_at)
-        is_over = record.interval < (self._timetable.interval_at(wall_s) or 0)
+        reach, now = self._reach(), self.world.now()
+        if record is None or self._is_overdue(record) or (reach and reach.failure):
+            waited_s = now - (self._awaits_record_since or now)
+            is_ignored = waited_s > _RECOVERY_S + 2 * (self._timetable.period_s or _USUAL_PERIOD_S)
+            return reasons.without_a_record(reach, now - self._started_at, is_ignored)
+        is_over = record.interval < (self._timetable.interval_at(self.world.wall()) or 0)
         return reasons.with_a_record(record, fault, agents, is_over)
+
+    def _is_overdue(self, record: Record | None) -> bool:
+        """Says whether a newer record than this one should have come."""
+        due = self._timetable.interval_at(self.world.wall() - self._timetable.deadline_s - RECORD_SLACK_S)
+        return record is None or record.interval < (due or 0)
 
     def _summing_up(self, status: HomeStatus) -> HomeStatus:
         """Plans and costs are worked out anew only after a setpoint or a choice, to spare each pass."""
         wall_s = self.world.wall()
-        self._costs.count(wall_s, self._household.net_kw(), status.household.price, status.fee)
+        timed = timed_of(self._ports.values())
+        self._costs.count(wall_s, self._household.net_kw(), status.household.price, status.fee, timed)
         if self._summed_up == (cause := (status.household.interval, status.choices)):
             return status
         self._summed_up = cause
@@ -284,7 +312,15 @@ class _Home:
         gate_at = self._timetable.gate_at(self._timetable.interval_at(wall_s) or 0) or wall_s
         forecast = [ForecastHour(gate_at + 3600 * hour.starts_in_h, hour.price) for hour in outlook.forecast]
         costs = self._costs.so_far(wall_s)
-        return msgspec.structs.replace(status, costs=costs, fee=outlook.fee, forecast=forecast, plans=plans)
+        return msgspec.structs.replace(
+            status,
+            costs=costs,
+            fee=outlook.fee,
+            usual_price=outlook.usual_price,
+            spread=outlook.spread,
+            forecast=forecast,
+            plans=plans,
+        )
 
 
 def _saved_bids(journal: FileJournal, interval: int) -> Frozen | None:

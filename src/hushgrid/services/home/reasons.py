@@ -43,21 +43,26 @@ def own_check(record: Record | None, fault: Contradiction | None, prices: OwnPri
     return Check() if own_price is None else Check("agreed", own_price)
 
 
-def without_a_record(reach: Reach | None, running_s: float) -> str:
-    """None has come in time. `reach` is None on direct links."""
+def without_a_record(reach: Reach | None, running_s: float, is_ignored: bool) -> str:
+    """None has come in time. `reach` is None on direct links.
+
+    A home `is_ignored` once it has heard the market for longer than any recovery takes.
+    """
     if reach and reach.failure and "authorization violation" in reach.failure.lower():
-        return "The cooperative's broker refuses this home's token, as revoked or expired. Ask the board."
+        return "The cooperative refuses this home's token, as revoked or expired. Ask the board."
+    if reach and reach.failure:
+        return "The cooperative can't be reached. Either your internet is down, or its server is."
     if running_s < _STARTING_S:
-        return "This home has only just started, and has had no record yet."
+        return "This home has only just started, and has had no price yet."
+    if reach and reach.hears_the_market and not is_ignored:
+        return "This home is in touch with the cooperative, and is waiting for the next price."
     if reach and reach.hears_the_market:
         return (
-            "The market is running, but has sent this home no record. If that lasts, the board's auditor is "
-            "down, or the home has been retired or its certificate revoked: ask the board."
+            "The market is running, but has sent this home no price. If that lasts, the board's auditor is "
+            "down, or the home is no longer enrolled: ask the board."
         )
-    if reach and reach.failure:
-        return f"The cooperative's broker can't be reached ({reach.failure}). Is your internet working?"
     if reach:
-        return "The cooperative's broker answers, but the market does not. The fault is at the operator's."
+        return "Your internet works, but the cooperative's market is down. You need do nothing."
     return "No record has come from the market. It is down or can't be reached, or this home was retired."
 
 
@@ -69,12 +74,7 @@ def with_a_record(record: Record, fault: Contradiction | None, agents: Index, is
         why = _WHY_STALE.get(record.reason or "", str(record.reason))
         return f"The market found no price for anybody, because {why}."
     if among(agents, record.left_out).any():
-        return (
-            "The market cleared without this home, which was away or too slow. It tries again at each gate."
-        )
+        return "The market cleared without this home, which was away or too slow. It keeps trying."
     if is_over:
-        return "The price of this interval has not come yet."
-    return (
-        "The record came too late to act on, or this home has since rebooted or lost its bid. "
-        "Or it has restarted, and a device can no longer keep to its setpoint."
-    )
+        return "The next price has not come yet."
+    return "The last price came too late to act on, or this home has restarted since. It waits for the next."

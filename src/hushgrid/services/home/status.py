@@ -7,12 +7,13 @@ import msgspec
 from hushgrid.devices.choices import Value
 from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
 from hushgrid.market.bids import ROUNDING_KW, Bids
-from hushgrid.market.outlook import HOUR
+from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.auditor.warnings import MANY_MISSED
 from hushgrid.services.home.costs import CostsSoFar
 from hushgrid.services.home.reasons import Check
 from hushgrid.services.home.traffic import Traffic
+from hushgrid.services.web.prices import Tariff
 
 STATUS_FILE = "home.json"
 
@@ -42,6 +43,22 @@ class HomeStatus(msgspec.Struct, frozen=True):
     """By device, its power in each hour of the forecast."""
     choices: dict[str, Value] = {}
     choices_problem: str | None = None
+    link_problem: str | None = None
+    """The technical cause, while the cooperative's broker can't be reached."""
+    holds_until: float | None = None
+    """About when devices go back to their own defaults, if no fresh setpoint comes. Unix seconds."""
+    currency: str = ""
+    usual_price: float = FIRST_OUTLOOK.usual_price
+    spread: float = FIRST_OUTLOOK.spread
+
+    @property
+    def tariff(self) -> Tariff:
+        return Tariff(self.currency, self.fee, self.usual_price, self.spread)
+
+    @property
+    def has_a_price(self) -> bool:
+        """It is true while the home holds a fresh setpoint."""
+        return self.household.interval is not None and not self.household.stale_for
 
 
 def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | None:
@@ -81,6 +98,7 @@ def describe(status: HomeStatus) -> str:
     lines = [_headline(status.household)]
     if status.reason:
         lines.append(f"  WHY: {status.reason}")
+        lines += [f"       ({status.link_problem})"] if status.link_problem else []
     for name, device in status.household.devices.items():
         setpoint = "own default" if device.setpoint_kw is None else f"{device.setpoint_kw:+.2f} kW"
         lines.append(f"  {name:<12} {setpoint:>12}   bid: {describe_bid(device)}")

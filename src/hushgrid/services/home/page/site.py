@@ -11,7 +11,6 @@ import socket
 import ssl
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
-from importlib import resources
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -23,12 +22,12 @@ from hushgrid.services.home.page import views
 from hushgrid.services.home.page.access import SESSION_S, Sessions, is_at_home, is_own_name
 from hushgrid.services.home.page.server import Request, Response, Server
 from hushgrid.services.home.status import HomeStatus
+from hushgrid.services.web.document import ASSETS, asset
 from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 
 _COOKIE = "hushgrid_home"
-_STATIC = {"/page.css": "text/css", "/page.js": "text/javascript"}
 _HEADERS = {
     "Content-Security-Policy": (
         "default-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
@@ -80,9 +79,8 @@ class Site:
         return self._post(request, dict(parse_qsl(request.body.decode("latin-1"), keep_blank_values=True)))
 
     def _get(self, request: Request) -> Response:
-        if kind := _STATIC.get(request.path):
-            file = resources.files(__package__) / "static" / request.path[1:]
-            return Response(HTTPStatus.OK, file.read_bytes(), _HEADERS | {"Content-Type": kind})
+        if kind := ASSETS.get(name := request.path.removeprefix("/")):
+            return Response(HTTPStatus.OK, asset(name), _HEADERS | {"Content-Type": kind})
         if request.path != "/":
             return _to_the_page({})
         if not self._sessions.is_open(_token(request)):

@@ -1,0 +1,138 @@
+"""The members' page: the price, the outlook, events to come, and what the auditor has warned of. No I/O.
+
+Anybody may read it. So it is made from one record's header and from the kinds of the warnings, and from
+nothing that names a home or says when one was away.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from datetime import datetime
+
+from hushgrid.console.views import forecast_of
+from hushgrid.fleet.directory.charter import Charter
+from hushgrid.market.events import to_come
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.timeouts import RECORD_SLACK_S
+from hushgrid.services.web.document import card, clock, details, document, live, paragraph
+from hushgrid.services.web.prices import Tariff
+
+PATH = "/members"
+WARNINGS = {
+    "dropped_often": (
+        "Some homes were left out again and again",
+        "A poor connection does that. So would an operator that was trying to single a home out.",
+    ),
+    "cell_dropped_often": (
+        "A group of homes was left out again and again",
+        "A failing server does that. So would an operator that was trying to learn about that group.",
+    ),
+    "needless_openings": (
+        "The operator asked for totals that it did not need",
+        "They had no part in finding the price. The usual software never asks for them.",
+    ),
+    "many_openings": (
+        "The operator asked for more totals than usual",
+        "Wild prices can do that. Each extra total tells it a little more about members' homes.",
+    ),
+    "small_set": (
+        "A price was set with many homes missing",
+        "An outage does that. The fewer homes take part, the less they hide each other.",
+    ),
+    "not_acting": (
+        "Some homes took part, but kept missing the price",
+        "A poor connection does that. Over time it makes those homes easier to tell from the rest.",
+    ),
+    "restarted": (
+        "The auditor was restarted while a price was being set",
+        "That is harmless if the board knows why.",
+    ),
+}
+"""By code: what happened, and what it may mean."""
+_REFRESH_S = 5
+_WHAT_THE_AUDITOR_IS = (
+    "The operator sets the price from the total of all homes, and should learn nothing of any one. The "
+    "auditor is a program that your board runs, apart from the operator. It must approve each total and each "
+    "price, and it warns of anything that could be an attempt to single out a home."
+)
+
+
+def members_page(
+    title: str,
+    head: Record | None,
+    warned: Counter[str] | None,
+    charter: Charter,
+    timetable: Timetable,
+    now: float,
+) -> str:
+    """`warned` counts the last week's warnings by code. It is None while the log can't be read."""
+    cards = [*_market(head, charter, timetable, now), _auditor(warned)]
+    zone = f"<span id=zone>Times are in {datetime.fromtimestamp(now).astimezone():%Z}.</span>"
+    source = "This page is from the board's auditor. It shows nothing about any one home."
+    footer = f"<footer class=faint>{source} {zone}</footer>"
+    return document(title, live(cards, "This page can't be updated.", _REFRESH_S) + footer, PATH)
+
+
+def _market(head: Record | None, charter: Charter, timetable: Timetable, now: float) -> Iterator[str]:
+    if head is None or head.price is None:
+        yield card("market", "Price now", ["<p class=old><strong>No price now</strong></p>"])
+        return
+    fees = [fee.per_mwh for fee in charter.fees if fee.first_interval <= head.interval]
+    outlook = [FIRST_OUTLOOK, *(each for each in head.outlooks if each.first_interval <= head.interval)][-1]
+    tariff = Tariff(charter.currency, fees[-1] if fees else 0.0, outlook.usual_price, outlook.spread)
+    due = timetable.interval_at(now - timetable.deadline_s - RECORD_SLACK_S) or 0
+    is_live = head.status == "fresh" and head.interval >= due
+    note = f"<p class=faint>It was set at {_time(head.committed_at)}.</p>"
+    if not is_live:
+        note = paragraph(
+            "The market has set no new price. Members' devices carry on as they were for a while, and then "
+            "follow their own settings.",
+            "problem",
+        )
+    yield card("market", "Price now", [tariff.headline(head.price, is_live), note])
+    hours = ((hour.starts_at, hour.price) for hour in forecast_of(head, timetable) if hour.ends_at > now)
+    usual = f"The usual price is about {tariff.per_kwh(tariff.usual_price + tariff.fee)} per kWh"
+    yield card("outlook", "Outlook", [paragraph(usual * bool(outlook.signature)), tariff.forecast(hours)])
+    yield card("events", "Peak events to come", _events(head, tariff, timetable, now))
+
+
+def _events(head: Record, tariff: Tariff, timetable: Timetable, now: float) -> Iterator[str]:
+    events = to_come(head.events, max(head.interval, timetable.interval_at(now) or 0))
+    if not events:
+        yield "<p><strong>None is announced</strong></p>"
+    for event in events:
+        starts_at, ends_at = (timetable.gate_at(interval) or now for interval in (event.first, event.end))
+        day = f"<span data-day={starts_at:.0f}>{datetime.fromtimestamp(starts_at):%a %d %b}</span>"
+        yield f"<p><strong>{day}, {_time(starts_at)} to {_time(ends_at)}</strong></p>"
+        yield paragraph(f"Devices plan as if power cost {tariff.per_kwh(event.premium)} more per kWh then")
+    yield paragraph(
+        "In a peak event the cooperative takes less from the grid. Members' devices charge and heat "
+        "beforehand, by themselves.",
+        "faint",
+    )
+
+
+def _auditor(warned: Counter[str] | None) -> str:
+    if warned is None:
+        parts = [
+            "<p class=old><strong>Not known</strong></p>",
+            paragraph("The auditor's log can't be read just now"),
+        ]
+    elif not warned:
+        parts = ["<p><strong>No warnings</strong> in the last week</p>"]
+    else:
+        parts = [
+            f"<p><strong>{warned.total():,} warning{'s' * (warned.total() > 1)}</strong> in the last week</p>"
+        ]
+        for code, count in warned.most_common():
+            what, meaning = WARNINGS[code]
+            times = "once" if count == 1 else f"{count:,} times"
+            parts.append(f"<dl><dt>{what} ({times})<dd>{meaning}</dl>")
+        parts.append(paragraph("A warning is no proof. It is a reason to ask the board", "faint"))
+    parts.append(details("about-the-auditor", "What is the auditor?", paragraph(_WHAT_THE_AUDITOR_IS)))
+    return card("auditor", "The auditor's watch on your privacy", parts)
+
+
+def _time(at: float) -> str:
+    return f"<span data-at={at:.0f}>{clock(at)}</span>"

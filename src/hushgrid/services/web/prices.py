@@ -1,0 +1,56 @@
+"""Prices as a member knows them: per kWh, with the fee, in the cooperative's currency."""
+
+from collections.abc import Iterable
+from html import escape
+from typing import Literal, NamedTuple
+
+from hushgrid.services.web.chart import Bar, chart
+
+Level = Literal["cheap", "usual", "expensive"]
+
+_SYMBOLS = {"EUR": "€", "GBP": "£", "USD": "$", "AUD": "$", "CAD": "$", "NZD": "$", "JPY": "¥", "INR": "₹"}
+_KEY = {"cheap": "Cheap", "usual": "About usual", "expensive": "Expensive"}
+_USUAL_SHARE = 0.25
+"""A price within this share of the outlook's spread, either way, is about usual."""
+
+
+class Tariff(NamedTuple):
+    """All three prices are per MWh, like those that its methods take."""
+
+    currency: str
+    """ISO 4217, or empty if the board has named none."""
+    fee: float
+    usual_price: float
+    spread: float
+
+    def money(self, amount: float, digits: int = 2) -> str:
+        sign, figure = "\N{MINUS SIGN}" * (round(amount, digits) < 0), f"{abs(amount):,.{digits}f}"
+        if symbol := _SYMBOLS.get(self.currency):
+            return f"{sign}{symbol}{figure}"
+        return f"{sign}{figure} {self.currency}".rstrip()
+
+    def per_kwh(self, price: float) -> str:
+        return self.money(price / 1000, 3)
+
+    def level(self, price: float) -> Level:
+        """`price` is the market's, without the fee."""
+        if abs(price - self.usual_price) <= _USUAL_SHARE * self.spread:
+            return "usual"
+        return "cheap" if price < self.usual_price else "expensive"
+
+    def headline(self, price: float, is_live: bool) -> str:
+        """Returns HTML that gives what a kWh costs, from the market's price."""
+        cost, level = escape(self.per_kwh(price + self.fee)), self.level(price)
+        if not is_live:
+            last = f"<p class=faint>The last was {cost} per kWh.</p>"
+            return f"<p class=old><strong>No price now</strong></p>{last}"
+        now = f'<p><strong>{cost}</strong> per kWh <span class="tag {level}">{_KEY[level]}</span></p>'
+        fee = f"That includes a fee of {self.per_kwh(self.fee)}. Exports earn {self.per_kwh(price)}."
+        return now + f"<p class=faint>{escape(fee)}</p>" * bool(self.fee)
+
+    def forecast(self, hours: Iterable[tuple[float, float]]) -> str:
+        """Returns a chart, from when each hour starts and the market's price in it."""
+        bars = [Bar(starts_at, price + self.fee, self.level(price)) for starts_at, price in hours]
+        if not bars:
+            return "<p class=faint>There is no forecast yet. It takes about a day of prices to make one.</p>"
+        return chart("Expected price per kWh", bars, self.per_kwh, _KEY)
