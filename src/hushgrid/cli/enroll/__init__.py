@@ -13,7 +13,20 @@ from typing import Any
 
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.settings import GENERATOR_RATING_KW
-from hushgrid.cli.enroll import certificates, chain, joining, nodes, overview, rules, terms, upkeep
+from hushgrid.cli.enroll import (
+    certificates,
+    chain,
+    currency,
+    joining,
+    members,
+    nodes,
+    overview,
+    programme,
+    rules,
+    terms,
+    upgrades,
+    upkeep,
+)
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
@@ -39,6 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     host = action("host", nodes.add_host, "add a host with its agents")
     hosts = action("hosts", nodes.add_hosts, "add many hosts at once, such as homes on their own connections")
     joining.add_invite_arguments(action("invite", None, "print invitations, for `hushgrid join`"))
+    members.add_arguments(action("member", members.move_out, "show members, replace boxes, or move them"))
     joining.add_withdraw_arguments(
         action("withdraw", joining.withdraw, "end invitations that have not been used")
     )
@@ -53,10 +67,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "rules", rules.change, "change the least share of homes that a fresh interval needs"
     )
     rules.add_outage_arguments(action("outage", rules.outage, "lower that share for some hours"))
+    programme.add_arguments(
+        action("programme", programme.change, "allow peak events, or show what is allowed")
+    )
+    upgrades.add_protocol_arguments(
+        action("protocol", upgrades.protocol, "show which pass each cell speaks, or switch cells")
+    )
     sites = action("sites", nodes.place_servers, "say at which site each server is")
     sites.add_argument("sites", nargs="+", metavar="SITE=SERVER,...", help="such as north=auditor-0,broker-0")
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
     terms.add_arguments(change_terms)
+    currency.add_arguments(action("currency", currency.change, "name the currency that members see"))
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
     chain.add_arguments(change_chain)
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
@@ -156,6 +177,9 @@ def main(arguments: argparse.Namespace) -> int:
         return 0
     if arguments.action in _SIGNING_NOTHING:
         _SIGNING_NOTHING[arguments.action](arguments)
+        return 0
+    if arguments.action == "member" and not arguments.move_out:
+        members.show_or_invite(arguments)
         return 0
     return _change(arguments)
 
