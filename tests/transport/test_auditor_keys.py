@@ -3,7 +3,7 @@ import dataclasses
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.exchange import NO_KEY
+from hushgrid.fleet.exchange import NO_KEY, ExchangeKey
 from hushgrid.fleet.key_files import write_auditor_key
 from hushgrid.proof.keys import key_of, key_pair
 from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES
@@ -116,3 +116,20 @@ def test_a_host_proves_with_the_key_that_the_servers_list_for_it(made):
     for host in HOST_0, HOST_1:
         secret = FileMembership(config_of(made, host)).proof_secret
         assert key_pair(secret).public == key_of(coordinator.exchange_key_of(host.number))
+
+
+def test_agreed_keys_outlast_a_restart_and_are_not_on_the_disk_in_the_clear(made, monkeypatch):
+    shared = auditor_keys(made).secrets().seal_key(0)
+    monkeypatch.delattr(ExchangeKey, "seal_key")
+    assert auditor_keys(made).secrets().seal_key(0) == shared
+    assert shared not in (config_of(made, AUDITOR).data_dir / "agreed-keys/cell-0").read_bytes()
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda data: b"", lambda data: data[:60] + bytes([data[60] ^ 1]) + data[61:]]
+)
+def test_agreed_keys_that_are_damaged_are_agreed_again(made, damage):
+    shared = auditor_keys(made).secrets().seal_key(0)
+    file = config_of(made, AUDITOR).data_dir / "agreed-keys/cell-0"
+    file.write_bytes(damage(file.read_bytes()))
+    assert auditor_keys(made).secrets().seal_key(0) == shared

@@ -24,6 +24,7 @@ from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES
 from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.system.errors import BadInput
 from hushgrid.system.kept_file import KeptFile
+from hushgrid.transport.agreed_keys import AgreedKeys
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import COUNTERSIGNATURE_CONTEXT, FileMembership
 
@@ -87,16 +88,9 @@ class FileAuditorKeys:
                 path.unlink()
 
     def _secrets_under(self, directory: Directory) -> Secrets:
-        exchange, agreed = self._exchange, self._seal_keys
-
-        def seal_key(host: int) -> bytes:
-            public = directory.exchange_key(host)
-            if host not in agreed or agreed[host][0] != public:
-                agreed[host] = public, _agree(exchange, public, host)
-            return agreed[host][1]
-
+        agreed = self._agreed
         return Secrets(
-            seal_key,
+            lambda host: agreed.seal_key(directory.cell_of(host), host),
             directory.exchange_key,
             derive_key(self._key.private_bytes_raw(), b"hushgrid blur key 1"),
         )
@@ -113,8 +107,7 @@ class FileAuditorKeys:
     def _use(self, key: Ed25519PrivateKey) -> None:
         self._key = key
         self._exchange = ExchangeKey(key)
-        self._seal_keys: dict[int, tuple[bytes, bytes]] = {}
-        """By host: its exchange key, and the seal key agreed with that."""
+        self._agreed = AgreedKeys(self._data_dir, self._exchange)
 
     def _read_listed(self, path: Path) -> Ed25519PrivateKey:
         key = read_key(path)
@@ -125,10 +118,3 @@ class FileAuditorKeys:
                 "coordinators, which pass it on"
             )
         return key
-
-
-def _agree(exchange: ExchangeKey, public: bytes, host: int) -> bytes:
-    """A host with no key gets one that only the auditor knows, or its homes could pad any set."""
-    key = exchange.seal_key(public, host) or exchange.seal_key(exchange.public, host)
-    assert key is not None
-    return key

@@ -5,11 +5,12 @@ that has lost them. Once a set is in the log, its seals follow from the director
 """
 
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
-from functools import cached_property
-from typing import NamedTuple
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple, Self
+from weakref import WeakKeyDictionary
 
+import msgspec
 import numpy as np
 
 from hushgrid.consensus.members import Members, generators_among, in_order, members_of, seal_of
@@ -25,6 +26,8 @@ from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
+OnHost = tuple[int, Member]
+
 
 class Secrets(NamedTuple):
     """What the auditor needs of one directory. They are the same at every replica."""
@@ -36,61 +39,77 @@ class Secrets(NamedTuple):
     blur_key: bytes
 
 
-@dataclass(frozen=True, eq=False)
-class ProvedSet:
-    """Some of a cell's agents. Each list has the homes' sum first, and then each generator."""
+class HostKeys(NamedTuple):
+    members: Members
+    """With all its agents."""
+    seal_key: bytes
+
+    @classmethod
+    def of(cls, cell: Fleet, secrets: Secrets, host: int) -> Self:
+        number = cell.host_numbers[host]
+        return cls(members_of(cell, host, secrets.exchange_key(number)), secrets.seal_key(number))
+
+
+class ProvedSet(msgspec.Struct, frozen=True, array_like=True):
+    """Some of a cell's agents."""
 
     participants: bytes
-    members: list[Member]
     generators: list[int]
-    inputs: list[Commitment]
-    seals: list[Row]
-
-    @cached_property
-    def sum(self) -> m.CellSum:
-        rounding_kw = sum(member.most_rounding_kw for member in self.members)
-        seals = [commit_sealed(row).data for row in self.seals]
-        return m.CellSum([each.data for each in self.inputs], seals, rounding_kw)
+    seals: list[bytes]
+    """The rows: the homes' sum first, and then each generator's."""
+    sum: m.CellSum
 
 
 class CellProofs:
-    """The proofs of one plan of a cell."""
+    """The proofs of one plan of a cell. All work by home is done as a batch comes, so a set costs little."""
 
-    def __init__(self, announce: m.Announce, fleet: Fleet, secrets: Secrets, plan: int = 0) -> None:
+    def __init__(
+        self,
+        announce: m.Announce,
+        fleet: Fleet,
+        secrets: Secrets,
+        plan: int = 0,
+        known: dict[int, HostKeys] | None = None,
+    ) -> None:
+        """`known` is by host. It is filled in as need be, and serves every plan under this directory."""
         self.name = announce.digest, plan
         self._fleet = fleet
         self._secrets = secrets
+        self._known = {} if known is None else known
         self._context = pass_context.of_a_plan(announce, fleet, plan)
-        self._members: dict[int, Members] = {}
-        """By host: those that have a true proof."""
+        self._heard: set[int] = set()
+        self._homes: list[OnHost] = []
+        self._generators: list[OnHost] = []
+        """Both have the members with a true proof."""
         self._inputs: dict[int, Commitment] = {}
         self._homes_seal = Row.sum(self._context.probes, [])
-        """It is added up as the proofs come, so that only the absent are left to do."""
         self._last: ProvedSet | None = None
 
     def take(self, bids: dict[int, m.Bid]) -> None:
         """Raises `Rejected` if any is false, and takes none."""
-        members, proofs = {}, []
-        for host in sorted(self._fleet.carrying.intersection(bids) - self._members.keys()):
+        hosts = sorted(self._fleet.carrying.intersection(bids) - self._heard)
+        homes: list[OnHost] = []
+        generators: list[OnHost] = []
+        proofs = []
+        for host in hosts:
             own = self._members_of(host, bids[host].down)
-            true = [
-                (member, proof) for member, proof in zip(own.all, bids[host].proofs, strict=False) if proof
-            ]
-            has_homes = bool(true) and true[0][0] is own.homes
-            members[host] = Members(own.homes if has_homes else None, [each for each, _ in true[has_homes:]])
-            proofs += true
+            for member, proof in zip(own.all, bids[host].proofs):  # noqa: B905
+                if proof:
+                    proofs.append((member, proof))
+                    (homes if member is own.homes else generators).append((host, member))
         if (inputs := verify_all(self._context, proofs)) is None:
             raise Rejected("false_proof")
-        self._members |= members
+        self._heard.update(hosts)
+        self._homes += homes
+        self._generators += generators
         self._inputs |= inputs
-        self._homes_seal += self._seal_of_homes(members.items())
+        self._homes_seal += self._seal_of_homes(homes)
 
     def lacking(self, participants: bytes) -> list[int]:
         """Returns the hosts whose agents in this set are not just those of some of their proved members."""
-        fleet, wanted = self._fleet, from_bitmap(participants, self._fleet.agents)
-        numbers = [agent for _, own in self._among(wanted) for member in own.all for agent in member.agents]
-        wanted[np.searchsorted(fleet.agent_numbers, numbers)] ^= True
-        hosts: list[int] = np.unique(fleet.host[wanted]).tolist()
+        fleet, wanted, proved = self._fleet, self._numbers_in(participants), self._homes + self._generators
+        wanted ^= {agent for _, member in proved if member.number in wanted for agent in member.agents}
+        hosts: list[int] = np.unique(fleet.host[np.searchsorted(fleet.agent_numbers, [*wanted])]).tolist()
         return hosts
 
     def proved(self, participants: bytes) -> ProvedSet | None:
@@ -98,46 +117,52 @@ class CellProofs:
             return self._last
         if self.lacking(participants):
             return None
-        inside = dict(self._among(from_bitmap(participants, self._fleet.agents)))
-        absent = [(host, own) for host, own in self._members.items() if not inside[host].homes]
-        homes = [own.homes for own in inside.values() if own.homes]
-        generators = self._generators_seals(inside.items())
-        self._last = ProvedSet(
-            participants,
-            members=[member for own in inside.values() for member in own.all],
-            generators=[*generators],
-            inputs=[
-                Commitment.sum([self._inputs[member.number] for member in homes]),
-                *map(self._inputs.__getitem__, generators),
-            ],
-            seals=[self._homes_seal - self._seal_of_homes(absent), *generators.values()],
+        wanted = self._numbers_in(participants)
+        homes = [member for _, member in self._homes if member.number in wanted]
+        absent = [each for each in self._homes if each[1].number not in wanted]
+        generators = [each for each in self._generators if each[1].number in wanted]
+        own_seals = self._generators_seals(generators)
+        seals = [self._homes_seal - self._seal_of_homes(absent), *own_seals.values()]
+        inputs = [Commitment.sum([self._inputs[member.number] for member in homes])]
+        inputs += [self._inputs[number] for number in own_seals]
+        rounding_kw = _most_rounding_kw(homes + [member for _, member in generators])
+        total = m.CellSum(
+            [each.data for each in inputs], [commit_sealed(row).data for row in seals], rounding_kw
         )
+        self._last = ProvedSet(participants, [*own_seals], [row.data for row in seals], total)
         return self._last
 
     def seals_one_by_one(self) -> dict[int, bytes]:
-        homes = ((host, own.homes) for host, own in self._members.items() if own.homes)
-        return {member.number: commit_sealed(self._sure_seal(host, member)).data for host, member in homes}
+        return {each.number: commit_sealed(self._sure_seal(host, each)).data for host, each in self._homes}
 
     def seals_of(self, participants: Flags) -> list[Row]:
         """Returns the `seals` of a set that is in the log, whether or not this replica has its proofs."""
         fleet = self._fleet
-        hosts = np.unique(fleet.host[participants]).tolist()
-        inside = [(h, self._members_of(h, to_bitmap(~participants[fleet.agents_of(h)]))) for h in hosts]
-        return [self._seal_of_homes(inside), *self._generators_seals(inside).values()]
+        down = dict.fromkeys(fleet.host[participants].tolist(), b"")
+        for host in down.keys() & fleet.host[fleet.active & ~participants].tolist():
+            down[host] = to_bitmap(~participants[fleet.agents_of(host)])
+        inside = [(host, self._members_of(host, down[host])) for host in down]
+        generators = self._generators_seals([(host, each) for host, own in inside for each in own.generators])
+        return [
+            self._seal_of_homes([(host, own.homes) for host, own in inside if own.homes]),
+            *generators.values(),
+        ]
 
-    def _among(self, agents: Flags) -> Iterable[tuple[int, Members]]:
-        """Yields each host with those of its members whose first agent is one of these."""
-        numbers = {*self._fleet.agent_numbers[agents].tolist()}
-        for host, own in self._members.items():
-            homes = own.homes if own.homes and own.homes.number in numbers else None
-            yield host, Members(homes, [each for each in own.generators if each.number in numbers])
+    def _numbers_in(self, participants: bytes) -> set[int]:
+        return {*self._fleet.agent_numbers[from_bitmap(participants, self._fleet.agents)].tolist()}
+
+    def _keys_of(self, host: int) -> HostKeys:
+        if host not in self._known:
+            self._known[host] = HostKeys.of(self._fleet, self._secrets, host)
+        return self._known[host]
 
     def _members_of(self, host: int, down: bytes) -> Members:
+        if not down:
+            return self._keys_of(host).members
         return members_of(self._fleet, host, self._secrets.exchange_key(self._fleet.host_numbers[host]), down)
 
     def _seal(self, host: int, member: Member) -> Row:
-        seal_key = self._secrets.seal_key(self._fleet.host_numbers[host])
-        return seal_of(self._context, self._fleet, member, seal_key)
+        return seal_of(self._context, self._fleet, member, self._keys_of(host).seal_key)
 
     def _sure_seal(self, host: int, member: Member) -> Row:
         """Draws it until two draws agree, since a member is blamed if its own seal does not fit its row."""
@@ -145,20 +170,19 @@ class CellProofs:
             log.error("two draws of the same seal differ; test this machine's memory")
         return seal
 
-    def _seal_of_homes(self, hosts: Iterable[tuple[int, Members]]) -> Row:
-        return Row.sum(
-            self._context.probes, [self._seal(host, own.homes) for host, own in hosts if own.homes]
-        )
+    def _seal_of_homes(self, homes: list[OnHost]) -> Row:
+        return Row.sum(self._context.probes, [self._seal(host, member) for host, member in homes])
 
-    def _generators_seals(self, hosts: Iterable[tuple[int, Members]]) -> dict[int, Row]:
-        seals = {each.number: self._sure_seal(host, each) for host, own in hosts for each in own.generators}
+    def _generators_seals(self, generators: list[OnHost]) -> dict[int, Row]:
+        seals = {member.number: self._sure_seal(host, member) for host, member in generators}
         return dict(sorted(seals.items()))
 
 
 class Proofs:
-    def __init__(self, directory: Callable[[int], tuple[Fleet, Secrets] | None]) -> None:
-        """`directory` gives the fleet and the secrets of a version."""
-        self._directory = directory
+    def __init__(self, cell_in: Callable[[int, int], tuple[Fleet, Secrets] | None]) -> None:
+        """`cell_in` takes a version of the whole directory and a cell's number."""
+        self._cell_in = cell_in
+        self._known: WeakKeyDictionary[Fleet, dict[int, HostKeys]] = WeakKeyDictionary()
         self._cells: dict[int, dict[Peer, CellProofs]] = {}
 
     def hear(self, sender: Peer, message: m.Proofs | m.AskSeals) -> m.Seals | None:
@@ -186,7 +210,8 @@ class Proofs:
         proved = [each for each in cells if each]
         if len(proved) < len(cells):
             return None
-        homes, generators = in_order([each.inputs for each in proved], [each.generators for each in proved])
+        inputs = [[*map(Commitment, each.sum.inputs)] for each in proved]
+        homes, generators = in_order(inputs, [each.generators for each in proved])
         return [Commitment.sum(homes), *generators]
 
     def seals(
@@ -196,7 +221,7 @@ class Proofs:
         by_cell, numbers = [], []
         for cell, own in _by_cell(fleet, participants):
             if proved := self.proved(announce, cell, to_bitmap(own)):
-                by_cell.append([*zip(proved.seals, map(Commitment, proved.sum.seals), strict=True)])
+                by_cell.append([*zip(map(Row, proved.seals), map(Commitment, proved.sum.seals), strict=True)])
             else:
                 rows = CellProofs(announce, fleet.cell(cell), secrets).seals_of(own)
                 by_cell.append([(row, commit_sealed(row)) for row in rows])
@@ -205,26 +230,35 @@ class Proofs:
         total = Row.sum(len(announce.probes), [row for row, _ in homes])
         return [(total, Commitment.sum([point for _, point in homes])), *generators]
 
+    def work_ahead(self, cell: Fleet, secrets: Secrets) -> Iterator[object]:
+        """Works out what is not known of each host in turn, so that no pass waits for it."""
+        known = self._known.setdefault(cell, {})
+        for host in cell.carrying if len(known) < len(cell.carrying) else ():
+            if host not in known:
+                known[host] = keys = HostKeys.of(cell, secrets, host)
+                yield [member.entry for member in keys.members.all]
+
     def _of(self, sender: Peer, message: m.OfACell) -> CellProofs:
         announce, senders = message.announce, self._cells.get(message.cell, {})
         if sender not in senders or senders[sender].name != (announce.digest, message.plan):
-            if (directory := self._directory(announce.version)) is None:
+            if (held := self._cell_in(announce.version, message.cell)) is None:
                 raise Rejected("other_directory")
-            fleet, secrets = directory
-            if message.cell not in fleet.cells or not is_a_ladder(announce.ladder, fleet.limits):
+            cell, secrets = held
+            if not is_a_ladder(announce.ladder, cell.limits):
                 raise Rejected("impossible_announcement")
             senders.pop(sender, None)
-            senders[sender] = CellProofs(announce, fleet.cell(message.cell), secrets, message.plan)
+            senders[sender] = CellProofs(
+                announce, cell, secrets, message.plan, self._known.setdefault(cell, {})
+            )
             self._cells[message.cell] = senders
         return senders[sender]
 
 
-def work_ahead(fleet: Fleet, secrets: Secrets) -> Iterator[object]:
-    """Works out each host's keys and members in turn, so that no pass waits for them."""
-    for cell in map(fleet.cell, fleet.cells):
-        for host in cell.carrying:
-            number = cell.host_numbers[host]
-            yield secrets.seal_key(number), members_of(cell, host, secrets.exchange_key(number))
+def _most_rounding_kw(members: list[Member]) -> float:
+    """It depends only on a member's rating, and few ratings differ."""
+    one_of = {member.rating_kw: member for member in members}
+    counts = Counter([member.rating_kw for member in members])
+    return sum(count * one_of[rating_kw].most_rounding_kw for rating_kw, count in counts.items())
 
 
 def _by_cell(fleet: Fleet, participants: Flags) -> Sequence[tuple[int, Flags]]:
