@@ -6,6 +6,7 @@ import subprocess
 import sys
 from dataclasses import replace
 from fractions import Fraction
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -69,7 +70,8 @@ def test_every_bid_within_its_rating_is_accepted_and_rounded_up_within_the_bound
     check_accepted(context, member, bid_kw, proved)
     emulated = prove_openly(context, member, secret_of(1), bid_kw, FRESH)
     check_accepted(context, member, bid_kw, emulated)
-    assert emulated.input.cells() == proved.input.cells()
+    with mock.patch.object(prover, "_dither", return_value=0):
+        assert emulated.input.cells() == proved_by(context, member, bid_kw).input.cells()
 
 
 @pytest.mark.parametrize("rating_kw", EDGE_RATINGS_KW)

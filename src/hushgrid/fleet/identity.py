@@ -64,17 +64,17 @@ class Identity:
         if peer not in self._genuine or self._genuine[peer][0] != certificate:
             if (vouched := vouched_for(self._issuer, certificate, peer)) is None:
                 return None
-            self._genuine[peer] = certificate, vouched[0], vouched[1].public_bytes_raw()
+            self._genuine[peer] = certificate, *vouched
         return self._genuine[peer][1:]
 
 
 @lru_cache(maxsize=256)  # nodes that share a process all check the same concentrators and reader
-def vouched_for(issuer: bytes, certificate: bytes, peer: Peer) -> tuple[Credential, Ed25519PublicKey] | None:
+def vouched_for(issuer: bytes, certificate: bytes, peer: Peer) -> tuple[Credential, bytes] | None:
     try:
         issued = x509.load_der_x509_certificate(certificate)
         if not _is_issued(certificate, issuer) or holder_of(issued) != peer_name(peer):
             return None
-        return _credential(peer, issued), public_key(issued)
+        return _credential(peer, issued), public_key(issued).public_bytes_raw()
     except (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion):
         return None
 

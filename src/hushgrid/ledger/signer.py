@@ -13,6 +13,7 @@ from typing import Generic, Literal, Self, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.fleet.directory import BadDirectory, Directory
@@ -132,8 +133,8 @@ def _signer_of(authority: bytes, topic: Topic, signed: Signed) -> tuple[Credenti
     if vouched := vouched_for(authority, signed.certificate, Peer("coordinator", signed.coordinator)):
         credential, key = vouched
         with suppress(InvalidSignature):
-            key.verify(signed.signature, signed.statement(topic))
-            return credential, key.public_bytes_raw()
+            Ed25519PublicKey.from_public_bytes(key).verify(signed.signature, signed.statement(topic))
+            return credential, key
     return None
 
 

@@ -38,7 +38,8 @@ def dispatch(
     if schedule.switched_off:
         bids = bids.switched_off(np.array(schedule.switched_off, np.int32))
     width = max(1, len(bids.names))
-    devices, owner = distinct(bids.agent.astype(np.int64) * width + bids.device)
+    keys: Ints = bids.agent.astype(np.int64) * width + bids.device
+    devices, owner = distinct(keys)
     agent, device = (part.astype(np.int32) for part in np.divmod(devices, width))
 
     def by_device(rows_kw: Floats) -> Floats:

@@ -1,7 +1,6 @@
 """The rows that hide an input: a mask for each edge, and a seal that only the auditor can take off."""
 
 import hmac
-from hashlib import blake2b
 
 from hushgrid.proof.curve import SCALAR_DRAW_BYTES, native, stream
 from hushgrid.proof.rows import CELL_BYTES, Row
@@ -17,7 +16,7 @@ SEAL_BITS = 100
 
 def edge_key(context: Context, seed: bytes, edge: int) -> bytes:
     """Returns an edge's key for one pass. It is shown if the other end is absent. The seed never is."""
-    return _derived(seed, b"edge" + context.digest + edge.to_bytes(8, "little"))
+    return hmac.digest(seed, b"edge" + context.digest + edge.to_bytes(8, "little"), "sha256")
 
 
 def edge_mask(context: Context, key: bytes, secret_round: int) -> Row:
@@ -25,7 +24,9 @@ def edge_mask(context: Context, key: bytes, secret_round: int) -> Row:
     if len(key) != KEY_BYTES:
         raise Rejected("edge key of the wrong size")
     # The round is hashed too. Otherwise one key's masks would be shifted copies, with one blinding.
-    return _expanded(_derived(key, bytes([secret_round])), context.probes, MASK_BITS[secret_round])
+    return _expanded(
+        hmac.digest(key, bytes([secret_round]), "sha256"), context.probes, MASK_BITS[secret_round]
+    )
 
 
 def seal(context: Context, member: Member, seal_key: bytes) -> Row:
@@ -36,11 +37,6 @@ def seal(context: Context, member: Member, seal_key: bytes) -> Row:
     """
     key = hmac.digest(seal_key, b"seal" + context.pass_digest + member.entry, "sha256")
     return _expanded(key, context.probes, SEAL_BITS)
-
-
-def _derived(secret: bytes, purpose: bytes) -> bytes:
-    """BLAKE2 needs no HMAC, which would take six times as long. A neighbour's seed has any length."""
-    return blake2b(len(secret).to_bytes(8, "little") + secret + purpose, digest_size=KEY_BYTES).digest()
 
 
 def _expanded(key: bytes, probes: int, bits: int) -> Row:

@@ -5,7 +5,7 @@ patience. So when everything is slow, t grows and no copy adds to the queue.
 
 Hosts that have all waited in one queue reply in a rush, and then a long t is no reason to wait long for the
 rest. So once two thirds have replied, the half t is no more than the replies' *spread*:
-twice the time that the second third took.
+twice the time that the second third took. Once nine tenths of a crowd have replied, the rest are late.
 """
 
 import math
@@ -23,7 +23,7 @@ class Wait:
         self._third_s: float | None = None
         """t, once it is known."""
         self._began_at = self._heard_at = now
-        self._spread_s = math.inf
+        self._spread_s = self._nearly_all_at = math.inf
         self._replies = 0
 
     def heard(self, host: int, now: float) -> None:
@@ -33,6 +33,8 @@ class Wait:
         self._heard_at, took_s = now, now - self._began_at
         if len(self.missing) > timeouts.CROWD:
             self.crowd_heard_at = now
+        if self._replies > max(timeouts.CROWD, 9 * len(self.missing)):
+            self._nearly_all_at = min(self._nearly_all_at, now)
         if self._third_s is None:
             self._third_s = took_s if 2 * self._replies >= len(self.missing) else None
         elif self._spread_s == math.inf and self._replies >= 2 * len(self.missing):
@@ -41,6 +43,11 @@ class Wait:
     def late_at(self) -> float:
         """If no third replies, the missing are late once there has been no reply for a while."""
         if self._third_s is None:
-            return self._heard_at + self.patience_s + timeouts.QUEUE_S_A_HOST * len(self.missing)
+            return (
+                self._heard_at
+                + self.patience_s
+                + timeouts.QUEUE_S_A_HOST * max(0, len(self.missing) - timeouts.CROWD)
+            )
         stragglers_s = min(self._third_s / 2, self.patience_s, self._spread_s)
-        return self._began_at + self._third_s + stragglers_s + self.patience_s / timeouts.ROUNDS_IN_A_PATIENCE
+        late_s = self._third_s + stragglers_s + self.patience_s / timeouts.ROUNDS_IN_A_PATIENCE
+        return min(self._began_at + late_s, self._nearly_all_at)

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import fcntl
+import gc
 import os
 import resource
 import socket
@@ -18,6 +19,7 @@ from hushgrid.system.errors import BadInput
 T = TypeVar("T")
 
 _PREDECESSOR_EXIT_S = 3.0
+_OBJECTS_BETWEEN_COLLECTIONS = 50_000  # or a cell's pass would set off hundreds
 _M_TRIM_THRESHOLD, _M_MMAP_MAX, _M_ARENA_MAX = -1, -4, -8
 
 
@@ -29,6 +31,7 @@ def allow_open_files() -> None:
 
 def tune_process() -> None:
     allow_open_files()
+    gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
     # Each TLS record lets go of the interpreter, and would wait 5 ms to get it back from a busy worker.
     sys.setswitchinterval(0.0005)
     mallopt = getattr(ctypes.CDLL(None), "mallopt", None)

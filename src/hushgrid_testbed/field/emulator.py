@@ -59,7 +59,6 @@ _BEHIND_S = 0.2  # between two turns; then one home starts, or the handshakes of
 _FAR_BEHIND_S = 1.0
 _RESTART_S = 5.0  # to start from its journal, connect and say hello
 _PACKET_BYTES = 35 + 40 + 22  # around a frame: the session's header and tag, the broker's line, and TLS
-_OBJECTS_BETWEEN_COLLECTIONS = 50_000  # or every pass would set off hundreds
 _MOST_UNCOLLECTED = 0.2  # crashed homes, as a share of all
 
 log = logging.getLogger(__name__)
@@ -70,7 +69,6 @@ def serve(run: RunFolder, number: int, wrap: Wrap) -> None:
     name = peer_name(Peer("host", number))
     log_to_stderr(f"emulator-{number}", "info")
     tune_process()
-    gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
     with locked(run.disk(name)), closing(Emulator(run, number, wrap)) as emulator:
         emulator.play()
 

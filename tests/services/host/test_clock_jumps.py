@@ -7,6 +7,7 @@ from tests.findings.one_street import Street
 from tests.findings.simulated import LEADER, once_at, outcomes
 from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells
 from tests.findings.wrong_clocks import gate_s
+from tests.services.host.moments import before_it_acts
 
 
 def fresh_intervals(machines, host=HOST):
@@ -85,16 +86,15 @@ def test_setpoints_that_were_fresh_stay_stale_although_the_clock_is_set_right_an
     assert len({each.setpoint_kw.tobytes() for each in street.acts}) == 1
 
 
-def in_the_save(machines, strike):
-    """Of interval 1's record. Returns what the host's devices are told from then on."""
+def on_its_way(monkeypatch, machines, strike):
+    """Strikes as interval 1's record goes to the devices. Returns what they are told from then on."""
     cluster, before = machines.cluster, []
 
-    def watch(peer, moment):
-        if (peer, moment, cluster.interval) == (HOST, "after saving record", 2) and not before:
-            before.append(len(cluster.acts))
-            strike()
+    def watch():
+        before.append(len(cluster.acts))
+        strike()
 
-    cluster.on_moment = watch
+    before_it_acts(monkeypatch, cluster, HOST, 1, watch)
     return lambda: [
         (act.setpoints.interval, "stale" if act.setpoints.stale_for.all() else "fresh")
         for act in cluster.acts[before[0] :]
@@ -104,11 +104,11 @@ def in_the_save(machines, strike):
 
 @pytest.mark.parametrize("setup", [dict, in_cells])
 @pytest.mark.parametrize(("from_s", "to_s"), [(0.0, 30.0), (-3600.0, 0.0)])
-def test_so_it_does_if_the_clock_is_set_while_the_record_is_saved(monkeypatch, setup, from_s, to_s):
+def test_so_it_does_if_the_clock_is_set_just_before_it_acts(monkeypatch, setup, from_s, to_s):
     machines = Machines(monkeypatch, 3, **setup())
     machines.play_to(gate_s(0.2))
     machines.step([HOST], from_s)
-    told = in_the_save(machines, lambda: machines.step([HOST], to_s))
+    told = on_its_way(monkeypatch, machines, lambda: machines.step([HOST], to_s))
     assert machines.finish() == []
     assert {state for interval, state in told() if interval == 1} == {"stale"} and told()[-1] == (2, "fresh")
     assert outcomes(machines.cluster) == [EVERYONE] * 3
@@ -121,7 +121,7 @@ def test_its_devices_hold_at_once_with_nobody_to_ask(monkeypatch):
         machines.step([HOST], 30.0)
         machines.network.after(0, lambda: machines.restart([LEADER], down_s=1000))
 
-    told = in_the_save(machines, strike)
+    told = on_its_way(monkeypatch, machines, strike)
     machines.play_to(gate_s(1) + 4)
     assert told() == [(1, "stale")]
 
@@ -137,7 +137,7 @@ def test_after_a_real_suspension_the_record_is_not_fresh(monkeypatch, leader_sle
             machines.suspend([LEADER], 35.0)
             machines.step([LEADER], -35.0)
 
-    told = in_the_save(machines, strike)
+    told = on_its_way(monkeypatch, machines, strike)
     machines.play_to(gate_s(5.9))
     assert machines.taken_too_late == []
     assert told()[0][1] == "stale" and told()[-1] == (5, "fresh")
@@ -151,7 +151,7 @@ def test_a_crash_just_after_the_jump_breaks_no_promise(monkeypatch, slept_s):
         machines.step([HOST], 30.0)
         machines.network.after(0, lambda: machines.restart([HOST], down_s=slept_s + 0.1))
 
-    told = in_the_save(machines, strike)
+    told = on_its_way(monkeypatch, machines, strike)
     assert machines.finish() == []
     assert machines.taken_too_late == [] and (1, "fresh") not in told()
 
@@ -168,7 +168,7 @@ def test_so_it_is_with_a_jump_after_the_setpoints_are_worked_out(monkeypatch, ha
         return offer(self)
 
     monkeypatch.setattr(Store, "offer", strike_first)
-    told = in_the_save(machines, lambda: None)
+    told = on_its_way(monkeypatch, machines, lambda: None)
     assert machines.finish() == []
     assert told()[0] == (1, "stale")
     assert machines.taken_too_late == []

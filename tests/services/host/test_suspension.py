@@ -20,6 +20,7 @@ from tests.findings import one_street
 from tests.findings.simulated import LEADER, once_at, outcomes, sending_through
 from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells, play_a_suspension
 from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, gate_s
+from tests.services.host.moments import before_it_acts
 
 
 @pytest.mark.parametrize("moment", ["sending Begin", "sending Branch", "sending Commit", 0.9])
@@ -66,15 +67,9 @@ def test_so_it_is_with_cells(monkeypatch, who, moment):
     play_a_suspension(Machines(monkeypatch, 6, **in_cells()), who, moment, 35.0)
 
 
-def test_a_record_is_not_fresh_if_the_machine_slept_while_it_was_saved(monkeypatch):
+def test_a_record_is_not_fresh_if_the_machine_slept_just_before_it_acted(monkeypatch):
     machines = Machines(monkeypatch, 3)
-
-    def sleep_in_the_save(peer, name):
-        if peer == HOST and machines.cluster.interval == 2 and "record" in name:
-            machines.cluster.on_moment = lambda *_: None
-            machines.suspend_in_a_job(HOST, 35.0)
-
-    machines.cluster.on_moment = sleep_in_the_save
+    before_it_acts(monkeypatch, machines.cluster, HOST, 1, lambda: machines.suspend_in_a_job(HOST, 35.0))
     machines.play_to(gate_s(1.5) + 35.0)
     told = [act.setpoints for act in machines.cluster.acts if act.host == HOST.number]
     assert {bool(each.stale_for.all()) for each in told if each.interval == 1} == {True}

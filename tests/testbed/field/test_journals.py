@@ -30,7 +30,7 @@ def work(loop: asyncio.AbstractEventLoop, *jobs: Callable[[], None]) -> None:
 
 def filled(path: Path, loop: asyncio.AbstractEventLoop, homes: range) -> None:
     with closing(SharedDisk(path, loop)) as disk:
-        work(loop, *(partial(disk.save, home, "bids", 7, b"of home %d" % home) for home in homes))
+        work(loop, *(partial(disk.save, home, [("bids", 7, b"of home %d" % home)]) for home in homes))
 
 
 def test_homes_share_one_sync_and_none_goes_on_before_it(

@@ -245,7 +245,9 @@ class Cell:
             and self.delivery.time() >= orders.prepare_at
             and not self.is_clearing
         ):
-            self._summing_of(orders.next_interval, self._fleets[-1])
+            planner = self._summing_of(orders.next_interval, self._fleets[-1]).planner
+            if self.delivery.time() >= orders.prepare_at + timeouts.WATCH_AFTER_S:
+                planner.watch_the_far()
         if period_s and not orders.time_is_agreed and self._work is None:
             every_s = max(timeouts.SUMMON_EVERY_S, timeouts.WRONG_CLOCK_SHARE * period_s)
             if self._context.now() - self._attendance.summoned_all_at > every_s:

@@ -21,6 +21,7 @@ from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd
+from hushgrid.protocol.cell.far_watch import FarWatch
 from hushgrid.protocol.cell.last_calls import LastCalls
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
@@ -53,6 +54,7 @@ class Setting:
     plan: Plan
     seed_hashes: dict[int, bytes]
     extra_trips_s: dict[int, float]
+    far_watch: FarWatch
     pace: Pace
     homes: Ints
     """By host: those that may take part."""
@@ -77,9 +79,7 @@ class CellPass:
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
-        far = [host for host in sorted(setting.hosts) if setting.extra_trips_s[host] > timeouts.PROMPT_S]
-        far.sort(key=lambda host: -setting.extra_trips_s[host])
-        self._debtors = Debtors(context, self._fleet, setting.pace, self.patience, far=far)
+        self._debtors = Debtors(context, self._fleet, setting.pace, self.patience)
         self._last_calls = LastCalls(setting.plan, self._debtors.clock)
         self._examination: Examination | None = None
         self._not_begun: set[int] = set()
@@ -94,7 +94,8 @@ class CellPass:
     def run(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
         self._debtors.have_been_asked(self.present)
-        self._begin(sorted(self.present))
+        slow = sorted(filter(self._is_slow, self.present))  # first, and twice, since a loss costs them most
+        self._begin([*slow, *slow, *sorted(self.present.difference(slow))])
         self._not_begun = set(self.present)
         return (yield from self.add_up(hurry_at))
 
@@ -128,6 +129,7 @@ class CellPass:
                 return True
             has_time = self._context.now() < hurry_at
             to_ask, silent = self._debtors.review(owing, self.present, has_time)
+            silent += owing & self.setting.far_watch.dead(self.book.context.probes)
             if silent and has_time and self._are_too_many(self.lost | {*silent}, hurry_at):
                 silent = []
             self._ask(to_ask)
@@ -204,6 +206,15 @@ class CellPass:
             own = setting.plan.roles.get(host), self._withouts.get(host, b""), self._wait_s(host)
             begin = m.Begin(self.book.plan, setting.announce, setting.ready[host].exchange, *own)
             self._context.send(peers(self._fleet, [host]), begin)
+
+    def _is_slow(self, host: int) -> bool:
+        role = self.setting.plan.roles.get(host)
+        is_in_a_tree = role is not None and (role.parent is not None or bool(role.children))
+        return (
+            not is_in_a_tree
+            and max(self.setting.extra_trips_s[host], self.setting.ready[host].saving_s or 0.0)
+            > timeouts.PROMPT_S
+        )
 
     def _wait_s(self, host: int) -> float:
         """A host waits for its children for half of their patience, and for as long as they may wait."""

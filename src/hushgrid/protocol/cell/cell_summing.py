@@ -57,6 +57,8 @@ class CellSumming:
         """The plan of this pass that has had the most agents."""
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
+        if watch := self.planner.far_watch:
+            watch.hear(host, message)
         if isinstance(message, m.Ready | m.Echo):
             self.planner.preparation.hear(host, message)
         if self.current and isinstance(message, m.HandIn | m.Refusal | m.Echo):

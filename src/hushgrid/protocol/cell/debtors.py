@@ -7,7 +7,7 @@ While a large queue is getting shorter, nobody in it is asked again, since that 
 """
 
 import math
-from collections.abc import Callable, Collection, Sequence, Set
+from collections.abc import Callable, Collection, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,6 +21,8 @@ _COPIES = 5
 """The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
 _ECHOES = 15
 _ROUND_TRIPS = 3
+_PROBES_A_TRIP = 400
+"""A longer ladder's proof and row are more than TCP sends at first, so they get one more round trip."""
 _LAGS = 2
 _SPARED_SHARE = 0.002
 _QUEUE_SHARE = 0.1
@@ -49,7 +51,7 @@ class Pace(NamedTuple):
             for_trips_s = max(for_trips_s, work_s)
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         if extra_trip_s < for_trips_s:
-            silence_s += min(_ROUND_TRIPS * extra_trip_s, for_trips_s)
+            silence_s += min((_ROUND_TRIPS + (probes > _PROBES_A_TRIP)) * extra_trip_s, for_trips_s)
         if generators:
             silence_s = max(silence_s, min(timeouts.A_GENERATORS_SILENCE * self.silence_s, self.spare_s))
         return Patience(silence_s, work_s)
@@ -94,9 +96,8 @@ class Debtors:
         pace: Pace,
         patience: Callable[[int], Patience],
         ask_every_s: float = timeouts.ASK_EVERY_S,
-        far: Sequence[int] = (),
     ) -> None:
-        self.clock = EchoClock(context, fleet, far)
+        self.clock = EchoClock(context, fleet)
         self._stands_s = min(timeouts.CLOCK_STANDS_S, pace.spare_s)
         self._patience = patience
         self._sizes = fleet.host_sizes

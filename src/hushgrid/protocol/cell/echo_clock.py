@@ -4,13 +4,11 @@ Ten times a second, the cell sends an echo to some hosts that it draws by lot. T
 round was sent that five sixths of them have returned, if the round before it is back too. So while a broker,
 a line or this process is behind, the clock is behind by as much. If only half return, it runs 2 s late, and
 it never stands for more than 10 s. It runs at most at twice the real speed, so it never jumps.
-
-Far hosts take long to be found dead. So a large cell sends them every round too, but does not wait for those.
 """
 
 import random
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -22,7 +20,7 @@ from hushgrid.protocol.step import Context
 
 FEW_HOSTS = 2
 """So many may be dead by chance, however small the cell."""
-_HOSTS_A_ROUND = 48
+HOSTS_A_ROUND = 48
 
 
 @dataclass
@@ -38,7 +36,7 @@ class _Round:
 
 
 class EchoClock:
-    def __init__(self, context: Context, fleet: Fleet, far: Sequence[int] = ()) -> None:
+    def __init__(self, context: Context, fleet: Fleet) -> None:
         self.now = 0.0
         """Real seconds since it was made, less those for which this process was paused."""
         self.shows = 0.0
@@ -51,7 +49,6 @@ class EchoClock:
         self._context = context
         self._fleet = fleet
         self._draw = random.Random(context.nonce())
-        self._far = far[: 2 * _HOSTS_A_ROUND]
         self._lags: deque[tuple[float, float]] = deque()
         """When a round came back, and how long it took, for each that took longer than all since."""
         self._rounds: dict[int, _Round] = {}
@@ -93,10 +90,9 @@ class EchoClock:
         spent = [number for number, each in self._rounds.items() if each.sent_at < self._echoed]
         for number in spent:
             del self._rounds[number]
-        drawn = self._draw.sample(sorted(hosts), min(len(hosts), _HOSTS_A_ROUND))
+        drawn = self._draw.sample(sorted(hosts), min(len(hosts), HOSTS_A_ROUND))
         echo, self._sent_at = m.Echo(self._draw.getrandbits(32)), self.now
         self._rounds[echo.number] = _Round(self.now, len(drawn), {*drawn})
-        drawn += [host for host in self._far if host in hosts and host not in drawn]
         for host in drawn:
             since, echoes = self.unanswered.get(host, (self.now, 0))
             self.unanswered[host] = since, echoes + 1

@@ -17,6 +17,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import Setting
 from hushgrid.protocol.cell.debtors import Pace
+from hushgrid.protocol.cell.far_watch import FarWatch
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.step import Context
@@ -38,6 +39,7 @@ class Planner:
         """Those that the last plan lacks through no fault of their own."""
         self.is_unreliable = np.zeros(roster.fleet.hosts, np.bool_)
         """By host: whether its loss has left a home without cover. It gets no edge in a later plan."""
+        self.far_watch: FarWatch | None = None
         self._context = context
         self._roster = roster
         self._fleet = roster.fleet
@@ -53,6 +55,15 @@ class Planner:
             self.expected |= newcomers
             self.preparation.invite(newcomers)
             self.preparation.tick()
+            if self.far_watch:
+                self.far_watch.tick()
+
+    def watch_the_far(self) -> FarWatch:
+        if self.far_watch is None:
+            self.far_watch = FarWatch(
+                self._context, self._fleet, self._pace, self.preparation.extra_trips_s()
+            )
+        return self.far_watch
 
     def ready(self) -> set[int]:
         return {*filter(self._is_up_to_date, self.preparation.ready.keys() & self._roster.hosts())}
@@ -95,6 +106,7 @@ class Planner:
             plan=plan,
             seed_hashes=seed_hashes,
             extra_trips_s=extra_trips_s,
+            far_watch=self.watch_the_far(),
             pace=self._pace,
             homes=roster.homes(),
             homes_needed=request.homes_needed,

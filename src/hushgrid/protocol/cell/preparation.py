@@ -8,6 +8,7 @@ import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import count
 
 import numpy as np
 
@@ -40,8 +41,15 @@ class Preparation:
         self._absent_asked_at = -math.inf
         self._trips_s: dict[int, float] = {}
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
-        for src, dst in zip(self.edges.src.tolist(), self.edges.dst.tolist(), strict=True):
+        self._edges_of: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
+        """By host: the place of each in `edges`, and its two ends."""
+        for edge in zip(count(), self.edges.src.tolist(), self.edges.dst.tolist()):
+            _, src, dst = edge
             self._senders[dst].add(src)
+            self._edges_of[src].append(edge)
+            self._edges_of[dst].append(edge)
+        self._is_agreed = np.zeros(len(self.edges.src), np.bool_)
+        self._seed_hashes: dict[int, bytes] = {}
         self._lacking: dict[int, Resend] = {}
         """The hosts that lack a seed, and when their neighbours are next told."""
 
@@ -60,6 +68,7 @@ class Preparation:
     def doubt(self, host: int) -> None:
         """It has fallen silent. It is ready again once it answers, and nobody waits for that."""
         self.ready.pop(host, None)
+        self._review_edges(host)
         self._lacking.pop(host, None)
         self.awaited.discard(host)
         self._absent |= self.invited & {host}
@@ -90,6 +99,7 @@ class Preparation:
         elif len(message.heard) < len(self.ready[host].heard):
             return  # a later one has overtaken it
         self.ready[host] = message
+        self._review_edges(host)
         self.awaited.discard(host)
         self._absent.discard(host)
         if self._senders[host] <= message.heard.keys():
@@ -102,16 +112,22 @@ class Preparation:
 
     def agreed(self) -> tuple[Edges, dict[int, bytes]]:
         """Returns the edges whose two ends hold the same seed, and the hash of each one's."""
-        hashes, ready = {}, self.ready
-        is_agreed = np.zeros(len(self.edges.src), np.bool_)
-        for at, (src, dst) in enumerate(zip(self.edges.src.tolist(), self.edges.dst.tolist(), strict=True)):
+        return self.edges.take(self._is_agreed), dict(self._seed_hashes)
+
+    def _review_edges(self, host: int) -> None:
+        """It does so as each host reports, which is mostly before the gate."""
+        ready = self.ready
+        for at, src, dst in self._edges_of[host]:
             if (
                 src in ready
                 and dst in ready
                 and (sent := ready[src].sent.get(dst, b"")) == ready[dst].heard.get(src)
             ):
-                hashes[edge_number(src, dst)], is_agreed[at] = sent, True
-        return self.edges.take(is_agreed), hashes
+                self._is_agreed[at] = True
+                self._seed_hashes[edge_number(src, dst)] = sent
+            else:
+                self._is_agreed[at] = False
+                self._seed_hashes.pop(edge_number(src, dst), None)
 
     def _patience(self, host: int) -> Patience:
         """Until a host has answered, it may be a far one."""

@@ -1,0 +1,17 @@
+"""A moment inside a host's job, at which the simulator has no hook."""
+
+from hushgrid.services.host.store import Store
+
+
+def before_it_acts(monkeypatch, cluster, host, interval, strike):
+    """Calls `strike` once: the host has found that record to be in time, and has told no device."""
+    follow, struck = Store._follow, []
+
+    def struck_first(store, job, judged):
+        is_its_job = cluster.fleet.host[job.agents[0]] == host.number
+        if is_its_job and job.record.interval == interval and not struck:
+            struck.append(True)
+            strike()
+        follow(store, job, judged)
+
+    monkeypatch.setattr(Store, "_follow", struck_first)
