@@ -47,7 +47,7 @@ def ask_for_help(command: str, requirements: tuple[str, ...]) -> subprocess.Comp
 @pytest.mark.parametrize("command", COMMANDS)
 def test_a_home_runs_its_own_commands_and_is_told_what_the_others_need(command):
     done = ask_for_help(command, HOME)
-    if command in ("home", "host", "bids", "enroll", "join"):
+    if command in ("home", "host", "bids", "enroll", "join", "box", "release"):
         assert done.returncode == 0, done.stderr
     else:
         assert done.returncode == 2

@@ -4,7 +4,7 @@ import os
 from contextlib import closing
 
 from hushgrid.ledger.sqlite import SqliteLedger
-from tests.services.test_power_loss import Disk
+from tests.power_loss import Disk
 
 
 def test_sealed_totals_beside_an_sqlite_ledger_survive_a_power_cut(tmp_path, monkeypatch):

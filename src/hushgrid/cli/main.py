@@ -41,6 +41,8 @@ COMMANDS = {
     "host": Command("run a host", None),
     "bids": Command("seal a gateway's file of bids", None),
     "home": Command("run one home's agent", None),
+    "box": Command("run a home or a host, and keep it on the board's release", None),
+    "release": Command("sign releases, and give them to the boxes in stages", None),
     "ledger": Command("run a ledger member, or export, back up, restore or verify a ledger", "operator"),
     "status": Command("show a running cluster's health", "operator"),
     "auditor-log": Command("show what the auditor has opened, and its warnings", "operator"),

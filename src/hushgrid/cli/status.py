@@ -116,6 +116,9 @@ def _coordinator_rows(state: CoordinatorState) -> Iterator[tuple[str, str]]:
     if state.releases:
         counted = Counter(state.releases.hosts).most_common()
         yield "releases", ", ".join(f"{count:,} on {release}" for release, count in counted)
+        spoken = [_named(own, f"on {number}") for number, own in sorted(state.releases.cells.items())]
+        ready = [_named(own, f"ready for {number}") for number, own in sorted(state.releases.ready.items())]
+        yield "protocols", f"cells: {', '.join(spoken + ready)}"
     if cells := [cell for cell in state.cells if cell.up or cell.slow or cell.gone]:
         ailing = [cell.cell for cell in cells if cell.up <= cell.slow + cell.gone]
         yield "cells", f"{len(cells):,} with hosts, {_named(ailing, 'with half or more of them missing')}"

@@ -32,6 +32,10 @@ class Releases(View):
     """By the protocol of a pass. A host may speak several."""
     sitting_out: int
     """They don't speak their cell's protocol, or the server that runs the cell doesn't."""
+    cells: dict[int, list[int]]
+    """By protocol: the cells that speak it."""
+    ready: dict[int, list[int]]
+    """By protocol: the other cells in which at least 99% of the connected hosts could speak it."""
 
 
 class Cell(View):

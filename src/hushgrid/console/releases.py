@@ -1,6 +1,6 @@
 """Adds up the cells' counts of releases, and says where hosts sit out for theirs. It never names a host."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from hushgrid.console.health_views import Releases
@@ -8,17 +8,37 @@ from hushgrid.console.problems.problem import MOST_NAMED, Problem, problem
 from hushgrid.protocol.coordinator.health import CellHealth
 from hushgrid.protocol.releases import commonest
 
+_READY_SHARE = 0.99
+
 
 def releases_in(cells: list[CellHealth]) -> Releases | None:
     """Returns None if no host of these cells has been heard."""
     hosts: Counter[str] = Counter()
     speakers: Counter[int] = Counter()
+    speaking: dict[int, list[int]] = defaultdict(list)
     for cell in cells:
+        if cell.releases.hosts and cell.releases.protocol is not None:
+            speaking[cell.releases.protocol].append(cell.cell)
         hosts.update(cell.releases.hosts)
         speakers.update(cell.releases.speakers)
     sitting_out = sum(cell.releases.sitting_out for cell in cells)
     most_spoken = dict(speakers.most_common(MOST_NAMED))
-    return Releases(hosts=commonest(hosts), speakers=most_spoken, sitting_out=sitting_out) if hosts else None
+    if not hosts:
+        return None
+    ready = {protocol: [cell.cell for cell in cells if _is_ready(cell, protocol)] for protocol in most_spoken}
+    return Releases(
+        hosts=commonest(hosts),
+        speakers=most_spoken,
+        sitting_out=sitting_out,
+        cells=speaking,
+        ready={protocol: own for protocol, own in ready.items() if own},
+    )
+
+
+def _is_ready(cell: CellHealth, protocol: int) -> bool:
+    said = cell.releases
+    speakers = said.speakers.get(protocol, 0)
+    return protocol != said.protocol and speakers >= max(1, _READY_SHARE * sum(said.hosts.values()))
 
 
 def protocol_problems(cells: list[CellHealth]) -> Iterator[Problem]:

@@ -67,6 +67,13 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def sync_tree(folder: Path) -> None:
+    """Puts a folder on disk, with its own name and all that it holds."""
+    for path in (*folder.rglob("*"), folder, folder.parent):
+        if not path.is_symlink():
+            sync(path)
+
+
 @contextmanager
 def new_file(path: Path) -> Iterator[Path]:
     """Yields a draft to write. It appears as `path` only if the block succeeds, and replaces nothing."""

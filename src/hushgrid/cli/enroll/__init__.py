@@ -73,6 +73,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     upgrades.add_protocol_arguments(
         action("protocol", upgrades.protocol, "show which pass each cell speaks, or switch cells")
     )
+    upgrades.add_updates_arguments(action("updates", upgrades.updates, "tell the boxes where releases are"))
     sites = action("sites", nodes.place_servers, "say at which site each server is")
     sites.add_argument("sites", nargs="+", metavar="SITE=SERVER,...", help="such as north=auditor-0,broker-0")
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")

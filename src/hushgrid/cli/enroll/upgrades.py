@@ -1,17 +1,40 @@
-"""`hushgrid enroll DIR protocol`: which pass each cell speaks."""
+"""`hushgrid enroll DIR protocol` and `updates`: which pass each cell speaks, and where releases are."""
 
 import argparse
 import re
+from pathlib import Path
 
 from hushgrid.authority import switching
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.missing_ratings import runs_of
+from hushgrid.fleet.directory.charter import Updates
 from hushgrid.system.errors import BadInput
+from hushgrid.updates.repository import PUBLIC_FOLDER, first_root_hash
 
 
 def add_protocol_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("protocol", type=int, nargs="?", metavar="NUMBER", help="without it, only show them")
     parser.add_argument("--cells", nargs="+", default=[], metavar="CELLS", help="such as 3, 10-19 or all")
+
+
+def add_updates_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("url", metavar="URL", help=f"at which a web server has the folder {PUBLIC_FOLDER}")
+    about = "made by `hushgrid release FOLDER init`"
+    parser.add_argument("--releases", type=Path, required=True, metavar="FOLDER", help=about)
+
+
+def updates(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    if not re.fullmatch(r"https?://[^\s/?#][^\s?#]{0,500}", arguments.url):
+        raise BadInput(f"{arguments.url[:80]!r} is not a web address such as https://example.org/releases")
+    servers = deployment.register.servers
+    before, named = servers.charter.updates, Updates(arguments.url, first_root_hash(arguments.releases))
+    servers.change_charter(updates=named)
+    report = f"Boxes will look for releases at {named.url}."
+    if before and before.first_root != named.first_root:
+        report += (
+            " These are other keys. A box that has used the old ones refuses them: see docs/upgrades.md."
+        )
+    return report
 
 
 def protocol(deployment: Deployment, arguments: argparse.Namespace) -> str:

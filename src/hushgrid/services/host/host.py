@@ -25,6 +25,7 @@ from hushgrid.services.host.entries import Entries
 from hushgrid.services.host.equipment import Equipment, TakeOutlook
 from hushgrid.services.host.journal import Journal
 from hushgrid.services.host.last_told import LastTold
+from hushgrid.services.host.reports import report_to_the_box
 from hushgrid.services.host.store import Store
 
 log = logging.getLogger(__name__)
@@ -137,6 +138,11 @@ class Host(Driver):
         with ThreadPoolExecutor(min(_MOST_PROVING_THREADS, len(os.sched_getaffinity(0)))) as threads:
             return prove_bids(job, prove, threads.map)
 
+    def _follow(self, job: jobs.FollowRecord) -> None:
+        self._store.follow(job, is_last_queued=job is self._last_record)
+        if job.is_for_devices:
+            report_to_the_box(job.record, self._store.state.memory.followed)
+
     def _run_job(self, job: Job[Any]) -> Any:
         store, bidding, head = self._store, self._bidding, self._store.state.memory.head
         match job:
@@ -151,7 +157,7 @@ class Host(Driver):
             case jobs.ProveBids():
                 return self._prove(job)
             case jobs.FollowRecord():
-                return store.follow(job, is_last_queued=job is self._last_record)
+                return self._follow(job)
             case jobs.Hold():
                 return store.hold(job)
             case jobs.RecallCopy(setpoints):

@@ -1,0 +1,30 @@
+"""What a host tells the `hushgrid box` that started it: a line of JSON for each newest record, down a pipe.
+
+That box may be many releases older than the host, so the line only gains fields.
+"""
+
+import contextlib
+import os
+
+import msgspec
+
+from hushgrid.market.units import Index, among
+from hushgrid.protocol.record import Record
+
+DESCRIPTOR_VARIABLE = "HUSHGRID_BOX_FD"
+
+
+class Report(msgspec.Struct, frozen=True):
+    interval: int
+    is_fresh: bool
+    took_part: bool
+    """An agent of this host was in the record's set, and its equipment took the setpoints."""
+
+
+def report_to_the_box(record: Record, followed: Index) -> None:
+    """The pipe never blocks, so a box that does not read can't hold up its host."""
+    if descriptor := os.environ.get(DESCRIPTOR_VARIABLE):
+        is_fresh = record.status == "fresh"
+        report = Report(record.interval, is_fresh, is_fresh and not among(followed, record.left_out).all())
+        with contextlib.suppress(OSError):
+            os.write(int(descriptor), msgspec.json.encode(report) + b"\n")

@@ -1,0 +1,1 @@
+"""Releases that the board signs, and boxes that install them by themselves. See docs/upgrades.md."""
