@@ -120,6 +120,7 @@ def test_the_same_is_served_to_whoever_has_a_token(auditor, shown, capsys):
             assert client.get("/?agent=seven").status_code == 400
             assert client.post("/api/log").status_code == 405
             assert httpx.get(f"{auditor.url}/api/log").status_code == 401
+            assert httpx.get(f"{auditor.url}/members").status_code == 401, "until the board turns it on"
             auditor.add(log_of(41))
             eventually(lambda: intervals(client.get("/api/log?first=41").text) == [41])
         finally:

@@ -43,7 +43,7 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             assert all(part in shown for part in ("Fresh", "85.25", "98.0%", "100 homes left out", "2.75 s"))
             eventually(lambda: count(".chart.js-plotly-plot") == 5)
             assert (count("#hosts i"), count("#hosts .gone")) == (1000, 1)
-            assert "1 slow: 7" in text("#hosts-in-trouble")
+            assert "1 slow: host 7" in text("#hosts-in-trouble")
             browser.find_element(By.ID, "verify").click()
             eventually(lambda: text("#verdict") == "20 records, chain intact")
 
@@ -54,15 +54,15 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
 
             site.commit()
             site.report(price_checks=PriceChecks(21, agreeing=30, unknown=70, holding={2: "wrong_price"}))
-            eventually(lambda: "RECORD REFUSED" in text("#alarms") and "PRICE UNCHECKED" in text("#alarms"))
+            eventually(lambda: "REFUSE THE RECORD" in text("#alarms") and "NOT CHECKED" in text("#alarms"))
             assert "30.0%" in text("#checks") and "In doubt" in text("#state")
             site.report(leading=False, phase="following", problem="<img src=x>")
             eventually(lambda: "to commit" in text("#clearing") and "<img src=x>" in text("#alarms"))
             assert "Only the leader" in text("#hosts-in-trouble")
             site.report_cells(concentrators={0: True, 1: False})
-            eventually(lambda: (count("#hosts i"), count("#hosts .gone")) == (3, 1))
+            eventually(lambda: (count("#hosts button"), count("#hosts .gone")) == (3, 1))
             assert "2,503 of 4,008 up, in 3 cells" in text("#hosts-note")
-            assert "1,500 gone: 77 and 1,499 more" in text("#hosts-in-trouble")
+            assert "1,500 gone" in text("#hosts-in-trouble")
             assert "CONCENTRATOR DOWN" in text("#alarms") and "1 of 2 up" in text("#coordinator")
             site.report(cells=[CellHealth(0, None, 8, 8, 0, Releases({"0.3.0": 5, "0.4.0": 3}))])
             eventually(lambda: "Releases: 5 on 0.3.0, 3 on 0.4.0" in text("#hosts-in-trouble"))
@@ -112,10 +112,10 @@ def test_an_operator_meets_a_spike_acknowledges_it_acts_and_looks_back(tmp_path:
         click("#whole-range")
         eventually(lambda: top_price() >= 17500)
 
-        assert "OVER LIMIT" in browser.title
+        assert "OVER THE LIMIT" in browser.title
         click("#alarms button")
         eventually(lambda: not text("#alarms") and "the-operator" in text("#alarm-list"))
-        assert "over limit" in text("#acknowledged")
+        assert "Over the limit" in text("#acknowledged")
 
         click("#generators button")
         browser.switch_to.alert.dismiss()

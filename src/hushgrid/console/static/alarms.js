@@ -1,46 +1,48 @@
-// Alarms. A loud one is a banner until somebody acknowledges it. The list has them all, and those that ended.
+// Alarms. Each says what failed, what that costs, and what to do. A loud one is a banner until somebody
+// acknowledges it, and a line at the top of the screen while its banner is scrolled out of sight.
 
 import { get, isOperator, send } from "./api.js";
-import { button, byId, dated, element, fill, row } from "./text.js";
+import { button, byId, dated, element, fill, showFailure } from "./text.js";
 
 // The hosts' panel shows these, and a large fleet always has some.
 const QUIET = ["hosts_gone", "hosts_slow", "hosts_misbehaving", "host_disks_damaged", "gossip_unused"];
 let ended = [];
 let endedFor;
 
-const title = (problem) => problem.code.replaceAll("_", " ");
 const isLoud = (problem) => !problem.acknowledged && !QUIET.includes(problem.code);
+const labelled = (label, text) => element("p", "", element("em", "", `${label} `), text);
 
-function acknowledger(problem) {
-  if (!isOperator || !problem.since || problem.acknowledged) return "";
-  const made = button("Acknowledge", () =>
-    send(`alarms/${problem.code}/acknowledge`).catch((error) => (made.textContent = `Try again: ${error.message}`)),
-  );
-  return made;
+function acknowledger({ code, title, since, until, worsened_at, acknowledged }) {
+  if (!isOperator || !since || until || acknowledged) return "";
+  const path = `alarms/${code}/acknowledge?worsened_at=${worsened_at}`;
+  return button("Acknowledge", () => send(path).catch((error) => showFailure(`Not acknowledged: ${title}.`, error)));
 }
 
-function banner(problem) {
-  const words = element("span", "", element("b", "", title(problem)), problem.message);
-  return element("p", `alarm ${problem.severity}`, words, acknowledger(problem));
+function times({ since, until, acknowledged, acknowledged_earlier: earlier }) {
+  const parts = since ? [until ? `${dated(since)} to ${dated(until)}.` : `Since ${dated(since)}.`] : [];
+  if (acknowledged) parts.push(`Acknowledged by ${acknowledged.by}, ${dated(acknowledged.at)}.`);
+  else if (earlier) parts.push(`It got worse after ${earlier.by} acknowledged it, ${dated(earlier.at)}.`);
+  return element("small", "", parts.join(" "));
 }
 
-function line(problem) {
-  const { acknowledged, since, until } = problem;
-  const seen = acknowledged ? `${acknowledged.by}, ${dated(acknowledged.at)}` : until ? "no" : acknowledger(problem);
-  const name = element("b", until ? "quiet" : problem.severity, title(problem));
-  return row(name, dated(since), until ? dated(until) : "ongoing", seen, problem.message);
+function alarm(problem, className) {
+  const advice = problem.until ? [] : [labelled("Effect:", problem.cost), labelled("What to do:", problem.action)];
+  const words = element("div", "", element("p", "", problem.message), ...advice, times(problem));
+  return element("article", className, element("h3", "", problem.title), acknowledger(problem), words);
 }
 
 // The banners are drawn again only when they change, because a screen reader announces every change.
 export function showBanners(problems) {
   const loud = problems.filter(isLoud);
-  fill(byId("alarms"), loud, () => loud.map(banner));
+  fill(byId("alarms"), loud, () => loud.map((problem) => alarm(problem, `alarm ${problem.severity}`)));
   const acknowledged = problems.filter((problem) => problem.acknowledged);
-  const reminder = (problem) => element("a", `chip ${problem.severity}`, `${title(problem)} ✓`);
+  const reminder = (problem) => element("a", `chip ${problem.severity}`, `${problem.title}: acknowledged`);
   fill(byId("acknowledged"), acknowledged, () =>
     acknowledged.map((problem) => Object.assign(reminder(problem), { href: "#alarm-list", title: problem.message })),
   );
-  document.title = loud.length ? `${title(loud[0]).toUpperCase()} · hushgrid` : "hushgrid";
+  byId("pinned").className = `alarm ${loud[0]?.severity}`;
+  byId("pinned").textContent = loud.length ? `↑ ${loud.map((problem) => problem.title).join(" · ")}` : "";
+  document.title = loud.length ? `${loud[0].title.toUpperCase()} · hushgrid` : "hushgrid";
 }
 
 export async function showAlarmList({ problems, newest }) {
@@ -48,6 +50,8 @@ export async function showAlarmList({ problems, newest }) {
   if (key !== endedFor) ended = await get("alarms");
   endedFor = key;
   const all = [...problems, ...ended];
-  fill(byId("alarm-list").querySelector("tbody"), all, () => all.map(line));
+  fill(byId("alarm-list").querySelector("div"), all, () => all.map((each) => alarm(each, each.until ? "quiet" : each.severity)));
   byId("alarms-note").textContent = `${problems.length} ongoing, ${ended.length} ended`;
 }
+
+new IntersectionObserver((seen) => (byId("pinned").hidden = seen.at(-1).isIntersecting)).observe(byId("alarms"));

@@ -1,10 +1,15 @@
 // Requests to the console, and what it calls things.
 
 const PATIENCE_MS = 8000;
+const FROM_THE_PAGE = { "X-Hushgrid-Page": "1" };
 let names = {};
 
+function noAnswer() {
+  throw new Error("The console did not answer.");
+}
+
 async function answer(path, options) {
-  const response = await fetch(`api/${path}`, options);
+  const response = await fetch(`api/${path}`, options).catch(noAnswer);
   if (response.status === 401) location.reload();
   const body = await response.json();
   if (!response.ok) throw new Error(body.detail);
@@ -14,8 +19,13 @@ async function answer(path, options) {
 export const get = (path, patienceMs = PATIENCE_MS) => answer(path, { signal: AbortSignal.timeout(patienceMs) });
 
 export function send(path, body = {}, method = "POST") {
-  const headers = { "Content-Type": "application/json", "X-Hushgrid-Page": "1" };
+  const headers = { "Content-Type": "application/json", ...FROM_THE_PAGE };
   return answer(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) });
+}
+
+export async function signOut() {
+  await fetch("sign-out", { method: "POST", headers: FROM_THE_PAGE, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(noAnswer);
+  location.reload();
 }
 
 export const isOperator = document.body.dataset.role === "operator";

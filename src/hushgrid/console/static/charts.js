@@ -17,6 +17,26 @@ const DATE_FORMATS = [
   { dtickrange: [86_400_000, null], value: "%a %-d\n%b %Y" },
 ];
 
+let loading;
+
+// Returns whether the charting library is there. It is fetched apart from the page, and again if that fails,
+// so that nothing else waits for it or fails with it.
+export function hasCharts(onLoad) {
+  if (window.Plotly || loading) return Boolean(window.Plotly);
+  const ended = (failed) => () => {
+    loading.remove();
+    loading = null;
+    byId("no-charts").hidden = !failed;
+    if (!failed) onLoad();
+  };
+  loading = Object.assign(document.createElement("script"), { src: "assets/plotly.min.js", onload: ended(false), onerror: ended(true) });
+  document.head.append(loading);
+  return false;
+}
+
+// On a touch screen a swipe must scroll the page, so nothing zooms.
+const canDrag = () => !matchMedia("(pointer: coarse)").matches;
+
 const axis = (extra) => ({
   gridcolor: colour("line"), zerolinecolor: colour("line"), fixedrange: true, automargin: true, ...extra,
 });
@@ -34,6 +54,7 @@ function draw(id, traces, layout) {
     hovermode: "x unified",
     hoverlabel: { bgcolor: colour("page"), bordercolor: colour("line"), font: { color: colour("text") } },
     showlegend: true,
+    dragmode: canDrag() && "zoom",
   };
   const options = { displayModeBar: false, responsive: true, doubleClick: false, showTips: false };
   Plotly.react(id, traces, { ...common, ...layout }, options);
@@ -60,7 +81,7 @@ function overTime(rows, periodS, zoom) {
   const shapes = staleBands(rows, halfS);
   const seconds = (text) => new Date(text.length > 10 ? text.replace(" ", "T") : `${text}T00:00`) / 1000;
   return (id, traces, layout) => {
-    const xaxis = timeAxis({ fixedrange: false, range: [localTime(from - halfS), localTime(to + halfS)] });
+    const xaxis = timeAxis({ fixedrange: !canDrag(), range: [localTime(from - halfS), localTime(to + halfS)] });
     draw(id, traces.map((trace) => ({ x, ...trace })), { xaxis, shapes, ...layout });
     const chart = byId(id);
     chart.removeAllListeners("plotly_relayout").removeAllListeners("plotly_doubleclick");
@@ -205,6 +226,7 @@ function reveal(id, shown) {
 }
 
 export function drawHistory(rows, { period_s, deadline_s }, wholeRange, zoom) {
+  if (!window.Plotly) return;
   const chart = overTime(rows, period_s, zoom);
   if (reveal("import-chart", rows.some((row) => row.import_kw !== null))) drawImport(chart, rows);
   drawPrice(chart, rows, wholeRange);

@@ -2,17 +2,17 @@
 // tells a frozen or unreachable console from a quiet one.
 
 import { showAlarmList, showBanners } from "./alarms.js";
-import { get, givenName, loadNames, nameOf } from "./api.js";
-import { drawForecast, drawGenerators } from "./charts.js";
+import { get, givenName, loadNames, nameOf, signOut } from "./api.js";
+import { drawForecast, drawGenerators, hasCharts } from "./charts.js";
 import { showControls } from "./controls.js";
 import { showHistory } from "./history.js";
 import { showHosts } from "./hosts.js";
 import { showServices } from "./services.js";
-import { byId, clock, dated, number, power, seconds } from "./text.js";
+import { byId, clock, dated, number, power, seconds, showFailure } from "./text.js";
 
 const POLL_MS = 1000;
 const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused"];
-let schedule, heardAt;
+let schedule, forecast, charted, heardAt;
 
 function tile(id, value, note) {
   byId(id).querySelector("strong").textContent = value ?? "–";
@@ -22,6 +22,7 @@ function tile(id, value, note) {
 function showState({ newest, problems, finished }) {
   const doubtful = problems.some((problem) => DOUBTS.includes(problem.code));
   document.body.dataset.state = doubtful ? "doubtful" : (newest?.status ?? "empty");
+  document.body.classList.toggle("no-ledger", problems.some((problem) => problem.code === "ledger_unreachable"));
   byId("state").querySelector("h2").textContent = newest ? `Interval ${number(newest.interval)}` : "Interval";
   if (!newest) return tile("state", doubtful ? "Unknown" : "Waiting", "no record has been seen yet");
   const when = `${finished ? "the last," : "committed"} at ${clock(newest.committed_at)}`;
@@ -36,7 +37,7 @@ function showTiles({ newest: row, deadline_s }) {
   const held = priced ? "held, not cleared" : "none yet";
   const work = `${row.passes} ${row.passes === 1 ? "pass" : "passes"}, ${row.rounds} rounds, by ${row.consensus ?? "tree"}`;
   tile("price", priced ? number(row.price, 2) : null, fresh ? work : held);
-  tile("load", priced ? power(row.homes_kw) : null, fresh ? `generators give ${power(-row.generators_kw)}` : held);
+  tile("load", priced ? power(row.homes_kw) : null, fresh ? "as scheduled" : held);
   if (fresh && row.homes) {
     const share = Math.floor((1000 * row.homes) / (row.homes + row.homes_left_out)) / 10;
     tile("participation", `${number(share, 1)}%`, `${number(row.homes)} of ${number(row.homes_enrolled)} homes`);
@@ -48,6 +49,13 @@ function showTiles({ newest: row, deadline_s }) {
   tile("clearing", seconds(row.clearing_s ?? row.commit_s), `${upTo}deadline ${number(deadline_s)} s`);
 }
 
+function showSupply({ newest, problems }) {
+  const lost = problems.find((problem) => problem.code === "generator_lost");
+  const usual = newest.status === "fresh" ? "as scheduled" : "held, not cleared";
+  byId("supply").dataset.level = lost?.severity ?? "";
+  tile("supply", newest.price === null ? null : power(-newest.generators_kw), lost ? `${number(lost.about.length)} lost` : usual);
+}
+
 function showCoordinator(state) {
   const doing = state && (state.leading ? `leading, ${state.phase}` : state.phase);
   const replicas = state && state.auditor.up.length + state.auditor.gone.length;
@@ -57,7 +65,6 @@ function showCoordinator(state) {
   const summary = state && `${nameOf("coordinator", state.number)} · ${doing} · ${auditor}${concentrators}`;
   byId("coordinator").textContent = summary ?? "coordinator silent";
   byId("clearing-note").textContent = state?.leading ? "from gate closure" : "only the leader knows when all acted";
-  showHosts(state?.hosts, state?.cells, state?.releases);
   showChecks(state?.device_checks, state?.leading);
 }
 
@@ -85,38 +92,58 @@ function generatorsNote() {
   return `${schedule.status === "stale" ? "held: " : ""}${running} running, ${outputs.length - running} idle`;
 }
 
-async function showSchedule({ newest }) {
-  if (newest.hash === (schedule?.hash ?? schedule?.prev_hash)) return; // a reissued schedule has no hash
-  const [found, forecast] = await Promise.all([get("schedule?agents=false"), get("forecast"), loadNames()]);
-  schedule = found;
-  drawForecast(forecast);
-  drawGenerators(schedule);
+async function loadSchedule({ newest }) {
+  if (!newest || newest.hash === (schedule?.hash ?? schedule?.prev_hash)) return; // a reissued schedule has no hash
+  [schedule, forecast] = await Promise.all([get("schedule?agents=false"), get("forecast"), loadNames()]);
   byId("generators-note").textContent = generatorsNote();
 }
 
+function showCharts(health) {
+  if (!health.newest) return;
+  if (hasCharts(() => showCharts(health)) && charted !== schedule) {
+    drawForecast(forecast);
+    drawGenerators(schedule);
+    charted = schedule;
+  }
+  return showHistory(health);
+}
+
+function showTop(health) {
+  byId("market").textContent = givenName("market") ?? "";
+  showBanners(health.problems);
+  showState(health);
+  showCoordinator(health.coordinator);
+  if (!health.newest) return;
+  showTiles(health);
+  showSupply(health);
+  showImport(health.newest);
+}
+
+function showNoContact(error) {
+  showBanners([{
+    severity: "critical",
+    title: "No contact",
+    message: error.message,
+    cost: heardAt ? `Nothing here is live. What is shown is from ${dated(heardAt)}.` : "Nothing can be shown.",
+    action: "Check your own connection. This console's coordinator may be down, so try another's.",
+  }]);
+}
+
+// One part that fails leaves the others as they are, and is not taken for a loss of contact.
+async function showParts(health) {
+  const parts = [showServices, showHosts, showCharts, showAlarmList, () => showControls(schedule)];
+  const outcomes = await Promise.allSettled([showTop, loadSchedule].map(async (part) => part(health)));
+  outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
+  const failure = outcomes.find((outcome) => outcome.reason)?.reason;
+  byId("in-part").textContent = failure ? `Part of this page may be out of date: ${failure.message}` : "";
+}
+
 async function poll() {
-  try {
-    if (!heardAt) await loadNames();
-    const health = await get("health");
+  const answers = await Promise.all([get("health"), heardAt || loadNames()]).catch(showNoContact);
+  document.body.classList.toggle("cut-off", !answers);
+  if (answers) {
     heardAt = Date.now() / 1000;
-    byId("market").textContent = givenName("market") ?? "";
-    showBanners(health.problems);
-    showState(health);
-    showCoordinator(health.coordinator);
-    showServices(health);
-    if (health.newest) {
-      showTiles(health);
-      showImport(health.newest);
-      await showSchedule(health);
-      await showHistory(health).catch((error) => (byId("shown").textContent = `That history can't be read: ${error.message}`));
-    }
-    await Promise.all([showControls(schedule), showAlarmList(health)]);
-    document.body.classList.remove("cut-off");
-  } catch (error) {
-    const age = heardAt ? `What is shown is from ${dated(heardAt)}.` : "";
-    const message = `The console does not answer (${error.message}). Its coordinator may be down; try another. ${age}`;
-    showBanners([{ code: "no_contact", severity: "critical", message }]);
-    document.body.classList.add("cut-off");
+    await showParts(answers[0]);
   }
   setTimeout(poll, POLL_MS);
 }
@@ -131,4 +158,5 @@ async function verify() {
 }
 
 byId("verify").addEventListener("click", verify);
+byId("sign-out").addEventListener("click", () => signOut().catch((error) => showFailure("You are still signed in.", error)));
 poll();

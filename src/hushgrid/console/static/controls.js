@@ -1,23 +1,23 @@
 // The operator's controls, and the changes that the ledger holds. A viewer sees them, and can change nothing.
 
 import { get, isOperator, nameOf, send } from "./api.js";
-import { button, byId, dated, fill, number, power, row } from "./text.js";
+import { button, byId, dated, fill, number, power, row, showFailure } from "./text.js";
 
 const form = byId("terms");
 const inputs = [...form.querySelectorAll("input")];
 const isEdited = (input) => input.value !== input.defaultValue;
-let schedule;
+let schedule, failedPath;
 
-async function order(question, path, body, method) {
-  if (!confirm(`${question}\n\nIt is pending until the next gate's record lists it, under your name.`)) return;
-  const outcome = byId("outcome");
+async function order(change, path, body, method) {
+  if (!confirm(`${change}?\n\nIt is pending until the next gate's record lists it, under your name.`)) return;
   try {
     const state = await send(path, body, method);
     if (path === "controls/terms") form.reset();
     show(state);
-    outcome.textContent = "";
+    if (path === failedPath) byId("outcome").replaceChildren();
   } catch (error) {
-    outcome.textContent = `Not confirmed: ${error.message}`;
+    failedPath = path;
+    showFailure(`Not confirmed: ${change}.`, error);
   }
 }
 
@@ -27,10 +27,10 @@ function generatorRow(agent, isOut) {
   const absent = schedule?.generators_out.includes(agent) ? "out" : "left out";
   const output = !schedule ? "" : kw === undefined ? absent : power(-kw);
   const waiting = schedule && isOut !== schedule.generators_out.includes(agent);
-  const act = () => order(isOut ? `Bring ${name} back?` : `Take ${name} out?`, `controls/generators/${agent}`, { out: !isOut });
+  const act = () => order(isOut ? `Bring ${name} back` : `Take ${name} out`, `controls/generators/${agent}`, { out: !isOut });
   const made = row(
     name,
-    waiting ? `${output}; ${isOut ? "out" : "back"} at the next gate` : output,
+    waiting ? `${isOut ? "out" : "back"} at next gate` : output,
     isOperator ? button(isOut ? "Bring back" : "Take out", act) : "",
   );
   made.className = isOut ? "warning" : "";
@@ -62,7 +62,7 @@ function showTerms(state) {
 function show(state) {
   showTerms(state);
   const { generators, generators_out: out, changes } = state;
-  const agents = [...new Set([...out, ...generators])];
+  const agents = [...new Set([...out, ...generators])].sort((a, b) => a - b); // so that no row ever moves
   fill(byId("generators").querySelector("tbody"), [agents, out, schedule?.hash], () =>
     agents.map((agent) => generatorRow(agent, out.includes(agent))),
   );
@@ -78,8 +78,8 @@ export async function showControls(newestSchedule) {
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const edited = inputs.filter(isEdited);
-  const moves = edited.map((input) => `${input.parentNode.textContent.trim()}: from ${input.defaultValue} to ${input.value}`);
+  const moves = edited.map((input) => `"${input.parentNode.textContent.trim()}" from ${input.defaultValue} to ${input.value}`);
   const body = Object.fromEntries(edited.map((input) => [input.name, input.valueAsNumber]));
-  if (edited.length) order(moves.join("\n"), "controls/terms", body);
+  if (edited.length) order(`Change ${moves.join(", and ")}`, "controls/terms", body);
 });
-byId("restore").addEventListener("click", () => order("Go back to the config's terms?", "controls/terms", {}, "DELETE"));
+byId("restore").addEventListener("click", () => order("Go back to the config's terms", "controls/terms", {}, "DELETE"));

@@ -2,6 +2,7 @@
 
 import { get } from "./api.js";
 import { drawHistory } from "./charts.js";
+import { downloadRows } from "./downloads.js";
 import { byId, dated, element, fill, localTime, number, row } from "./text.js";
 
 const PAGE = 288;
@@ -10,7 +11,7 @@ const PAGES_KEPT = 40;
 const LONGEST = 7 * PAGE;
 const pages = new Map();
 const view = { length: PAGE, end: null }; // in intervals. With no end, it follows the newest
-let health, drawn;
+let health, drawn, beforeZoom;
 let rows = [];
 
 const newestEnd = () => health.newest.interval + 1;
@@ -24,7 +25,9 @@ async function page(index) {
   return found.intervals;
 }
 
+// The console has the newest intervals in memory, so those are asked for as they are, and not by the page.
 async function between(first, end) {
+  if (first >= newestEnd() - PAGE) return (await get(`history?first=${first}&limit=${end - first}`)).intervals;
   const found = [];
   for (let index = Math.floor(first / PAGE); index * PAGE < end; index++) found.push(...(await page(index)));
   return found.filter(({ interval }) => first <= interval && interval < end);
@@ -44,6 +47,7 @@ function showView() {
   const times = `${dated(first.gate_closed_at)} to ${dated(last.gate_closed_at)}, ${zone}`;
   byId("shown").textContent = `${times} · intervals ${number(first.interval)} to ${number(last.interval)}`;
   byId("live").className = view.end === null ? "chosen" : "warning";
+  byId("live").textContent = view.end === null ? "Live" : "Back to live";
   byId("day").hidden = !health.period_s;
   byId("day").max = localTime(health.newest.gate_closed_at).slice(0, 10);
   for (const choice of document.querySelectorAll("[data-length]")) {
@@ -52,7 +56,9 @@ function showView() {
   }
 }
 
-const viewKey = () => JSON.stringify([view, byId("whole-range").checked, health.newest.hash, health.newest.clearing_s]);
+const viewKey = () => JSON.stringify([view, Boolean(window.Plotly), byId("whole-range").checked, health.newest.hash, health.newest.clearing_s]);
+
+const showError = (error) => (byId("shown").textContent = `That history can't be read: ${error.message}`);
 
 async function redraw() {
   const key = viewKey();
@@ -67,33 +73,44 @@ async function redraw() {
   drawn = key;
 }
 
-function look(length, end) {
-  if (!health) return;
-  view.length = Math.min(length, LONGEST);
-  view.end = end === null || end >= newestEnd() ? null : Math.max(end, Math.min(length, newestEnd()));
+function show(length, end) {
+  Object.assign(view, { length, end });
+  byId("no-day").textContent = "";
   drawn = null;
-  redraw().catch((error) => (byId("shown").textContent = `That history can't be read: ${error.message}`));
+  redraw().catch(showError);
 }
 
-// To the stretch that was dragged over, or out again.
+function look(length, end) {
+  if (!health) return;
+  beforeZoom = null;
+  show(Math.min(length, LONGEST), end === null || end >= newestEnd() ? null : Math.max(end, Math.min(length, newestEnd())));
+}
+
+// Shows the stretch that was dragged over, which then stays put. With none, it goes back to the view before.
 function zoom(from, to) {
   const inside = rows.filter((each) => from <= each.gate_closed_at && each.gate_closed_at <= to);
-  if (from === undefined) look(PAGE, view.end);
-  else if (inside.length > 1) look(inside.length, inside.at(-1).interval + 1);
-  else look(view.length, view.end);
+  if (from === undefined) return look((beforeZoom ?? view).length, (beforeZoom ?? view).end);
+  if (inside.length < 2) return show(view.length, view.end);
+  beforeZoom ??= { ...view };
+  show(inside.length, inside.at(-1).interval + 1);
 }
 
 function showDay() {
+  const { interval, gate_closed_at: newestAt } = health.newest;
   const midnight = new Date(`${byId("day").value}T00:00`) / 1000;
-  const first = health.newest.interval + Math.round((midnight - health.newest.gate_closed_at) / health.period_s);
-  const length = Math.min(LONGEST, Math.round(86400 / health.period_s));
-  if (!Number.isNaN(first)) look(length, first + length);
+  const first = interval + Math.round((midnight - newestAt) / health.period_s);
+  const end = first + Math.round(86400 / health.period_s);
+  const length = Math.min(LONGEST, end - Math.max(0, first));
+  if (end > 0 && first <= interval) look(Math.min(length, newestEnd() - Math.max(0, first)), Math.max(0, first) + length);
+  else if (!Number.isNaN(first)) {
+    byId("no-day").textContent = `No record is from that day. The ledger begins on ${dated(newestAt - interval * health.period_s)}.`;
+  }
 }
 
 export function showHistory(newHealth) {
   health = newHealth;
   if (health.problems.some((problem) => problem.code === "ledger_diverged")) pages.clear();
-  return redraw();
+  return redraw().catch(showError);
 }
 
 for (const choice of document.querySelectorAll("[data-length]")) {
@@ -103,4 +120,5 @@ byId("earlier").addEventListener("click", () => look(view.length, shownEnd() - v
 byId("later").addEventListener("click", () => look(view.length, shownEnd() + view.length));
 byId("live").addEventListener("click", () => look(view.length, null));
 byId("whole-range").addEventListener("change", () => look(view.length, view.end));
+byId("csv").addEventListener("click", () => rows.length && downloadRows(rows));
 byId("day").addEventListener("change", showDay);

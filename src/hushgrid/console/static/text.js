@@ -25,6 +25,12 @@ export function fill(parent, shown, makeChildren) {
   filled.set(parent, key);
 }
 
+// Says at the foot of the screen what was not done and why, until that is dismissed.
+export function showFailure(what, error) {
+  const words = element("span", "", element("b", "", `${what} `), error.message);
+  byId("outcome").replaceChildren(words, button("Dismiss", () => byId("outcome").replaceChildren()));
+}
+
 export const number = (value, digits = 0) =>
   value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
 

@@ -1,6 +1,6 @@
 """The home's page, for someone who has never heard of a bid or a setpoint."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from html import escape
 
 from hushgrid.devices.adapters.port import Port
@@ -53,11 +53,21 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
         parts = [paragraph(status.choices_problem or f"You have paused it, so {alone}")]
     elif status.has_a_price:
         title, style = "Smart control is on", "well"
-        parts = [paragraph("Your devices use power when it is cheap, within the limits that you set")]
+        parts = [
+            paragraph("Your devices use power when it is cheap, within the limits that you set"),
+            details(
+                "what-if", "What if the internet goes down?", _without_a_price(status.holds_until, alone)
+            ),
+        ]
     else:
         title, style = "Smart control is waiting for a price", "unwell"
         is_holding = any(device.setpoint_kw is not None for device in steered)
-        parts = [*_outage(status, status.holds_until if is_holding else None, alone)]
+        parts = [
+            paragraph(status.reason or ""),
+            _without_a_price(status.holds_until if is_holding else None, alone),
+        ]
+        if status.link_problem:
+            parts.append(details("link", "Technical detail", paragraph(status.link_problem, "faint")))
     parts += [
         paragraph(warning, "problem") for warning in warnings(status) if warning != status.choices_problem
     ]
@@ -71,17 +81,14 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
     return card("overview", title, parts, style)
 
 
-def _outage(status: HomeStatus, holds_until: float | None, alone: str) -> Iterator[str]:
-    yield paragraph(status.reason or "")
+def _without_a_price(holds_until: float | None, alone: str) -> str:
+    """Says what devices do then. `alone` is what they do once they hold no setpoint."""
     if holds_until is None:
-        yield paragraph(f"Until a price comes, {alone}")
-    else:
-        yield paragraph(
-            "Your devices carry on as they were, within your limits. "
-            f"If no price has come by about {clock(holds_until)}, {alone}"
-        )
-    if status.link_problem:
-        yield details("link", "Technical detail", paragraph(status.link_problem, "faint"))
+        return paragraph(f"Until a price comes, {alone}")
+    return paragraph(
+        "Your devices carry on as they were, within your limits. "
+        f"If no price has come by about {clock(holds_until)}, {alone}"
+    )
 
 
 def _price(status: HomeStatus) -> str:
