@@ -8,7 +8,7 @@ def before_it_acts(monkeypatch, cluster, host, interval, strike):
     follow, struck = Store._follow, []
 
     def struck_first(store, job, judged):
-        is_its_job = cluster.fleet.host[job.agents[0]] == host.number
+        is_its_job = store is cluster.network.processes[host].node.host._store
         if is_its_job and job.record.interval == interval and not struck:
             struck.append(True)
             strike()

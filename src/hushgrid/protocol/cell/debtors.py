@@ -20,9 +20,7 @@ _ASKS = 3
 _COPIES = 5
 """The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
 _ECHOES = 15
-_ROUND_TRIPS = 3
-_PROBES_A_TRIP = 400
-"""A longer ladder's proof and row are more than TCP sends at first, so they get one more round trip."""
+_ROUND_TRIPS = 4
 _LAGS = 2
 _SPARED_SHARE = 0.002
 _QUEUE_SHARE = 0.1
@@ -51,7 +49,7 @@ class Pace(NamedTuple):
             for_trips_s = max(for_trips_s, work_s)
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         if extra_trip_s < for_trips_s:
-            silence_s += min((_ROUND_TRIPS + (probes > _PROBES_A_TRIP)) * extra_trip_s, for_trips_s)
+            silence_s += min(_ROUND_TRIPS * extra_trip_s, for_trips_s)
         if generators:
             silence_s = max(silence_s, min(timeouts.A_GENERATORS_SILENCE * self.silence_s, self.spare_s))
         return Patience(silence_s, work_s)
