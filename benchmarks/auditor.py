@@ -30,7 +30,7 @@ from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 from hushgrid_testbed.cluster.prepare import sqlite_audit_log
-from hushgrid_testbed.cluster.provision import _host_key, provision
+from hushgrid_testbed.cluster.provision import host_key, provision
 from hushgrid_testbed.simulator.cluster import make_fleet
 from hushgrid_testbed.stand_in.proofs import Alike, Home, hand_in
 
@@ -51,7 +51,7 @@ class Bench:
         made = provision(folder, fleet, [("127.0.0.1:1", AuditorConfig(number=0, log=sqlite_audit_log()))])
         self._config = load_config(made.config_path(Peer("auditor", 0)), AuditorConfig)
         self._config.data_dir.mkdir()
-        self._keys = [ExchangeKey(_host_key(made.authority, host)) for host in range(homes)]
+        self._keys = [ExchangeKey(host_key(made.authority, host)) for host in range(homes)]
         self.cell = cell = made.published.fleet
         self._announce = m.Announce(0, 1, 1, cell.version, 0.0, price_grid(cell.limits)[-probes:].tolist())
         self._context = pass_context.of_a_plan(self._announce, cell, 0)

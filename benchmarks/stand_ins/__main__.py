@@ -14,6 +14,7 @@ import asyncio
 import contextlib
 import json
 import os
+import signal
 import statistics
 import sys
 import time
@@ -128,6 +129,17 @@ class Watch:
         return roles
 
 
+async def lose_workers(servers: Servers, timetable: Timetable, intervals: range) -> None:
+    """A worker is paused as the gate closes. It is then killed with proofs on their way, or else stays so."""
+    for interval in intervals:
+        await asyncio.sleep(timetable.gate_at(interval) - time.time())
+        worker = min(servers.processes["auditor-0"].children(), key=psutil.Process.create_time)
+        worker.suspend()
+        await asyncio.sleep(POLL_S if interval % 2 else timetable.deadline_s)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.send_signal(signal.SIGKILL if interval % 2 else signal.SIGCONT)
+
+
 def spread(times_s: Iterable[float]) -> dict[str, float] | None:
     times = ClearingTimes.of([*times_s])
     return times and {name: round(getattr(times, f"{name}_s"), 2) for name in ("median", "p99", "worst")}
@@ -181,7 +193,7 @@ def times(servers: Servers, timetable: Timetable, intervals: int) -> dict:
     }
 
 
-def play(servers: Servers, timetable: Timetable, intervals: int, seed: int) -> dict:
+def play(servers: Servers, timetable: Timetable, intervals: int, seed: int, faulty: range) -> dict:
     churn, watch = Churn(servers, intervals), Watch(servers, timetable, intervals)
     servers.start_all()
     names = servers.start_stand_ins(seed)
@@ -193,10 +205,10 @@ def play(servers: Servers, timetable: Timetable, intervals: int, seed: int) -> d
     servers.start_coordinators()
     print(f"The first gate is in {timetable.first_gate_at - time.time():.0f} s.", file=sys.stderr)
 
-    async def both() -> None:
-        await asyncio.gather(churn.run(timetable), watch.run())
+    async def together() -> None:
+        await asyncio.gather(churn.run(timetable), watch.run(), lose_workers(servers, timetable, faulty))
 
-    asyncio.run(both())
+    asyncio.run(together())
     for name in servers.consoles:
         with contextlib.suppress(psutil.NoSuchProcess):
             servers.processes[name].terminate()
@@ -213,6 +225,7 @@ def play(servers: Servers, timetable: Timetable, intervals: int, seed: int) -> d
         },
         "etcd_kb_an_interval": round(grown_bytes / 1e3, 1),
         "etcd_gb_a_year": round(365 * DAY * grown_bytes / 1e9, 2),
+        "workers_lost": len([*logged(servers, "auditor", "a worker is down, so the others have its cells")]),
         "joins": len(churn.joins_s),
         "join_s": spread(churn.joins_s),
         "renewals": len([*logged(servers, "enrolment", "renewed")]),
@@ -233,6 +246,8 @@ def main() -> None:
     add("--period-s", type=float, help="default: enough for two passes on the cores that it may use")
     add("--start-s", type=float, help="from the servers' start until the first gate; default: likewise")
     add("--stand-ins", type=int, help="processes of concentrators (default: half of those cores)")
+    add("--workers", type=int, help="of the auditor (default: as many as it starts by itself)")
+    add("--lose-workers", action="store_true", help="kill or pause one in each interval after the first")
     add("--seed", type=int, default=0)
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments, cores = parser.parse_args(), len(os.sched_getaffinity(0))
@@ -246,12 +261,16 @@ def main() -> None:
     stand_ins = arguments.stand_ins or max(1, cores // 2)
     allow_open_files()
     began = time.monotonic()
-    servers = Servers(folder, homes, arguments.cell_hosts, arguments.coordinators, stand_ins)
+    servers = Servers(
+        folder, homes, arguments.cell_hosts, arguments.coordinators, stand_ins, arguments.workers
+    )
     servers.enrol()
     figures = {"homes": homes, "intervals": intervals, "cores": cores, "period_s": period_s}
     figures |= {"concentrators": servers.concentrators, "enrol_s": round(time.monotonic() - began)}
     with contextlib.closing(servers):
-        figures |= play(servers, servers.set_the_timetable(period_s, start_s), intervals, arguments.seed)
+        timetable = servers.set_the_timetable(period_s, start_s)
+        faulty = range(1, intervals * arguments.lose_workers)
+        figures |= play(servers, timetable, intervals, arguments.seed, faulty)
         figures |= judged(servers, Market(arguments.seed), intervals)
     print(json.dumps(figures))
     if arguments.save:

@@ -38,6 +38,7 @@ from hushgrid_testbed.cluster.etcd import MEMBERS, provision_etcd
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.stand_in.keys import KeyFolder
 
+_ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1"}
 _LIFE_LEFT = 0.4
 """Of each first home's certificate, so that a renewal is due whenever the home asks."""
 
@@ -54,6 +55,8 @@ class Servers:
     coordinators: int
     stand_ins: int
     """Processes of concentrators."""
+    workers: int | None
+    """The auditor's. None leaves that to it."""
     processes: dict[str, psutil.Popen] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
@@ -115,6 +118,8 @@ class Servers:
             config["timetable"] = {key: value for key, value in asdict(timetable).items() if value}
             if name in coordinators:
                 config["http"] = {"listen": self._address()}
+            elif self.workers is not None:
+                config["workers"] = self.workers
             self.config(name).write_text(tomli_w.dumps(config))
             if name in coordinators:
                 command = [*COMMAND, "token", self.config(name), "benchmark"]
@@ -146,7 +151,7 @@ class Servers:
     def start(self, name: str, *words: object) -> None:
         with self.log(name).open("a") as log:
             command = [sys.executable, "-I", "-S", tether.__file__, *map(str, (os.getpid(), *words))]
-            self.processes[name] = psutil.Popen(command, stdout=log, stderr=log)
+            self.processes[name] = psutil.Popen(command, stdout=log, stderr=log, env=_ONE_THREAD | os.environ)
         self.log(name).with_suffix(".pid").write_text(str(self.processes[name].pid))
 
     def close(self) -> None:

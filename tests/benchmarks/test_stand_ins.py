@@ -5,11 +5,13 @@ import subprocess
 import sys
 
 
-def test_real_servers_clear_a_fleet_of_stand_ins_while_homes_join_and_renew(tmp_path):
-    options = "--homes 360 --cell-hosts 30 --intervals 2 --period-s 12 --start-s 35 --stand-ins 1"
+def test_stand_ins_are_cleared_while_homes_join_and_renew_and_workers_are_killed_and_paused(tmp_path):
+    options = "--homes 360 --cell-hosts 30 --intervals 3 --period-s 15 --start-s 35 --stand-ins 1"
+    options += " --workers 2 --lose-workers"
     command = [sys.executable, "-m", "benchmarks.stand_ins", "--out", tmp_path / "run", *options.split()]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     assert done.returncode == 0, done.stdout + done.stderr
     figures = json.loads(done.stdout)
-    assert (figures["fresh"], figures["joins"], figures["renewals"]) == (2, 2, 2)
+    assert (figures["fresh"], figures["joins"], figures["renewals"]) == (3, 3, 3)
+    assert figures["workers_lost"] >= 2
     assert len(figures["planted"]) == 2 and all(figures["planted"].values())

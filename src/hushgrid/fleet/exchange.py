@@ -17,8 +17,11 @@ _HPKE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 
 
 class ExchangeKey:
-    def __init__(self, source: Ed25519PrivateKey) -> None:
-        self.secret = derive_key(source.private_bytes_raw(), b"hushgrid exchange key 1")
+    def __init__(self, source: Ed25519PrivateKey | bytes) -> None:
+        """`source` is the key that it is derived from, or else its own `secret`."""
+        if not isinstance(source, bytes):
+            source = derive_key(source.private_bytes_raw(), b"hushgrid exchange key 1")
+        self.secret = source
         """The X25519 private key. A host also proves its bids with it."""
         self._private = X25519PrivateKey.from_private_bytes(self.secret)
         self.public = self._private.public_key().public_bytes_raw()

@@ -7,7 +7,6 @@ another key costs only the time to agree its keys again.
 import contextlib
 import logging
 import os
-from functools import lru_cache
 from pathlib import Path
 
 import msgspec
@@ -20,7 +19,6 @@ from hushgrid.system.files import replace_file
 
 FOLDER = "agreed-keys"
 _NONCE_BYTES = 12
-_CELLS_IN_MEMORY = 4
 
 _ByHost = dict[int, tuple[bytes, bytes]]
 """The host's exchange key, and the seal key that was agreed with that."""
@@ -33,11 +31,14 @@ class AgreedKeys:
         self._folder = data_dir / FOLDER
         self._exchange = exchange
         self._cipher = AESGCM(derive_key(exchange.secret, b"hushgrid agreed keys 1"))
-        self._of_cell = lru_cache(_CELLS_IN_MEMORY)(self._read_or_agree)
+        self._last: tuple[Cell, _ByHost] | None = None
 
     def seal_key(self, cell: Cell, host: int) -> bytes:
         """`host` is one of the cell's, by its number in the whole fleet."""
-        return self._of_cell(cell)[host][1]
+        if self._last is None or self._last[0] is not cell:
+            self._last = cell, self._read_or_agree(cell)
+        _, seal_key = self._last[1][host]
+        return seal_key
 
     def _read_or_agree(self, cell: Cell) -> _ByHost:
         path, listed = self._folder / f"cell-{cell.roll.number}", cell.keys.exchange_keys

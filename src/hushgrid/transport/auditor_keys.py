@@ -20,7 +20,7 @@ from hushgrid.fleet.directory.files import write_bundle
 from hushgrid.fleet.exchange import ExchangeKey, derive_key
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, read_key
-from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES
+from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES, newest_few
 from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.system.errors import BadInput
 from hushgrid.system.kept_file import KeptFile
@@ -42,6 +42,7 @@ class FileAuditorKeys:
         self._data_dir = config.data_dir
         self._membership = membership
         self._problem: str | None = None
+        self._at_hand: dict[int, Directory] = {}
         self._use(self._kept.load(read_key) or read_key(self._path))
         self._kept.save(key_pem(self._key))
         self.problem()
@@ -68,11 +69,22 @@ class FileAuditorKeys:
 
     def kept(self, version: int) -> tuple[Fleet, Secrets] | None:
         """None also if the auditor's key has changed since."""
-        directory = KeptFile(self._directory_path(version)).load(self._membership.read_genuine)
+        directory = self._directory_of(version)
+        return (directory.fleet, self._secrets_under(directory)) if directory else None
+
+    def for_workers(self, version: int) -> tuple[Directory, bytes] | None:
+        """Returns the newest directory or a kept one, and the exchange key, unless that has changed since."""
+        directory = self._directory_of(version)
+        return (directory, self._exchange.secret) if directory else None
+
+    def _directory_of(self, version: int) -> Directory | None:
+        at_hand = self._at_hand | {self._membership.fleet.version: self._membership.directory}
+        if (directory := at_hand.get(version)) is None:
+            directory = KeptFile(self._directory_path(version)).load(self._membership.read_genuine)
         if directory is None or directory.fleet.version != version:
             return None
-        is_same_key = directory.auditor.exchange_key == self._exchange.public
-        return (directory.fleet, self._secrets_under(directory)) if is_same_key else None
+        self._at_hand = newest_few(at_hand | {version: directory})
+        return directory if directory.auditor.exchange_key == self._exchange.public else None
 
     def _directory_path(self, version: int) -> Path:
         return self._data_dir / _DIRECTORY_FILE.format(version)

@@ -119,7 +119,7 @@ def provision(
         for role in addresses
     }
     exchange_keys = by_role["host"] or map_in_forks(
-        lambda host: ExchangeKey(_host_key(authority, host)).public, range(fleet.hosts)
+        lambda host: ExchangeKey(host_key(authority, host)).public, range(fleet.hosts)
     )
     directory = dataclasses.replace(
         directory,
@@ -137,7 +137,7 @@ def write_nodes(
     return map_in_forks(partial(_write_node, folder, authority, BrokerAccess(authority), directory), configs)
 
 
-def _host_key(authority: Authority, host: int) -> Ed25519PrivateKey:
+def host_key(authority: Authority, host: int) -> Ed25519PrivateKey:
     """Derived, so that a machine can make its own hosts' folders from the authority's key alone."""
     return authority.derived_key(b"testbed host %d" % host)
 
@@ -154,7 +154,7 @@ def _write_node(
     config: NodeConfig,
 ) -> bytes:
     """Returns the public key that the directory lists."""
-    key = _host_key(authority, config.number) if config.role == "host" else Ed25519PrivateKey.generate()
+    key = host_key(authority, config.number) if config.role == "host" else Ed25519PrivateKey.generate()
     home = folder / peer_name(config.peer)
     certificate = authority.issue(config.peer, key.public_key())
     write_keys(home, authority, certificate, key, durable=False)

@@ -7,6 +7,7 @@ the leader sends a change's parts once to each process.
 """
 
 import contextlib
+import gc
 import sys
 from collections.abc import Iterable
 from functools import cache, lru_cache
@@ -28,7 +29,7 @@ from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.transport.config import load_config
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.membership import SIGNATURE_CONTEXT, FileMembership
-from hushgrid.transport.runtime import Runtime
+from hushgrid.transport.worker_links import ConcentratorRuntime
 from hushgrid_testbed.stand_in.cell import Homes, StandInCell
 from hushgrid_testbed.stand_in.keys import KeyFolder
 from hushgrid_testbed.stand_in.market import Market
@@ -77,7 +78,7 @@ class _SharedMembership:
         return getattr(self._shared, name)
 
 
-class _Runtime(Runtime):
+class _Runtime(ConcentratorRuntime):
     def serve(self, cells: Iterable[int]) -> None:
         """Their brokers do not run."""
 
@@ -108,6 +109,7 @@ def _homes(seed: int, keys: KeyFolder, authority_folder: Path, membership: FileM
 
 
 def main(seed: int, keys: Path, authority_folder: Path, *paths: Path) -> None:
+    gc.set_threshold(200_000)  # it makes a few objects for each proof, and hardly a cycle
     configs = [load_config(path, ConcentratorConfig) for path in paths]
     with _Runtime(configs[0]) as first, contextlib.ExitStack() as stack:
         membership, numbers = first.membership, {config.number for config in configs}

@@ -206,7 +206,7 @@ def proved_points(fleet: Fleet, announce: m.Announce, participants) -> tuple[m.P
 
 
 def seals_of(fleet: Fleet, announce: m.Announce, participants) -> Row:
-    rows = CellProofs(announce, fleet, FixedAuditorKeys().secrets()).seals_of(participants)
+    rows = CellProofs(announce, fleet, FixedAuditorKeys().secrets()).seals_of(to_bitmap(participants))
     return Row.sum(len(announce.probes), rows)
 
 

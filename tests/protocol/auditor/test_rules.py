@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.outlook import HOUR, outlook_from
 from hushgrid.proof import UNITS_PER_KW, commit
 from hushgrid.protocol.auditor import rules
@@ -44,7 +45,7 @@ def total_in(reply):
 
 def seals_in(reply, announce, participants, columns):
     """Checks the reply's proof against the true seals, and returns what it shows."""
-    rows = CellProofs(announce, FLEET, FixedAuditorKeys().secrets()).seals_of(participants)
+    rows = CellProofs(announce, FLEET, FixedAuditorKeys().secrets()).seals_of(to_bitmap(participants))
     return shown(announce, [*map(commit, rows)], columns, reply.opening)
 
 

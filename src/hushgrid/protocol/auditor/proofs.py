@@ -7,7 +7,7 @@ that has lost them. Once a set is in the log, its seals follow from the director
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple, Self
+from typing import NamedTuple, Protocol, Self
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -27,6 +27,8 @@ from hushgrid.system.errors import Rejected
 log = logging.getLogger(__name__)
 
 OnHost = tuple[int, Member]
+Seals = list[tuple[Row, Commitment]]
+"""The homes' sum first, and then each generator's."""
 
 
 class Secrets(NamedTuple):
@@ -135,9 +137,9 @@ class CellProofs:
     def seals_one_by_one(self) -> dict[int, bytes]:
         return {each.number: commit_sealed(self._sure_seal(host, each)).data for host, each in self._homes}
 
-    def seals_of(self, participants: Flags) -> list[Row]:
+    def seals_of(self, bitmap: bytes) -> list[Row]:
         """Returns the `seals` of a set that is in the log, whether or not this replica has its proofs."""
-        fleet = self._fleet
+        fleet, participants = self._fleet, from_bitmap(bitmap, self._fleet.agents)
         down = dict.fromkeys(fleet.host[participants].tolist(), b"")
         for host in down.keys() & fleet.host[fleet.active & ~participants].tolist():
             down[host] = to_bitmap(~participants[fleet.agents_of(host)])
@@ -178,15 +180,49 @@ class CellProofs:
         return dict(sorted(seals.items()))
 
 
+class ProvedAtAWorker(NamedTuple):
+    """It stands for `CellProofs` that a worker holds, as far as their last set."""
+
+    name: tuple[bytes, int]
+    last: ProvedSet
+
+    def proved(self, participants: bytes) -> ProvedSet | None:
+        return self.last if self.last.participants == participants else None
+
+
+class SetOfACell(NamedTuple):
+    pass_digest: bytes
+    cell: int
+    participants: bytes
+
+
+class Workers(Protocol):
+    """Other processes of this replica. What they find comes to `note_proved` and `note_seals`."""
+
+    def usually_have(self, cell: int) -> bool: ...
+
+    def ask_for_seals(self, announce: m.Announce, of: SetOfACell) -> bool:
+        """Returns whether one of them will add them up."""
+
+
+class SealsAreComing(Exception):
+    """Workers have been asked for seals that the answer needs."""
+
+
 class Proofs:
-    def __init__(self, cell_in: Callable[[int, int], tuple[Fleet, Secrets] | None]) -> None:
+    def __init__(
+        self, cell_in: Callable[[int, int], tuple[Fleet, Secrets] | None], workers: Workers | None = None
+    ) -> None:
         """`cell_in` takes a version of the whole directory and a cell's number."""
         self._cell_in = cell_in
         self._known: WeakKeyDictionary[Fleet, dict[int, HostKeys]] = WeakKeyDictionary()
-        self._cells: dict[int, dict[Peer, CellProofs]] = {}
+        self._workers = workers
+        self._cells: dict[int, dict[Peer, CellProofs | ProvedAtAWorker]] = {}
+        self._added_up: dict[int, tuple[SetOfACell, Seals]] = {}
+        """By cell: the last that a worker has added up without proofs."""
 
     def hear(self, sender: Peer, message: m.Proofs | m.AskSeals) -> m.Seals | None:
-        proofs = self._of(sender, message)
+        proofs = self.of(sender, message)
         if isinstance(message, m.Proofs):
             proofs.take(message.bids)
             return None
@@ -196,6 +232,12 @@ class Proofs:
         total, *of_generators = proved.sum.seals
         each = proofs.seals_one_by_one() if message.one_by_one else {}
         return m.Seals(*about, [], total, each | dict(zip(proved.generators, of_generators, strict=True)))
+
+    def note_proved(self, sender: Peer, asked: m.AskSeals, proved: ProvedSet) -> None:
+        self._keep(sender, asked.cell, ProvedAtAWorker((asked.announce.digest, asked.plan), proved))
+
+    def note_seals(self, of: SetOfACell, rows: list[bytes], commitments: list[bytes]) -> None:
+        self._added_up[of.cell] = of, _seals_from(rows, commitments)
 
     def proved(self, announce: m.Announce, cell: int, participants: bytes) -> ProvedSet | None:
         """The newest sender's proofs come first."""
@@ -214,21 +256,24 @@ class Proofs:
         homes, generators = in_order(inputs, [each.generators for each in proved])
         return [Commitment.sum(homes), *generators]
 
-    def seals(
-        self, announce: m.Announce, fleet: Fleet, secrets: Secrets, participants: Flags
-    ) -> list[tuple[Row, Commitment]]:
-        """Returns the seals of a set that is in the log, each with its commitment."""
-        by_cell, numbers = [], []
-        for cell, own in _by_cell(fleet, participants):
-            if proved := self.proved(announce, cell, to_bitmap(own)):
-                by_cell.append([*zip(map(Row, proved.seals), map(Commitment, proved.sum.seals), strict=True)])
-            else:
-                rows = CellProofs(announce, fleet.cell(cell), secrets).seals_of(own)
-                by_cell.append([(row, commit_sealed(row)) for row in rows])
-            numbers.append(generators_among(fleet.cell(cell), own))
-        homes, generators = in_order(by_cell, numbers)
+    def seals(self, announce: m.Announce, fleet: Fleet, participants: Flags) -> Seals:
+        """Returns those of a set that is in the log, or raises `SealsAreComing`."""
+        cells = _by_cell(fleet, participants)
+        at_hand = [
+            self._seals_of(announce, SetOfACell(announce.digest, cell, to_bitmap(own))) for cell, own in cells
+        ]
+        if len(by_cell := [*filter(None, at_hand)]) < len(cells):
+            raise SealsAreComing
+        homes, generators = in_order(
+            by_cell, [generators_among(fleet.cell(cell), own) for cell, own in cells]
+        )
         total = Row.sum(len(announce.probes), [row for row, _ in homes])
         return [(total, Commitment.sum([point for _, point in homes])), *generators]
+
+    def add_up(self, announce: m.Announce, of: SetOfACell) -> Seals:
+        """Returns the seals of one cell's part of a set that is in the log. It needs no proofs."""
+        rows = self._new(announce, of.cell, plan=0).seals_of(of.participants)
+        return [(row, commit_sealed(row)) for row in rows]
 
     def work_ahead(self, cell: Fleet, secrets: Secrets) -> Iterator[object]:
         """Works out what is not known of each host in turn, so that no pass waits for it."""
@@ -238,20 +283,39 @@ class Proofs:
                 known[host] = keys = HostKeys.of(cell, secrets, host)
                 yield [member.entry for member in keys.members.all]
 
-    def _of(self, sender: Peer, message: m.OfACell) -> CellProofs:
-        announce, senders = message.announce, self._cells.get(message.cell, {})
-        if sender not in senders or senders[sender].name != (announce.digest, message.plan):
-            if (held := self._cell_in(announce.version, message.cell)) is None:
-                raise Rejected("other_directory")
-            cell, secrets = held
-            if not is_a_ladder(announce.ladder, cell.limits):
-                raise Rejected("impossible_announcement")
-            senders.pop(sender, None)
-            senders[sender] = CellProofs(
-                announce, cell, secrets, message.plan, self._known.setdefault(cell, {})
-            )
-            self._cells[message.cell] = senders
-        return senders[sender]
+    def of(self, sender: Peer, message: m.OfACell) -> CellProofs:
+        """Returns the proofs of the message's plan, which takes the place of any other from that sender."""
+        proofs = self._cells.get(message.cell, {}).get(sender)
+        if not isinstance(proofs, CellProofs) or proofs.name != (message.announce.digest, message.plan):
+            proofs = self._new(message.announce, message.cell, message.plan)
+            self._keep(sender, message.cell, proofs)
+        return proofs
+
+    def _new(self, announce: m.Announce, number: int, plan: int) -> CellProofs:
+        if (held := self._cell_in(announce.version, number)) is None:
+            raise Rejected("other_directory")
+        cell, secrets = held
+        if not is_a_ladder(announce.ladder, cell.limits):
+            raise Rejected("impossible_announcement")
+        return CellProofs(announce, cell, secrets, plan, self._known.setdefault(cell, {}))
+
+    def _keep(self, sender: Peer, cell: int, proofs: CellProofs | ProvedAtAWorker) -> None:
+        senders = self._cells.setdefault(cell, {})
+        senders.pop(sender, None)
+        senders[sender] = proofs
+
+    def _seals_of(self, announce: m.Announce, of: SetOfACell) -> Seals | None:
+        if proved := self.proved(announce, of.cell, of.participants):
+            return _seals_from(proved.seals, proved.sum.seals)
+        if of.cell in self._added_up and self._added_up[of.cell][0] == of:
+            return self._added_up[of.cell][1]
+        return (
+            None if self._workers and self._workers.ask_for_seals(announce, of) else self.add_up(announce, of)
+        )
+
+
+def _seals_from(rows: list[bytes], commitments: list[bytes]) -> Seals:
+    return [*zip(map(Row, rows), map(Commitment, commitments), strict=True)]
 
 
 def _most_rounding_kw(members: list[Member]) -> float:

@@ -10,7 +10,7 @@ import msgspec
 from hushgrid.fleet.fleet import PROTOCOL
 from hushgrid.protocol.messages.commit import AskTime, AuditReply, AuditRequest, EndTerm, Time
 from hushgrid.protocol.messages.fields import Count, Malformed, OtherVersion
-from hushgrid.protocol.messages.openings import AskSeals, Proofs, Seals
+from hushgrid.protocol.messages.openings import AskSeals, Proofs, Seals, Workers
 from hushgrid.protocol.messages.orders import CellStates, Orders
 from hushgrid.protocol.messages.outer import OuterFromHosts, OuterMessage
 from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage
@@ -18,7 +18,17 @@ from hushgrid.system.later_additions import Tagged, decode_known
 
 OUTER = 10
 BetweenServers = (
-    Orders | CellStates | AskTime | Time | EndTerm | AuditRequest | AuditReply | Proofs | AskSeals | Seals
+    Orders
+    | CellStates
+    | AskTime
+    | Time
+    | EndTerm
+    | AuditRequest
+    | AuditReply
+    | Proofs
+    | AskSeals
+    | Seals
+    | Workers
 )
 """Servers upgrade one at a time, so these keep the rules of `outer` too."""
 Message = OuterMessage | BetweenServers | PassMessage

@@ -9,6 +9,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor import jobs
 from hushgrid.protocol.auditor.auditor import AuditorKeys, AuditorMachine
 from hushgrid.protocol.auditor.log import AuditLog
+from hushgrid.protocol.auditor.proofs import Workers
 from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.messages import AuditRefusal, AuditRequest, Message, OfACell
 from hushgrid.protocol.step import Job
@@ -29,11 +30,13 @@ class Auditor(Driver):
         key_problem: Callable[[], str | None] = lambda: None,
         day_ahead: Callable[[], DayAhead] = dict,
         recall: Recall | None = None,
+        workers: Workers | None = None,
     ) -> None:
         """While there is a `key_problem`, the machine is given nothing that it might use `keys` for."""
         self._log = log
         self._key_problem = key_problem
-        machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall)
+        machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall, workers)
+        self.proofs = machine.proofs
         super().__init__(world, membership, machine, self._run_job)
 
     def receive(self, peer: Peer, message: Message) -> None:

@@ -13,11 +13,11 @@ from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.day_ahead import DayAheadFile
 from hushgrid.services.auditor.note import note_of, recall_from
+from hushgrid.services.auditor.pool import ReplicaRuntime
 from hushgrid.services.auditor.review import log_warnings
 from hushgrid.services.console_process import console_beside
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.transport.auditor_keys import FileAuditorKeys
-from hushgrid.transport.runtime import Runtime
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +27,7 @@ _LOOK_EVERY_S = 1.0
 def serve(config: AuditorConfig) -> None:
     """Run until SIGTERM or SIGINT."""
     with contextlib.ExitStack() as stack:
-        runtime = stack.enter_context(Runtime(config))
+        runtime = stack.enter_context(ReplicaRuntime(config))
         make_proof_tables(runtime.membership.fleet.limits)
         keys = FileAuditorKeys(config, runtime.membership)
         audit_log = open_audit_log(config.log, config.number, config.timetable)
@@ -42,7 +42,11 @@ def serve(config: AuditorConfig) -> None:
         chain = runtime.membership.fleet.seed + runtime.membership.directory.label
         recall = recall_from(note, runtime, chain) if note else None
         membership, timetable = runtime.membership, config.timetable
-        runtime.run(Auditor(runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall))
+        auditor = Auditor(
+            runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall, workers=runtime
+        )
+        runtime.use_workers(keys, auditor.proofs)
+        runtime.run(auditor)
 
 
 class _Upkeep:
