@@ -16,6 +16,7 @@ from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.price_grid import price_grid
+from hushgrid.market.timetable import Timetable
 from hushgrid.proof import Commitment, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.workers import owner_of
@@ -87,7 +88,10 @@ class Deployed:
         self._port, self._workers_ports = ports.reserve(), [ports.reserve() for _ in range(2 * is_remote)]
         workers = tuple(f"127.0.0.1:{port}" for port in self._workers_ports) or 2
         nodes = [
-            (f"127.0.0.1:{self._port}", AuditorConfig(number=0, log=LedgerConfig(), workers=workers)),
+            (
+                f"127.0.0.1:{self._port}",
+                AuditorConfig(number=0, log=LedgerConfig(), workers=workers, timetable=Timetable(None)),
+            ),
             (f"127.0.0.1:{ports.reserve()}", CoordinatorConfig(number=0, ledger=LedgerConfig())),
             (f"127.0.0.1:{ports.reserve()}", ConcentratorConfig(number=0)),
         ]
@@ -145,6 +149,7 @@ def deployed(tmp_path, request):
 
 def test_a_set_that_only_workers_have_checked_is_opened_and_again_alike_after_a_restart(deployed):
     fleet, leader = deployed.fleet, patiently(lambda: deployed.call(LEADER))
+    leader.send(m.AskTerm(1, 0, None))
     leader.send(m.AskStanding(1, 0))
     probes, token = price_grid(fleet.limits)[:5].tolist(), leader.hear(m.AuditStanding).token
     announce = m.Announce(0, 1, 1, fleet.version, 0.0, probes, token)

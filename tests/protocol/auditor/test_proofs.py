@@ -1,5 +1,7 @@
 """The auditor fixes no set whose proofs it has not checked, and signs no total that is not proved."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -90,3 +92,19 @@ def test_asking_for_commitments_opens_nothing_and_fixes_no_set():
     reply = auditor.ask(m.AskCellSums(1, 0, announce, {0: to_bitmap(EVERYONE)}))
     assert [*map(Commitment, reply.cells[0].inputs)] == points
     assert len(auditor.log.entries) == 1
+
+
+def test_a_replica_with_workers_leaves_the_seals_of_a_logged_set_to_them():
+    auditor, asked = Auditor(FLEET), []
+    request = auditor.opening(auditor.announce(), without(EVERYONE, 0, 3, 7))
+    first, restarted = auditor.ask(request), Auditor(FLEET, twin=auditor)
+    restarted.machine.proofs._workers = SimpleNamespace(ask_for_seals=lambda *what: not asked.append(what))
+    restarted.receive(request)
+    assert [restarted.standing()] == restarted.sent
+    ((announce, of),) = asked
+    rows, points = zip(*auditor.machine.proofs.add_up(announce, of), strict=True)
+    seals = [row.data for row in rows], [point.data for point in points]
+    restarted.machine.proofs.note_seals(of._replace(participants=to_bitmap(EVERYONE)), *seals)
+    assert restarted.ask(request) != first
+    restarted.machine.proofs.note_seals(of, *seals)
+    assert restarted.ask(request) == first
