@@ -115,8 +115,8 @@ class LinkToAWorker(BetweenServers):
     async def _start(self, link: Link) -> None:
         try:
             link.start(await self._connect())
-        except OSError as error:
-            link.close(error.strerror)
+        except (OSError, ValueError) as error:
+            link.close(str(error))
 
 
 async def connect(address: str, config: NodeConfig, first_byte: bytes = b"") -> socket.socket:

@@ -10,7 +10,6 @@ import msgspec
 from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, ByNumber, Count, Hosts, Price, Short
 from hushgrid.protocol.messages.outer import ToAuditor
 from hushgrid.protocol.messages.passes import Announce, Bid
-from hushgrid.system.addresses import parse_address
 
 MOST_WORKERS = 128
 
@@ -57,10 +56,6 @@ class Workers(BaseMessage, frozen=True, tag="Workers"):
 
     addresses: Annotated[list[str | None], msgspec.Meta(max_length=MOST_WORKERS)]
     """By number. It is empty for one at the replica's own address, and None for one that is down."""
-
-    def __post_init__(self) -> None:
-        for address in filter(None, self.addresses):
-            parse_address(address)
 
 
 # Between the leader and one replica. Sets of agents are packed as in a record.
