@@ -11,6 +11,8 @@ from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, ByNumber, Co
 from hushgrid.protocol.messages.outer import ToAuditor
 from hushgrid.protocol.messages.passes import Announce, Bid
 
+MOST_WORKERS = 128
+
 Points = Annotated[list[Short], msgspec.Meta(min_length=1, max_length=1 << 16)]
 
 
@@ -47,6 +49,13 @@ class Seals(BaseMessage, frozen=True, tag="Seals"):
     total: Short = b""
     each: ByNumber[Short] = {}
     """By member, if they were asked for one by one."""
+
+
+class Workers(BaseMessage, frozen=True, tag="Workers"):
+    """Tells a concentrator where this replica's workers are. `auditor.workers` says which has a cell."""
+
+    addresses: Annotated[list[str | None], msgspec.Meta(max_length=MOST_WORKERS)]
+    """By number. It is empty for one at the replica's own address, and None for one that is down."""
 
 
 # Between the leader and one replica. Sets of agents are packed as in a record.
