@@ -20,7 +20,7 @@ from hushgrid.market.units import Ints
 from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd
+from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd, share_of_supply
 from hushgrid.protocol.cell.far_watch import FarWatch
 from hushgrid.protocol.cell.last_calls import LastCalls
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
@@ -233,7 +233,11 @@ class CellPass:
         role = self.setting.plan.roles.get(host)
         rows = 1 + len(role.children) // 2 if role and self._examination else 1  # evidence has their branches
         own = self.setting.pace.patience(
-            agents, agents - homes, rows * self.book.context.probes, extra_trip_s
+            agents,
+            agents - homes,
+            rows * self.book.context.probes,
+            extra_trip_s,
+            share_of_supply(self._fleet, host),
         )
         saving_s = self.setting.ready[host].saving_s
         catching_up_s = self.setting.catching_up_s * (saving_s is None or saving_s > timeouts.PROMPT_S)

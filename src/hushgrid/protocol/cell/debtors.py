@@ -11,7 +11,10 @@ from collections.abc import Callable, Collection, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
+
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.echo_clock import FEW_HOSTS, EchoClock
 from hushgrid.protocol.step import Context
@@ -23,6 +26,7 @@ _ECHOES = 15
 _ROUND_TRIPS = 4
 _LAGS = 2
 _SPARED_SHARE = 0.002
+_VITAL_SUPPLY = 0.25
 _QUEUE_SHARE = 0.1
 """So many of a large cell are a queue, and it has moved once so many of it have paid."""
 
@@ -38,8 +42,13 @@ class Pace(NamedTuple):
     spare_s: float
     """The most that the deadline leaves for any one wait, beyond a single home's."""
 
-    def patience(self, agents: int, generators: int, probes: int, extra_trip_s: float) -> Patience:
-        """Returns that of a host. The more that would be lost with it, the longer it may be silent."""
+    def patience(
+        self, agents: int, generators: int, probes: int, extra_trip_s: float, supply: float = 0.0
+    ) -> Patience:
+        """Returns that of a host. The more that would be lost with it, the longer it may be silent.
+
+        `supply` is its `share_of_supply`.
+        """
         silence_s = timeouts.A_HOMES_SILENCE * self.silence_s + timeouts.SENDING_S_A_PROBE * probes
         work_s = timeouts.A_HOMES_WORK_S
         for_trips_s = timeouts.MOST_FOR_TRIPS_S
@@ -50,9 +59,17 @@ class Pace(NamedTuple):
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         if extra_trip_s < for_trips_s:
             silence_s += min(_ROUND_TRIPS * extra_trip_s, for_trips_s)
-        if generators:
-            silence_s = max(silence_s, min(timeouts.A_GENERATORS_SILENCE * self.silence_s, self.spare_s))
-        return Patience(silence_s, work_s)
+        for_supply_s = timeouts.A_GENERATORS_SILENCE * self.silence_s * min(1.0, supply / _VITAL_SUPPLY)
+        return Patience(max(silence_s, min(for_supply_s, self.spare_s)), work_s)
+
+
+def share_of_supply(fleet: Fleet, host: int) -> float:
+    """Returns how much of its cell's generators a host has, by their ratings."""
+    if fleet.host_sizes[host] == fleet.host_homes[host]:
+        return 0.0
+    generators = np.flatnonzero(fleet.generator & fleet.active)
+    ratings_kw = np.clip(fleet.rating_of(fleet.agent_numbers[generators]), 1.0, MAX_AGENT_KW)
+    return float(ratings_kw[fleet.host[generators] == host].sum() / ratings_kw.sum())
 
 
 @dataclass(slots=True)

@@ -17,7 +17,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import Edges
 from hushgrid.fleet.wiring import host_edges, peers
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience
+from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, share_of_supply
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
@@ -132,7 +132,8 @@ class Preparation:
     def _patience(self, host: int) -> Patience:
         """Until a host has answered, it may be a far one."""
         agents = int(self._fleet.host_sizes[host])
-        return self._pace.patience(max(2, agents), agents - int(self._fleet.host_homes[host]), 0, 0.0)
+        generators, supply = agents - int(self._fleet.host_homes[host]), share_of_supply(self._fleet, host)
+        return self._pace.patience(max(2, agents), generators, 0, 0.0, supply)
 
     def _have_seeds_sent_again(self) -> None:
         now, lacking = self._context.now(), defaultdict(list)
