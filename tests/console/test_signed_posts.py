@@ -13,15 +13,13 @@ from msgspec.structs import replace
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, read_certificate
 from hushgrid.fleet.names import Peer
-from hushgrid.ledger.notices import FileNotices
 from hushgrid.ledger.posts import note_an_upgrade
-from hushgrid.ledger.signed_notices import OVERRIDE_STANDS_S, SignedNotices
+from hushgrid.ledger.signed_notices import SignedNotices
 from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.ledger.stored_posts import Stored
 from hushgrid.market.controls import Order, Posted, Reading, Span
 from hushgrid.market.posts import Post
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.ledger import Override
 from hushgrid.transport.config import write_config
 from hushgrid.transport.membership import KEPT_FILE
 from tests.console.posting import FIRST, OUT, alarms, post, post_price
@@ -193,7 +191,7 @@ def test_status_needs_no_key_and_writes_nothing(sites, capsys):
     assert not (leader.config.data_dir / "posts.grid").exists()
 
 
-@pytest.mark.parametrize("topic", ["notice", "sealed_totals", "override", "acknowledged"])
+@pytest.mark.parametrize("topic", ["notice", "sealed_totals", "acknowledged"])
 def test_any_other_notice_counts_only_if_it_is_genuine_and_the_newest(sites, topic):
     leader, other = sites
     reader, writer = leader.store(), other.store()
@@ -215,12 +213,3 @@ def test_any_other_notice_counts_only_if_it_is_genuine_and_the_newest(sites, top
     assert reader.notice(topic) == b"newer"
     give_directory(folder(leader), serial(other))
     assert reader.notice(topic) == b"not genuine"
-
-
-def test_an_old_override_moves_no_leader_that_has_restarted(sites):
-    leader, other = sites
-    assert command("ledger", "override", other.config_file, "--give-up-from", 1) == 0
-    for later_s, interval in (0, 1), (OVERRIDE_STANDS_S + 1, None):
-        signer, now = Signer.from_files(leader.config), time.time() + later_s
-        restarted = SignedNotices(FileNotices(leader.ledger_file), signer, lambda now=now: now)
-        assert Override.interval_in(restarted.notice("override")) == interval

@@ -45,12 +45,15 @@ def test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it(tmp_pat
         enrolled.start(*SERVERS, "host-0")
         eventually(lambda: "it waits for hosts 1, 2, with 10 of the 16" in hushgrid("status", config)[1])
         assert "it waits for hosts" in (enrolled.machine(COORDINATOR) / "log").read_text()
+        code, printed = hushgrid("ledger", "override", config, "--give-up-from", 0)
+        assert code == 2 and "on the auditor's machine" in printed
+        config = enrolled.machine(AUDITOR) / "node.toml"
         code, printed = hushgrid("ledger", "override", config, "--give-up-from", 1)
         assert (code, records(enrolled)) == (1, [])
         assert "next interval is 0" in printed
 
         def has_gone_on() -> bool:  # a leader that starts over forgets the order
-            return hushgrid("ledger", "override", config, "--give-up-from", 0)[0] == 1
+            return "next interval is" in hushgrid("ledger", "override", config, "--give-up-from", 0)[1]
 
         eventually(has_gone_on)
-        assert records(enrolled)
+        eventually(lambda: records(enrolled))

@@ -4,7 +4,6 @@ Exits 1 if a chain is broken or a ledger refuses or does not answer, and 2 on a 
 """
 
 import argparse
-import secrets
 import signal
 import sys
 import time
@@ -19,15 +18,16 @@ from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.genuine import check_signatures
-from hushgrid.ledger.location import open_ledger, open_reader
+from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.notices import Notices, open_notices
-from hushgrid.ledger.signed_notices import SignedNotices
 from hushgrid.ledger.signer import Signer
 from hushgrid.ledger.source import locate, posts_at, records_at
 from hushgrid.ledger.stored_posts import Stored, is_unsigned
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.ledger import Conflict, Damaged, Override, Unavailable
+from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.override import give_override
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
@@ -40,6 +40,10 @@ from hushgrid_etcd.supervisor import Supervisor
 
 _SOURCE = "a config with a [ledger] table (.toml), an export (.jsonl), a backup, or a SQLite ledger"
 _NOT_A_COORDINATOR = -1
+
+
+class _LogFile(msgspec.Struct):
+    log: dict[str, object] | None = None
 
 
 class _TimetableFile(msgspec.Struct):
@@ -71,7 +75,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--into", type=Path, required=True, help="a config (.toml), or a SQLite ledger")
     command = action("override", _override, "make a leader that waits for witnesses go on without them")
-    command.add_argument("config", type=Path, help="a coordinator's config, whose key signs the order")
+    command.add_argument("config", type=Path, help="the auditor's config, on its machine")
     command.add_argument(
         "--give-up-from",
         type=int,
@@ -174,15 +178,11 @@ def _posts_to_restore(source: Path, into: Path, notices: Notices) -> Stored:
 
 
 def _override(arguments: argparse.Namespace) -> None:
-    config, first = load_config(arguments.config, CoordinatorConfig), arguments.give_up_from
-    with closing(open_reader(config.ledger)) as reader:
-        head = reader.head()
-    if first != (next_interval := head.interval + 1 if head else 0):
-        raise Conflict(f"the ledger's next interval is {next_interval}, not {first}; nothing was changed")
-    with closing(open_notices(config.ledger)) as notices:
-        order = msgspec.json.encode(Override(first, secrets.token_hex(8)))
-        SignedNotices(notices, Signer.from_files(config)).change("override", lambda _: order)
-    print(f"A leader that is waiting now will go on from interval {first}. One that starts later will not.")
+    if load_table(arguments.config, _LogFile).log is None:
+        raise BadInput(f"{arguments.config} is not an auditor's config: run this on the auditor's machine")
+    first = arguments.give_up_from
+    leader = give_override(load_config(arguments.config, AuditorConfig), first)
+    print(f"Coordinator {leader} will go on from interval {first}. A leader that starts later will not.")
 
 
 def _verify(arguments: argparse.Namespace) -> None:

@@ -10,7 +10,6 @@ Keys, under the configured prefix:
     sealed_totals                   what the leader is about to have opened, for its successor
     grid                            the operator's controls, the meter's reading and the wholesale prices
     acknowledged                    the alarms that the operator has seen
-    override                        the operator's last order to go on without witnesses
 
 An append is one transaction: if `leader` names my lease and `head` names my record's predecessor,
 write the record and move `head`. etcd judges both at the moment of commit, so a leader that was paused or

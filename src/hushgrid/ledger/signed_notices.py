@@ -1,4 +1,4 @@
-"""The topics on which each notice replaces the last: who should lead, sealed totals, overrides and alarms.
+"""The topics on which each notice replaces the last: who should lead, sealed totals and alarms.
 
 A notice that is forged, is from a revoked key or another chain, or is older than one that this process has
 seen, reads as damage. Whoever reads these topics carries on without a damaged notice.
@@ -15,8 +15,6 @@ from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.market.controls import BETWEEN_POSTS_S
 from hushgrid.protocol.ledger import Topic
 
-OVERRIDE_STANDS_S = 300.0
-"""A leader that has restarted remembers no earlier override, so only its date shows it to be a copy."""
 _NOT_GENUINE = b"not genuine"
 
 
@@ -45,8 +43,6 @@ class SignedNotices:
         except msgspec.DecodeError:
             return data and _NOT_GENUINE
         if self._signer.judge(topic, signed) != "genuine" or signed.at < self._newest_at[topic]:
-            return _NOT_GENUINE
-        if topic == "override" and abs(self._wall() - signed.at) > OVERRIDE_STANDS_S:
             return _NOT_GENUINE
         self._newest_at[topic] = signed.at
         return signed.body

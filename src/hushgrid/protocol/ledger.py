@@ -2,30 +2,12 @@
 
 from typing import Literal, Protocol
 
-import msgspec
-
 from hushgrid.protocol.record import Record
 
-Topic = Literal["notice", "sealed_totals", "grid", "acknowledged", "override"]
+Topic = Literal["notice", "sealed_totals", "grid", "acknowledged"]
 """What coordinators leave for each other: who should lead, and the totals that are about to be opened.
 
-Their consoles leave what the operator gives the market, and the alarms that it has acknowledged.
-The operator may also leave an `Override`."""
-
-
-class Override(msgspec.Struct, frozen=True):
-    """The operator's order to a leader that waits for witnesses: go on from this interval without them."""
-
-    interval: int
-    nonce: str
-    """Tells it from an earlier order."""
-
-    @classmethod
-    def interval_in(cls, posted: bytes) -> int | None:
-        try:
-            return msgspec.json.decode(posted, type=cls).interval
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            return None
+Their consoles leave what the operator gives the market, and the alarms that it has acknowledged."""
 
 
 class Unavailable(Exception):

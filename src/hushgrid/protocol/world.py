@@ -119,8 +119,3 @@ class Membership(Verifier, Protocol):
 
     def sign(self, data: bytes) -> bytes:
         """A coordinator signs with the key that the directory lists, and a host with its certificate's."""
-
-
-def sample_of(membership: Membership) -> dict[int, int]:
-    """The fleet's. Empty with no concentrator, since a leader then hears every host itself."""
-    return membership.fleet.sample if membership.concentrators else {}

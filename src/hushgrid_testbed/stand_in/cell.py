@@ -20,7 +20,6 @@ from hushgrid.protocol.cell.proof_book import ProofBook
 from hushgrid.protocol.cell.waiting import Waiting
 from hushgrid.protocol.signing import hello_statement
 from hushgrid.protocol.work import Work, until
-from hushgrid.protocol.world import sample_of
 from hushgrid_testbed.stand_in.keys import HomeKeys
 from hushgrid_testbed.stand_in.market import Market, kind_of
 from hushgrid_testbed.stand_in.proofs import Alike, Home, hand_in
@@ -118,7 +117,7 @@ class StandInCell(Cell):
         said = m.HelloSummary(orders.next_interval, orders.head_hash)
         sampled = {
             host: replace(said, signed=self.homes.sign(host, hello_statement(orders.spell, said)))
-            for host in self._carrying.intersection(sample_of(self._membership))
+            for host in self._carrying.intersection(self._membership.fleet.sample)
         }
         agents = self._fleets[-1].agent_count
         holding = agents if orders.head_hash else 0

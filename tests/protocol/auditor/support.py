@@ -24,6 +24,7 @@ from hushgrid.protocol.auditor.proofs import CellProofs
 from hushgrid.protocol.ledger import Conflict, Unavailable
 from hushgrid.protocol.opened import digest_of_inputs
 from hushgrid.protocol.record import Record, pack_flags, parse_header
+from hushgrid.protocol.signing import hello_statement, sign_as_host
 from hushgrid.protocol.step import Done, Received
 from hushgrid_testbed.attack.active.game import take_any_totals
 from hushgrid_testbed.emulated_proof import prove_openly
@@ -100,6 +101,20 @@ class Replica:
     def verify_auditor(self, interval: int, data: bytes, signature: bytes) -> bool:
         return signature == FixedAuditorKeys().countersign(data)
 
+    def verify_host(self, *signed) -> bool:
+        return FixedMembership(self.fleet, 0).verify_host(*signed)
+
+    def witnessed(self, hosts=None) -> m.Witnessed:
+        """These hosts, or else all, sign that they hold just what the log does."""
+        end = self.log.newest().end
+        said = m.HelloSummary(end.next_interval, end.record and end.record.hash)
+        statement = hello_statement(end.challenge, said)
+        sampled = {
+            host: replace(said, signed=sign_as_host(statement, FixedMembership(self.fleet, host)))
+            for host in (self.fleet.sample if hosts is None else hosts)
+        }
+        return m.Witnessed(end.challenge, m.Witnesses(self.fleet.agent_count, sampled=sampled))
+
     def step(self, event):
         step = self.machine.step(event)
         self.jobs += step.save + step.do
@@ -171,7 +186,7 @@ class Replica:
         gate_at = self._timetable.gate_at(record.interval) or 0.0
         record = replace(record, prev_hash=last.hash if last else None, gate_closed_at=gate_at)
         return m.AskCountersignature(
-            1, record.interval, requested(record).body, term.number, proof=EMPTY_PROOF
+            1, record.interval, requested(record).body, term.number, EMPTY_PROOF, self.witnessed()
         )
 
     def countersign(self, record: Record):

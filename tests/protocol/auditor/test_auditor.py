@@ -195,7 +195,7 @@ def test_racing_replicas_countersign_one_record(order):
     second = Replica(FLEET, twin=auditor)
     second.request_for(record)  # its boot ends a term
     requests = [auditor.request_for(replace(record, homes_kw=kw)) for kw in (1.0, 2.0)]
-    requests[0] = replace(requests[0], term=requests[1].term)
+    requests[0] = replace(requests[1], record=requests[0].record)
     one, other = race(auditor, order, *requests, second=second)
     assert one.record == other.record
 

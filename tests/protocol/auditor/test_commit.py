@@ -9,8 +9,9 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import commit
 from hushgrid.protocol.auditor.log import Begun, ChainEnd, IntervalLog, Newest
 from hushgrid.protocol.record import Record, parse_record
-from hushgrid.protocol.signing import is_genuine, is_signed_head
+from hushgrid.protocol.signing import hello_statement, is_genuine, is_signed_head, sign_as_host
 from hushgrid.protocol.step import Disconnected
+from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.protocol.auditor.support import LEADER, TIMETABLE, Replica, fleet_of, refused
 from tests.records import with_lists
 from tests.signed import committed, requested
@@ -41,8 +42,9 @@ class Auditor(Replica):
         self.receive(m.AskTerm(self.clock.random.getrandbits(32), 0, number, head and head.header), peer)
         return self.finish()
 
-    def sign(self, record, term, signer=0):
-        return self.ask(m.AskCountersignature(1, record.interval, requested(record, signer).body, term))
+    def sign(self, record, term, signer=0, witnessed=None):
+        body, witnessed = requested(record, signer).body, witnessed or self.witnessed()
+        return self.ask(m.AskCountersignature(1, record.interval, body, term, None, witnessed))
 
 
 @pytest.fixture
@@ -153,3 +155,45 @@ def test_a_head_that_lacks_the_newest_outlooks_is_followed_by_a_record_that_has_
     end = ChainEnd(head=head.header)
     assert commit.with_outlooks(stale_after(head), Newest(0.0, log, end)).outlooks == [newer, newest]
     assert commit.with_outlooks(stale_after(head), Newest(0.0, None, end)).outlooks == [old]
+
+
+@pytest.mark.parametrize("trick", ["an earlier term's", "too few", "unsigned", "ahead"])
+def test_after_a_boot_it_signs_only_once_most_hosts_have_signed_that_they_hold_nothing_newer(signed, trick):
+    auditor, _, records = signed
+    auditor.log.put_back(1)
+    auditor = Auditor(twin=auditor)
+    auditor.term()
+    earlier = auditor.witnessed()
+    term = auditor.term().number
+    true = auditor.witnessed()
+
+    def with_hellos(hello_of):
+        sampled = {host: hello_of(host, said) for host, said in true.witnesses.sampled.items()}
+        return replace(true, witnesses=replace(true.witnesses, sampled=sampled))
+
+    def ahead(host, _):
+        said = m.HelloSummary(2, records[1].hash)
+        return replace(
+            said, signed=sign_as_host(hello_statement(true.spell, said), FixedMembership(None, host))
+        )
+
+    false = {
+        "an earlier term's": earlier,
+        "too few": auditor.witnessed(hosts=[0]),
+        "unsigned": with_hellos(lambda _, said: replace(said, signed=None)),
+        "ahead": with_hellos(ahead),
+    }
+    record = stale_after(records[0], reason="second")
+    assert refused(auditor.sign(record, term, witnessed=false[trick])) == "unwitnessed"
+    assert not refused(auditor.sign(record, term, witnessed=true))
+
+
+@pytest.mark.parametrize("then", ["nothing", "a new term", "a boot"])
+def test_an_override_stands_only_for_the_term_in_which_it_was_given(then):
+    auditor = Auditor()
+    term = auditor.term()
+    auditor.log.ends.append(commit.with_override(auditor.log.ends[-1], 0))
+    auditor = Auditor(twin=auditor) if then == "a boot" else auditor
+    term = auditor.term(term.number if then == "nothing" else None)
+    answer = auditor.sign(stale_after(), term.number, witnessed=auditor.witnessed(hosts=[]))
+    assert term.is_overridden == (not refused(answer)) == (then == "nothing")

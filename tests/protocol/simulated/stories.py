@@ -1,15 +1,16 @@
 """A small town whose messages and keys a test can change, for stories about the ledger's end."""
 
 import dataclasses
+from contextlib import suppress
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.directory import END_OF_TIME
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.ledger import Override
+from hushgrid.protocol.auditor.commit import with_override
+from hushgrid.protocol.auditor.rules import Refused
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
 from hushgrid_testbed.faults.injection import Relay
@@ -53,8 +54,10 @@ class Story(Town):
     def restart_the_leader(self) -> None:
         self.cluster.kill(LEADER, 1.0)
 
-    def override(self, interval: int, nonce: str) -> None:
-        self.ledger.notices["override"] = msgspec.json.encode(Override(interval, nonce))
+    def override(self, interval: int) -> None:
+        log = self.cluster.audit_log
+        with suppress(Refused):
+            log.append(log.newest(), [], with_override(log.newest().end, interval))
 
     def show(self, hosts, records: list[Record]) -> None:
         """From now on these hosts say that they hold these records."""

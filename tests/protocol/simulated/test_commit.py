@@ -135,7 +135,6 @@ def test_a_thief_of_a_coordinators_key_holds_nothing_up_once_it_is_shut_out(tric
     assert story.ledger.records[2].generators == story.ledger.records[1].generators
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the leader asks the hosts")
 def test_a_thief_gets_no_second_record_from_an_auditor_that_has_just_lost_its_log():
     story, replies = Story(coordinators=2), []
     story.play_to(2.6)

@@ -100,7 +100,7 @@ def test_no_order_gives_up_a_record_that_the_auditor_knows_of():
     story.wipe(story.hosts)
     story.put_back(2)
     story.play_to(5)
-    story.override(2, "meant")
+    story.override(2)
     story.play_to(6.5)
     assert len(story.ledger.records) == 2
     assert "has lost record 2" in story.problem
@@ -211,7 +211,7 @@ def test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back(
     story.wipe(story.hosts[:-1])
     story.put_back(1, auditor_too=True)
     story.play_to(3.2)
-    story.override(1, "meant")
+    story.override(1)
     story.play_to(4.7)
     acted_on = list(story.ledger.records)
     story.stop(story.hosts[:-1] * ("away" in also) + story.auditors * ("auditor" in also), until=5.8)
@@ -231,13 +231,13 @@ def test_only_an_order_that_is_given_during_the_wait_and_names_the_interval_ends
     story.stop(story.hosts[6:])
     story.wipe(story.hosts[:6])
     story.put_back(2, auditor_too=True)
-    story.override(2, "in the old copy")
+    story.override(2)  # in the old copy
     story.play_to(4.2)
-    story.override(3, "for another interval")
+    story.override(3)  # for another interval
     story.play_to(4.5)
     assert len(story.ledger.records) == 2
     assert "it waits for hosts" in story.problem
-    story.override(2, "meant")
+    story.override(2)
     story.play_to(6.5)
     assert story.statuses[5:] == ["fresh"] * 2
     assert story.problem is None
@@ -249,7 +249,7 @@ def test_an_order_gives_up_nothing_that_the_few_hosts_in_reach_can_give_back():
     story.stop(story.hosts[2:], until=5.5)
     story.put_back(2, auditor_too=True)
     story.play_to(4.2)
-    story.override(2, "meant")
+    story.override(2)
     story.play_to(4.5)
     assert story.ledger.records == story.ledger.confirmed[:4]
     story.assert_one_chain_that_clears()
@@ -263,7 +263,7 @@ def test_an_order_also_gives_up_records_that_hosts_hold_beyond_a_gap():
     story.put_back(1, auditor_too=True)
     story.play_to(4.5)
     assert story.problem == "hosts hold newer records than the ledger, but not 1; restore a backup"
-    story.override(1, "meant")
+    story.override(1)
     story.play_to(5.9)
     assert len(story.ledger.records) == 6
 
@@ -277,7 +277,7 @@ def test_an_empty_ledger_beside_an_empty_log_needs_an_order_once_the_first_day_i
     story.play_to(5.5)
     assert not story.ledger.records
     assert "over a day after the first gate" in story.problem
-    story.override(0, "meant")
+    story.override(0)
     story.play_to(6.5)
     assert story.statuses[6] == "fresh"
 

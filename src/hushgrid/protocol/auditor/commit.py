@@ -6,6 +6,8 @@
 3. It never goes back. A log that has lost records takes the newest genuine one that a leader shows it.
 4. After a boot, or a loss that it has noticed, it ends the term and says that its log may not be whole. The
    next leader must then ask the hosts for newer records. The log is whole again with that leader's record.
+5. It does not take that leader's word for it. The term's first record needs the hosts' own signatures, on a
+   challenge that is new in the term, or else an override that is given here. With replicas every term does.
 
 Each function gives the `ChainEnd` that must be in the log before the answer is sent, or raises `Refused`.
 """
@@ -17,9 +19,11 @@ from msgspec.structs import replace
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import ChainEnd, Newest
 from hushgrid.protocol.auditor.rules import Refused
-from hushgrid.protocol.messages import AskTerm
+from hushgrid.protocol.messages import AskTerm, Witnessed
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import Proof
+from hushgrid.protocol.testimony import is_borne_out
+from hushgrid.protocol.world import Membership
 
 
 def in_doubt(logged: ChainEnd, noted: ChainEnd) -> ChainEnd:
@@ -40,7 +44,10 @@ def with_term(end: ChainEnd, coordinator: int, request: AskTerm, is_free: bool, 
         return end
     if not is_free:
         check_no_other_leads(end, coordinator)
-    return replace(end, term=max(end.term + 1, int(now)), holder=coordinator, asked_with=request.nonce)
+    term = max(end.term + 1, int(now))
+    return replace(
+        end, term=term, holder=coordinator, asked_with=request.nonce, challenge=0, is_overridden=False
+    )
 
 
 def with_head(end: ChainEnd, shown: Record, proof_of: Callable[[Record], Proof], is_due: bool) -> ChainEnd:
@@ -53,12 +60,26 @@ def with_head(end: ChainEnd, shown: Record, proof_of: Callable[[Record], Proof],
         return end
     proof, needed = proof_of(shown), proof_of(end.record) if end.record else Proof.EARLIER_RELEASE
     may_be_true = is_due and not end.is_whole and proof >= max(needed, Proof.EARLIER_RELEASE)
-    return replace(end, head=shown.header, is_whole=False) if proof is Proof.GENUINE or may_be_true else end
+    if proof is Proof.GENUINE or may_be_true:
+        return replace(end, head=shown.header, is_whole=False, is_overridden=False)
+    return end
+
+
+def with_challenge(end: ChainEnd, is_alone: bool, nonce: int) -> ChainEnd:
+    """Rule 5, for an end that has a new term or a new head."""
+    return end if end.challenge or (end.is_whole and is_alone) else replace(end, challenge=nonce or 1)
+
+
+def with_override(end: ChainEnd, first_given_up: int) -> ChainEnd:
+    """Rule 5. It can't give up a record that the auditor knows of."""
+    if first_given_up != end.next_interval:
+        raise Refused("out_of_turn")
+    return replace(end, is_overridden=True)
 
 
 def with_record(end: ChainEnd, record: Record) -> ChainEnd:
     """Rules 1 and 4."""
-    return replace(end, head=record.header, is_whole=True, body=None)
+    return replace(end, head=record.header, is_whole=True, body=None, challenge=0, is_overridden=False)
 
 
 def with_outlooks(record: Record, newest: Newest) -> Record:
@@ -73,6 +94,13 @@ def check_term(end: ChainEnd, coordinator: int, term: int) -> None:
     """Rule 2."""
     if (end.holder, end.term) != (coordinator, term):
         raise Refused("not_leading")
+
+
+def check_witnessed(end: ChainEnd, shown: Witnessed | None, membership: Membership) -> None:
+    """Rule 5."""
+    is_needed = end.challenge and not end.is_overridden
+    if is_needed and not (shown and is_borne_out(shown, end.challenge, end.record, membership)):
+        raise Refused("unwitnessed")
 
 
 def check_no_other_leads(end: ChainEnd, coordinator: int) -> None:

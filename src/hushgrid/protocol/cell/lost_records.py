@@ -17,7 +17,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.record import BadRecord, Record, hash_of, parse_record
 from hushgrid.protocol.signing import open_records, summary_of
 from hushgrid.protocol.step import Context
-from hushgrid.protocol.world import Membership, sample_of
+from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 Answer = Literal["nothing_newer", "empty", "ahead", "forked"]
@@ -59,7 +59,7 @@ class LostRecords:
                     missing[host] = size
             named = heapq.nlargest(_MISSING_NAMED, missing, key=missing.__getitem__)
             counts = agents["nothing_newer"], agents["empty"], agents["ahead"], agents["forked"]
-            in_sample = sorted(sample_of(self._membership).keys() & self._summaries.keys())
+            in_sample = sorted(self._membership.fleet.sample.keys() & self._summaries.keys())
             sampled = {host: self._summaries[host] for host in in_sample}
             self._witnesses = fleets, m.Witnesses(*counts, len(missing), named, sampled)
         return self._witnesses[1]

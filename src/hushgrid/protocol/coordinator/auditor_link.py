@@ -25,8 +25,8 @@ _MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
     "outside_its_time", "log_unavailable", "other_directory",
 )  # fmt: skip
 """Another replica may answer otherwise, or this one a moment later."""
-ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn")
-"""The auditor serves another leader, or has a record that this one lacks."""
+ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn", "unwitnessed")
+"""The auditor serves another leader, or a record may exist that this one lacks."""
 _ADVICE: dict[str, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",

@@ -23,6 +23,7 @@ from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.summing import Outcome, Summing
+from hushgrid.protocol.coordinator.term import Term
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict
 from hushgrid.protocol.phases import CLEARING_MOVES, ClearingPhase, Phases
@@ -48,7 +49,7 @@ class Clearing:
         resources: Resources,
         cells: Cells,
         gate: Gate,
-        term: int,
+        term: Term,
         record_of: Callable[[Verdict], Record],
     ) -> None:
         self.phase = Phases(CLEARING_MOVES)
@@ -191,7 +192,7 @@ class Clearing:
             return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
-        request = unsealing.ask_to_countersign(nonce(), record, self._term, self._context.entropy(32))
+        request = self._term.ask_to_countersign(record, unsealing.proof(self._context.entropy(32)))
         countersigned = yield from self._auditor.answer(request, m.Countersignature)
         return self._decide(Verdict(countersigned=parse_record(countersigned.record)))
 

@@ -47,11 +47,6 @@ class ReadSealedTotals(Job[bytes]):
 
 
 @dataclass(eq=False)
-class ReadOverride(Job[bytes]):
-    pass
-
-
-@dataclass(eq=False)
 class Campaign(Job[tuple[bool, bytes]]):
     """Keep the lead, or take it if the notice is still `free_if`: a new notice may be an offer.
 

@@ -33,6 +33,8 @@ class Term:
         self._head: Record | None = None
         """The ledger's newest record, until the auditor has it."""
         self._renewing: Work[None] | None = None
+        self.witnessed: m.Witnessed | None = None
+        """What the hosts said as it took over, until the term has its first record."""
 
     @property
     def problem(self) -> str | None:
@@ -47,6 +49,14 @@ class Term:
         while not (yield from self._ask()):
             yield from sleep(self._context, timeouts.RENEW_TERM_EVERY_S)
         self._renewing = self._renew()
+
+    def ask_to_countersign(
+        self, record: Record, proof: m.ProofOfTotals | None = None
+    ) -> m.AskCountersignature:
+        witnessed = self.witnessed if self.said.challenge else None
+        return m.AskCountersignature(
+            self._context.nonce(), record.interval, record.body, self.said.number, proof, witnessed
+        )
 
     def until_answered(self) -> Work[None]:
         """Waits while the auditor is away."""

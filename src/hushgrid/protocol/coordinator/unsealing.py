@@ -83,13 +83,10 @@ class Unsealing:
         announce = self.sealed.announce
         return m.AskSealsShown(nonce, announce.interval, announce, self.sealed.participants, self.columns)
 
-    def ask_to_countersign(
-        self, nonce: int, record: Record, term: int, fresh: bytes
-    ) -> m.AskCountersignature:
+    def proof(self, fresh: bytes) -> m.ProofOfTotals:
         sealed = self.sealed
         opening = show(sealed.announce, sealed.committed_rows(), self.columns, fresh)
-        proof = m.ProofOfTotals(self.ask_for_the_seals(nonce), sealed.inputs, opening)
-        return m.AskCountersignature(nonce, record.interval, record.body, term, proof)
+        return m.ProofOfTotals(self.ask_for_the_seals(0), sealed.inputs, opening)
 
     def verdict(self, seals: m.SealsShown) -> Verdict:
         """Returns its finding's. Raises `Rejected` unless the auditor's proof bears its openings out."""

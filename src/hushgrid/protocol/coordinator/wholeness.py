@@ -10,33 +10,18 @@ undone. So a leader first restores all that it can (see `ledger_check`), and the
    ledger counts and the directory lacks. Hosts that it lacks get a moment to call.
 4. An empty ledger beside an empty log starts only within a day of the first gate.
 
-The operator's override ends the wait of rules 2 to 4.
+The auditor checks rule 3 again. An override, which is given at the auditor, ends the wait of rules 2 to 4.
 """
 
 from dataclasses import dataclass
 from typing import Literal
 
+from hushgrid.protocol.testimony import Testimony, are_enough
+
 Objection = Literal[
     "auditor_is_ahead", "auditor_differs", "unsigned_head",
     "hosts_are_ahead", "unlisted_host", "hosts_may_call", "too_few_witnesses", "late_start",
 ]  # fmt: skip
-
-
-@dataclass(frozen=True)
-class Testimony:
-    """What the hosts have said of the ledger's end. All but the last two count agents."""
-
-    nothing_newer: int = 0
-    empty: int = 0
-    """Their hosts hold no record at all."""
-    missing: int = 0
-    """All the others."""
-    on_the_largest_missing_host: int = 0
-    can_clear_without_the_missing: bool = False
-    shows_a_later_record: bool = False
-    """A host has a genuine one, and nobody has those that lead to it."""
-    has_unlisted_host: bool = False
-    """One has called that the directory lacks."""
 
 
 @dataclass(frozen=True)
@@ -81,13 +66,3 @@ def objection(evidence: Evidence) -> Objection | None:
     if evidence.head_hash is None and evidence.is_long_after_the_first_gate:
         return "late_start"
     return None
-
-
-def are_enough(hosts: Testimony, count_the_empty: bool) -> bool:
-    """Whether they have most of the agents, or two thirds of all but one large silent host's.
-
-    A host with an empty journal may have lost records too, so its word counts only beside the auditor's.
-    """
-    vouching = hosts.nothing_newer + hosts.empty * count_the_empty
-    other_missing = hosts.missing - hosts.on_the_largest_missing_host
-    return vouching > hosts.missing or (vouching > 2 * other_missing and hosts.can_clear_without_the_missing)

@@ -261,7 +261,7 @@ class Device:
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
         )
-        if job.leader.role == "concentrator" and job.summons.spell is not None:
+        if job.summons.spell is not None:
             statement = hello_statement(job.summons.spell, summary_of(hello))
             hello = replace(hello, signed=sign_as_host(statement, self._membership))
         self._context.send([job.leader], hello)

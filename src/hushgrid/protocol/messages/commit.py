@@ -1,6 +1,6 @@
 """Between a coordinator and the auditor, for the commit: the time, terms, and the signing of records."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -25,6 +25,7 @@ from hushgrid.protocol.messages.openings import (
     Points,
     SealsShown,
 )
+from hushgrid.protocol.messages.orders import Witnesses
 from hushgrid.protocol.messages.outer import AskHead, SignedHead, ToAuditor
 
 
@@ -58,6 +59,10 @@ class Term(BaseMessage, frozen=True, tag="Term"):
     """The interval after that of its log's newest page."""
     is_whole: bool
     """The auditor can vouch that it has signed no later record."""
+    challenge: int = 0
+    """Unless it is zero, the next record needs `Witnessed`, with a spell that is made from this."""
+    is_overridden: bool = False
+    """Whoever runs the auditor has ordered this term to go on without witnesses."""
 
 
 class EndTerm(BaseMessage, frozen=True, tag="EndTerm"):
@@ -84,12 +89,20 @@ class ProofOfTotals(msgspec.Struct, frozen=True, array_like=True):
     """Of the sealed rows, from `proof.open_columns`."""
 
 
+class Witnessed(msgspec.Struct, frozen=True, array_like=True):
+    """What the whole fleet's hosts said of the ledger's end, as a leader took over."""
+
+    spell: Annotated[int, msgspec.Meta(ge=0)]
+    witnesses: Witnesses
+
+
 class AskCountersignature(ToAuditor, frozen=True, tag="AskCountersignature"):
     """Asks for the commit of a record that the leader has signed. Totals or an imbalance need a `proof`."""
 
     record: RecordBody
     term: int
     proof: ProofOfTotals | None = None
+    witnessed: Witnessed | None = None
 
 
 class Countersignature(BaseMessage, frozen=True, tag="Countersignature"):
@@ -103,7 +116,7 @@ AuditRefusalReason = Literal[
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
     "old_outlook", "log_in_doubt", "set_grew", "unproved", "unconfirmed",
-    "not_leading", "out_of_turn", "new_schedule", "outside_the_programme",
+    "not_leading", "out_of_turn", "new_schedule", "outside_the_programme", "unwitnessed",
 ]  # fmt: skip
 
 

@@ -85,7 +85,7 @@ class Summon(BaseMessage, frozen=True, tag="Summon"):
 
 
 class HostSignature(msgspec.Struct, frozen=True, array_like=True):
-    """On an answer that a concentrator passes on: see `coordinator.sample`."""
+    """On an answer that servers pass on: see `testimony`."""
 
     signature: Short
     certificate: Annotated[bytes, msgspec.Meta(max_length=2048)]

@@ -65,8 +65,6 @@ class Coordinator(CellsDriver):
                 return self._notices.post(data, topic)
             case jobs.ReadSealedTotals():
                 return self._notices.notice("sealed_totals")
-            case jobs.ReadOverride():
-                return self._notices.notice("override")
             case jobs.Resign():
                 return self._ledger.resign()
         raise AssertionError(f"{job} is not a coordinator's job")

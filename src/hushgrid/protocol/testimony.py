@@ -1,0 +1,141 @@
+"""What the hosts say of the ledger's end, as far as their own signatures bear it out.
+
+Nobody has time to check 400,000 of those, so only those of `Fleet.sample` are checked. A host that signs
+badly counts as silent. A leader holds its concentrators' counts to this, and the auditor holds the leader's.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.units import Index
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import hello_statement, is_signed_by
+from hushgrid.protocol.world import Membership
+
+_SPELLS_A_CHALLENGE = 1 << 24
+
+
+@dataclass(frozen=True)
+class Testimony:
+    """What the hosts have said of the ledger's end. All but the last two count agents."""
+
+    nothing_newer: int = 0
+    empty: int = 0
+    """Their hosts hold no record at all."""
+    missing: int = 0
+    """All the others."""
+    on_the_largest_missing_host: int = 0
+    can_clear_without_the_missing: bool = False
+    shows_a_later_record: bool = False
+    """A host has a genuine one, and nobody has those that lead to it."""
+    has_unlisted_host: bool = False
+    """One has called that the directory lacks."""
+
+
+def spell_for(challenge: int, nonce: int) -> int:
+    """Returns a number for hosts to sign, which shows that they signed after the auditor's challenge."""
+    return challenge ^ (nonce % _SPELLS_A_CHALLENGE) if challenge else nonce
+
+
+class SampledHellos:
+    """The sample's answers to one leader's summons, as it takes over after the record `head`."""
+
+    def __init__(self, membership: Membership, spell: int, head: Record | None) -> None:
+        self._membership = membership
+        self.spell = spell
+        self._first = head.interval + 1 if head else 0
+        self._head_hash = head.hash if head else None
+        self._heard: dict[int, m.HelloSummary] = {}
+        self.genuine: dict[int, m.HelloSummary] = {}
+        """Both by host."""
+
+    def hear(self, witnesses: m.Witnesses) -> None:
+        sample = self._membership.fleet.sample
+        for host, said in witnesses.sampled.items():
+            if host not in sample or self._heard.get(host) == said:
+                continue
+            self._heard[host] = said
+            if is_signed_by(host, hello_statement(self.spell, said), said.signed, self._membership):
+                self.genuine[host] = said
+
+    def vouches(self, said: m.HelloSummary) -> bool:
+        """Whether it holds nothing newer, or nothing at all."""
+        is_at_the_head = (said.next_interval, said.head_hash) == (self._first, self._head_hash)
+        return is_at_the_head or said.next_interval < self._first
+
+    def is_ahead(self, said: m.HelloSummary) -> bool:
+        return said.next_interval > self._first
+
+    def hosts(self, that: Callable[[m.HelloSummary], bool]) -> set[int]:
+        return {host for host, said in self.genuine.items() if that(said)}
+
+    def at_most(self, agents: int, hosts: Iterable[int]) -> int:
+        """`agents`, or the share of the fleet's that these hosts have of the sample's, if that is less."""
+        if not (sample := self._membership.fleet.sample):
+            return agents
+        drawn = sum(sample.get(host, 0) for host in hosts)
+        return min(agents, self._membership.fleet.agent_count * drawn // sum(sample.values()))
+
+
+def testimony(
+    membership: Membership,
+    head: Record | None,
+    said: m.Witnesses,
+    sampled: SampledHellos,
+    count_those_ahead: bool = False,
+) -> Testimony:
+    """With `count_those_ahead`, a host that holds newer records counts as if it held none."""
+    fleet = membership.fleet
+    ahead = sampled.hosts(sampled.is_ahead) if count_those_ahead else set()
+    holding = sampled.hosts(lambda hello: sampled.vouches(hello) and bool(hello.head_hash)) | ahead
+    counted = said.nothing_newer + said.ahead * count_those_ahead
+    answering = sampled.hosts(sampled.vouches) | ahead
+    nothing_newer = sampled.at_most(counted, holding)
+    answered = sampled.at_most(counted + said.empty, answering)
+    missing = fleet.agent_count + unlisted(fleet, head) - answered
+    named = {host for host in said.missing if host < fleet.hosts}
+    largest = _agents_of_the_largest(fleet, (named | fleet.sample.keys()) - answering)
+    other_missing = max(0, missing - len(largest))
+    homes = fleet.home_count - int(fleet.homes[largest].sum()) - other_missing
+    return Testimony(
+        nothing_newer=nothing_newer,
+        empty=answered - nothing_newer,
+        missing=missing,
+        on_the_largest_missing_host=missing - other_missing,
+        can_clear_without_the_missing=homes >= fleet.fewest_homes_at(head.interval + 1 if head else 0),
+    )
+
+
+def is_borne_out(shown: m.Witnessed, challenge: int, head: Record | None, membership: Membership) -> bool:
+    """Whether enough hosts have signed, since that challenge, that they hold nothing newer than `head`."""
+    if shown.spell ^ challenge >= _SPELLS_A_CHALLENGE:
+        return False
+    sampled = SampledHellos(membership, shown.spell, head)
+    sampled.hear(shown.witnesses)
+    return are_enough(testimony(membership, head, shown.witnesses, sampled), count_the_empty=True)
+
+
+def are_enough(hosts: Testimony, count_the_empty: bool) -> bool:
+    """Whether they have most of the agents, or two thirds of all but one large silent host's.
+
+    A host with an empty journal may have lost records too, so its word counts only beside the auditor's.
+    """
+    vouching = hosts.nothing_newer + hosts.empty * count_the_empty
+    other_missing = hosts.missing - hosts.on_the_largest_missing_host
+    return vouching > hosts.missing or (vouching > 2 * other_missing and hosts.can_clear_without_the_missing)
+
+
+def _agents_of_the_largest(fleet: Fleet, hosts: set[int]) -> Index:
+    return max(map(fleet.agents_of, sorted(hosts)), key=len, default=np.empty(0, np.int32))
+
+
+def unlisted(fleet: Fleet, head: Record | None) -> int:
+    """At least so many agents were enrolled after this directory, which keeps even those that left."""
+    if head is None:
+        return 0
+    homes_ever = fleet.agents - int(np.count_nonzero(fleet.generator))
+    return max(0, head.homes_enrolled - homes_ever) + sum(agent >= fleet.agents for agent in head.generators)
