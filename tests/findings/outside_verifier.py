@@ -45,6 +45,8 @@ ROWS = [
     ["grid_terms"],
     ["controls"],
     ["coordinator", "signature"],
+    ["offers"],
+    ["steps"],
 ]
 _ROWS_OF_VERSION = {1: ROWS[1:13], 2: ROWS[:17], 3: ROWS[:18], 5: ROWS[:24], 6: ROWS}
 _BUNDLE = b"hushgrid bundle\n"

@@ -46,7 +46,9 @@ def test_every_format_holds_every_field(run, tmp_path):
     lines = [json.loads(line) for line in (tmp_path / "out.jsonl").read_text().splitlines()]
     assert lines == json.loads(json.dumps(rows))
     table = pq.read_table(tmp_path / "out.parquet").to_pylist()
-    assert [row | {"generators": dict(row["generators"])} for row in table] == rows
+    assert [
+        row | {name: dict(row[name]) for name in ("generators", "offers", "steps")} for row in table
+    ] == rows
     cells = list(csv.DictReader((tmp_path / "out.csv").read_text().splitlines()))[3]
     assert cells.keys() == rows[3].keys()
     assert (float(cells["price"]), json.loads(cells["left_out"])) == (RECORDS[3].price, [0, 37, 74])

@@ -13,8 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 FIELDS = """version interval status reason price homes_kw generators left_out imbalance_kw passes rounds
 gate_closed_at committed_at prev_hash price_lo price_hi fill pass_id homes homes_enrolled total_lo_kw
 total_hi_kw bound_kw not_acted consensus ratio_terms countersignature outlooks lists_root wholesale_price
-residual_kw import_kw over_limit_kw meter_stale grid_terms controls coordinator signature"""
-LAST_FIELD = {2: "ratio_terms", 3: "countersignature", 5: "controls", 6: "signature"}
+residual_kw import_kw over_limit_kw meter_stale grid_terms controls coordinator signature offers steps"""
+LAST_FIELD = {2: "ratio_terms", 3: "countersignature", 5: "controls", 6: "steps"}
 
 
 def head(size, *forms):
@@ -55,7 +55,10 @@ def bitmap(agents, size):
 
 
 def hashed_bytes(record):
-    fields = record | {"generators": {int(k): kw for k, kw in record["generators"].items()}}
+    fields = record | {
+        name: {int(k): kw for k, kw in record.get(name, {}).items()}
+        for name in ("generators", "offers", "steps")
+    }
     for name in ("left_out", "not_acted"):
         agents = [] if record.get("lists_root") else record[name]
         fields[name] = zlib.compress(bitmap(agents, max(agents) // 8 + 1), 6) if agents else b""

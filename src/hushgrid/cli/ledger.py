@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -43,7 +44,7 @@ _NOT_A_COORDINATOR = -1
 
 
 class _LogFile(msgspec.Struct):
-    log: dict[str, object] | None = None
+    log: dict[str, Any] | None = None
 
 
 class _TimetableFile(msgspec.Struct):

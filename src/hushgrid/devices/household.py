@@ -45,7 +45,7 @@ from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import held_within
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS, HomeTerms
-from hushgrid.market.units import MAX_PRICE, Index, Limits
+from hushgrid.market.units import MAX_PRICE, Floats, Index, Limits
 
 _GATE_JITTER_S = 0.5
 _GATE_OVERDUE_S = 5.0
@@ -147,8 +147,8 @@ class Household:
             self._bids_made.append((self._bid_at + self._period_s, self._present_bids()))
             self._command()
             bids = self._rows() if len(agents) else to_bids([])
-            if len(agents) and any(device.narrowed for device in self._devices):
-                bids = replace(bids, physical_kw=self._bidder.rows(narrowed=True).physical_limits_kw)
+            if len(agents) and any(each.narrowed or each.must_reach_kw is not None for each in self._devices):
+                bids = replace(bids, physical_kw=self._limits_for_holding_kw())
             problems = None if has_readings else _NO_READINGS, self._objection(bids)
             self.bid_problem = "; and ".join(filter(None, problems)) or None
             if has_readings:
@@ -167,9 +167,10 @@ class Household:
             if lacked_envelope or self._resuming_kw is not None or self._bid_left_s() < 0:
                 self._rebid()
             self._accept(setpoints, self._bid_left_s() if left_s is None else min(left_s, self._bid_left_s()))
+            may_step = self._lasting_imbalance_kw() and self._bidder.agent[0] not in setpoints.must_hold
             for device, model in zip(self._devices, self._models, strict=True):
                 device.is_resumed = False
-                otherwise_kw = device.must_reach_kw if self._lasting_imbalance_kw() else None
+                otherwise_kw = device.must_reach_kw if may_step else None
                 device.held_kw = None if device.is_let_go else given_kw.get(device.bid_label, otherwise_kw)
                 if isinstance(model, Car) and (model.charge_now or _are_fresh(setpoints)):
                     device.port.kept[_HURRIED] = float(model.charge_now)
@@ -370,6 +371,16 @@ class Household:
 
     def _rows(self) -> Bids:
         return self._bidder.rows()
+
+    def _limits_for_holding_kw(self) -> Floats:
+        """A generator with nothing to hold states just where it will go, so that the record can say it."""
+        rows, given_kw = self._bidder.rows(narrowed=True), _given_kw(self._latest) if self._latest else {}
+        limits_kw = rows.physical_limits_kw
+        for device in self._devices:
+            if device.must_reach_kw is not None and device.bid_label not in given_kw:
+                is_own = rows.device == rows.names.index(device.bid_label)
+                limits_kw[is_own] = device.must_reach_kw / is_own.sum()
+        return limits_kw
 
     def _lasting_imbalance_kw(self) -> float:
         """That of the latest setpoints, if the interval before theirs had one of the same kind."""

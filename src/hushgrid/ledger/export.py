@@ -65,6 +65,8 @@ _COLUMNS = {
     "signature": "string",
     "enrolled": "runs",
     "leaves": "leaves",
+    "offers": "map",
+    "steps": "map",
 }
 _OUTLOOK_FIELDS = {
     "first_interval": "int64",

@@ -69,6 +69,27 @@ def dispatch(
     return Setpoints(*head, agent, device, within_kw, stale_for, expired, never, schedule.switched_off)
 
 
+def steps_kw(
+    bids: Bids, interval: int, is_short: bool, last: Setpoints | None, limits: Limits
+) -> dict[int, float]:
+    """Returns the power of each agent whose limits for holding help to end a shortage, or else a surplus.
+
+    A device that has nothing to hold goes to the limit that helps.
+    """
+    if bids.physical_kw is None:
+        return {}
+    schedule = Schedule(interval, None, None, imbalance_kw=1.0 if is_short else -1.0)
+    told = dispatch(bids, schedule, bids.agent[:0], last, limits, np.iinfo(np.int32).max)
+    owner = np.unique(bids.agent.astype(np.int64) * len(bids.names) + bids.device, return_inverse=True)[1]
+    low_kw, high_kw, least_kw, most_kw = (
+        np.bincount(owner, kw) for kw in (*bids.physical_kw.T, bids.p_min_kw, bids.p_max_kw)
+    )
+    is_narrowed = high_kw < most_kw if is_short else low_kw > least_kw
+    power_kw = np.where(told.expired, high_kw if is_short else low_kw, told.setpoint_kw)
+    moved = np.unique(told.agent[is_narrowed | (told.expired & (low_kw == high_kw))])
+    return {agent: float(power_kw[told.agent == agent].sum()) for agent in moved.tolist()}
+
+
 def cut_to(bids: Bids, setpoints: Setpoints, limits: Limits) -> Setpoints:
     """The stale rows, within the limits of `bids` too. A device that has no bid there keeps its setpoint."""
     schedule = Schedule(setpoints.interval, None, None, switched_off=setpoints.switched_off)

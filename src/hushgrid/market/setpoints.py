@@ -35,6 +35,8 @@ class Setpoints:
     """Generators that the operator has taken out. Their zero outranks their limits, and never expires."""
     imbalance_kw: float | None = None
     """The record's shortage, or below zero its surplus, if the host took part. It is not saved."""
+    must_hold: tuple[int, ...] = ()
+    """Generators for which that record has no step. It is not saved either."""
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:

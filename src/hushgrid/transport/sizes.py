@@ -12,7 +12,7 @@ SMALL_FIELDS_BYTES = 1 << 16
 
 _SIGNATURE_BYTES = 2200  # with the longest certificate
 _BYTES_A_NEIGHBOUR = 400  # a key, a seed and a commitment for an edge each way, and its number in a branch
-_RECORD_BYTES_A_GENERATOR = 14
+_RECORD_BYTES_A_GENERATOR = 3 * 14  # its line, its offer and its step
 _DIRECTORY_GROWTH = 2  # a host may pass on a newer directory than the coordinator's
 _NEW_DIRECTORY_BYTES = 64 << 20  # a pilot's directory must be able to give way to a town's
 _LARGEST_BYTES = 2**31 - 1

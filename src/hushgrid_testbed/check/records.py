@@ -60,6 +60,8 @@ class Entry(msgspec.Struct, frozen=True):
     controls: Controls | None
     coordinator: int | None
     signature: str | None
+    offers: dict[int, float]
+    steps: dict[int, float]
     hash: str
     enrolled: list[tuple[Number, Number]]
     leaves: list[list[tuple[Number, Number]]]

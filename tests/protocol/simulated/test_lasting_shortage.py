@@ -3,14 +3,17 @@
 import math
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.household import Household
 from hushgrid.market.bids import Bids
-from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.dispatch import Schedule, dispatch, steps_kw
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.protocol.cell.step_poll import StepPoll
+from hushgrid.protocol.coordinator import clearing
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.stores import VirtualEquipment
 from tests.findings.one_street import GENERATOR, HOME, Street
@@ -108,9 +111,6 @@ def test_but_does_for_a_third_shortage(monkeypatch):
     assert after_two_shortages(monkeypatch, lambda _: None) == -20
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N91: a shortage's record has only the old line"
-)
 def test_the_ledger_says_what_it_was_told_in_that_shortage(monkeypatch):
     streets = []
     told_kw = after_two_shortages(monkeypatch, streets.append)
@@ -118,6 +118,51 @@ def test_the_ledger_says_what_it_was_told_in_that_shortage(monkeypatch):
         each for each in streets[0].cluster.ledger.records[3].to_json().values() if isinstance(each, dict)
     ]
     assert told_kw in [by_generator.get(GENERATOR) for by_generator in stated]
+
+
+def test_a_shortages_record_has_each_generators_whole_offer(monkeypatch):
+    streets = []
+    after_two_shortages(monkeypatch, streets.append)
+    fresh, *short = streets[0].cluster.ledger.records
+    assert (fresh.offers, fresh.steps) == ({}, {})
+    for record in short:
+        assert record.offers == {GENERATOR: pytest.approx(streets[0].rows[0].p_min_kw)}
+    assert [record.steps for record in short] == [{}, {}, {GENERATOR: -20}]
+
+
+def test_a_step_that_is_altered_on_its_way_is_in_no_record_and_the_generator_holds(monkeypatch):
+    def altered(poll, host, said):
+        hear(poll, host, msgspec.structs.replace(said, setpoints_kw={GENERATOR: -15.0}))
+
+    streets, hear = [], StepPoll.hear
+    monkeypatch.setattr(StepPoll, "hear", altered)
+    assert after_two_shortages(monkeypatch, streets.append) == pytest.approx(-12, abs=0.01)
+    assert not any(record.steps for record in streets[0].cluster.ledger.records)
+
+
+def test_the_auditor_signs_no_step_that_the_leader_has_made_up(monkeypatch):
+    def forge(street):
+        streets.append(street)
+        monkeypatch.setattr(clearing, "signed_steps", lambda *_: {GENERATOR: -15.0})
+
+    streets = []
+    assert after_two_shortages(monkeypatch, forge) == pytest.approx(-12, abs=0.01)
+    assert not any(record.steps for record in streets[0].cluster.ledger.records)
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+@pytest.mark.parametrize(("imbalance_kw", "output_kw"), [(50.0, 100.0), (-50.0, 100.0), (50.0, 490.0)])
+def test_one_with_nothing_to_hold_goes_just_to_its_step(imbalance_kw, output_kw, is_listed):
+    port, agents = Port(UNIT, 600), np.zeros(1, np.int32)
+    household = Household({"unit": port}, PERIOD_S, limits=LIMITS)
+    row = agents, agents, np.full(1, -80.0), agents + 13, np.ones(1, np.bool_), np.zeros(1)
+    told = Setpoints(0, "ab", None, ("unit",), *row, imbalance_kw=imbalance_kw)
+    port.report("power_kw", -output_kw)
+    for interval in range(3):
+        steps = steps_kw(household.bids(interval, agents), interval, imbalance_kw > 0, told, LIMITS)
+        assert bool(steps) == (interval == 2)
+        household.act(replace(told, interval=interval, must_hold=() if steps and is_listed else (0,)))
+    assert (port.command and port.command.setpoint_kw) == (pytest.approx(steps[0]) if is_listed else None)
 
 
 @pytest.mark.parametrize(("third_kw", "commanded_kw"), [(50.0, -110.0), (-50.0, None), (None, None)])

@@ -164,9 +164,15 @@ def test_every_field_of_a_record_is_under_its_hash(run):
         "enrolled": [[0, 1]],
         "leaves": [[[0, 1]]],
         "signature": "x",
+        "offers": {"0": 1.0},
+        "steps": {"0": 1.0},
         "meter_stale": True,
         "grid_terms": {},
-        "controls": {"changes": [{"number": 1, "by": "x", "at": 0.0, "what": "x"}]},
+        "controls": {
+            "changes": [{"number": 1, "by": "x", "at": 0.0, "what": "x"}],
+            "generators_out": [],
+            "terms": None,
+        },
         "hash": "x",
     }
     for name, value in list(run.records[TIE].items()):

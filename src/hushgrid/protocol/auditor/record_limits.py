@@ -15,7 +15,7 @@ from hushgrid.protocol.merkle import MAX_LEAVES
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES
 from hushgrid.protocol.record import Record
 
-_BYTES_A_GENERATOR = 14
+_BYTES_A_GENERATOR = 3 * 14  # its line, its offer and its step
 _LARGEST_FIGURE = 1e11
 """As a time, that is still a date with a year of four digits."""
 _LARGEST_COUNT = 2**31 - 1
@@ -37,6 +37,8 @@ def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) 
         len(record.body) <= HELLO_RECORDS_BYTES + fleet.agents + _BYTES_A_GENERATOR * generators
         and all(abs(each) <= _LARGEST_FIGURE for each in (*figures, *record.generators.values()))
         and all(0 <= each <= _LARGEST_COUNT for each in counts)
+        and (record.imbalance_kw is not None or not (record.offers or record.steps))
+        and (record.imbalance_kw is None or record.status == "stale")
         and 0 <= (record.pass_id or 0) < 2**63
         and _can_be_changed_again(record.controls, last.controls if last else None, now)
     ):

@@ -20,6 +20,7 @@ from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords, Trace
 from hushgrid.protocol.cell.masses import MassesToSpread
 from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.cell.step_poll import StepPoll
 from hushgrid.protocol.cell.waiting import Waiting
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, advance, until
@@ -28,7 +29,7 @@ from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
-HostMessage = m.ToCell | m.Hello | m.Acted
+HostMessage = m.ToCell | m.Hello | m.Acted | m.Steps
 
 _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
@@ -69,6 +70,7 @@ class Cell:
         self._lacks_directory = False
         self._summing: CellSumming | None = None
         self._trace: Trace | None = None
+        self._step_poll: StepPoll | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
         self._masses = MassesToSpread(context)
@@ -180,6 +182,9 @@ class Cell:
             self._greet(host, message)
         elif isinstance(message, m.Acted):
             self._acted(host, message)
+        elif isinstance(message, m.Steps):
+            if self._step_poll:
+                self._step_poll.hear(host, message)
         elif isinstance(message, m.AskMasses):
             self._masses.answer(host, message)
         elif self._summing:
@@ -293,6 +298,9 @@ class Cell:
                     self.delivery.orders.next_interval, self._fleets[-1]
                 )
                 return summing.gossip(request, request.give_up_at - self.delivery.orders.offset_s)
+            case m.AskSteps():
+                self._step_poll = StepPoll(self._context, request)
+                return self._step_poll.run(self._attendance.connected)
             case m.TraceChain():
                 return self._trace_chain(request)
             case m.Deliver():

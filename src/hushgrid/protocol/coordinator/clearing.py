@@ -6,6 +6,7 @@ and a new leader carries on where the old one stopped.
 """
 
 import logging
+from collections import defaultdict
 from collections.abc import Callable
 from typing import ClassVar
 
@@ -28,7 +29,8 @@ from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict
 from hushgrid.protocol.phases import CLEARING_MOVES, ClearingPhase, Phases
 from hushgrid.protocol.record import Record, parse_record
-from hushgrid.protocol.work import Work, until
+from hushgrid.protocol.steps import signed_steps
+from hushgrid.protocol.work import Work, sleep, until
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -184,6 +186,7 @@ class Clearing:
             return self._end_pass("unproved")
         if verdict.bracket and self._context.now() + round_trip_s >= self.gate.deadline_at:
             return self._decide(Verdict("deadline"))  # once signed it would stand, too late to be acted on
+        verdict, answers = yield from self._with_steps(verdict)
         record = self._record_of(verdict)
         if verdict.bracket and (
             fault := contradiction(record, unsealing.sealed.announce, self.gate.fleet.limits)
@@ -193,8 +196,27 @@ class Clearing:
         if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
         request = self._term.ask_to_countersign(record, unsealing.proof(self._context.entropy(32)))
-        countersigned = yield from self._auditor.answer(request, m.Countersignature)
+        countersigned = yield from self._auditor.answer(replace(request, steps=answers), m.Countersignature)
         return self._decide(Verdict(countersigned=parse_record(countersigned.record)))
+
+    def _with_steps(self, verdict: Verdict) -> Work[tuple[Verdict, dict[int, m.Steps]]]:
+        """Asks where a shortage or a surplus will move the generators. Also returns their hosts' answers."""
+        if not verdict.offers:
+            return verdict, {}
+        gate, is_short, hosts = self.gate, verdict.reason == "shortage", defaultdict(list)
+        for host in sorted({int(gate.fleet.host[generator]) for generator in verdict.offers}):
+            hosts[gate.fleet.cell_of(host)].append(host)
+        spare_s = timeouts.SPARE_SHARE * max(0.0, gate.deadline_at - self._context.now())
+        wait_s = min(timeouts.ACTS_WITHIN_S, spare_s)
+        self._cells.ask({cell: m.AskSteps(gate.interval, is_short, hosts[cell], wait_s) for cell in hosts})
+        yield from sleep(self._context, 2 * wait_s, unless=self._cells.have_replied)
+        replies = self._cells.replies(m.CellSteps).items()
+        answers = {
+            host: said.hosts[host] for cell, said in replies for host in said.hosts.keys() & hosts[cell]
+        }
+        last_hash = gate.previous.hash if gate.previous else None
+        steps = signed_steps(answers, is_short, last_hash, verdict.offers, self._resources.membership)
+        return verdict._replace(steps=steps), answers
 
     def _gossip(self) -> Work[bool]:
         """Returns whether the devices have converged on the total, in the columns that the record names."""

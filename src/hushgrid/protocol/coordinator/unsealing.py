@@ -103,10 +103,11 @@ class Unsealing:
             operator=sealed.operator,
             consensus=self.consensus,
         )
-        if isinstance(finding, Imbalance):
-            return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw)
-        assert finding
         generators = np.flatnonzero(self._participants & self._fleet.generator).tolist()
+        if isinstance(finding, Imbalance):
+            offers = dict(zip(generators, opened.lines_kw(0.0), strict=True))
+            return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw, offers=offers)
+        assert finding
         return verdict._replace(
             bracket=finding,
             generators=dict(zip(generators, opened.lines_kw(finding.fill), strict=True)),

@@ -46,6 +46,8 @@ class Verdict(NamedTuple):
     participants: Flags | None = None
     packed_left_out: bytes = b""
     generators: Mapping[int, float] = {}
+    offers: Mapping[int, float] = {}
+    steps: Mapping[int, float] = {}
     pass_id: int | None = None
     bound_kw: float | None = None
     consensus: Source | None = None
@@ -68,6 +70,8 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Ind
         homes_kw=previous.homes_kw if previous else 0.0,
         generators=previous.generators if previous else {},
         imbalance_kw=verdict.imbalance_kw,
+        offers=dict(verdict.offers),
+        steps=dict(verdict.steps),
         passes=passes,
         rounds=rounds,
         gate_closed_at=float(gate.closed_at),

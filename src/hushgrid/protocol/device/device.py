@@ -20,6 +20,7 @@ from hushgrid.protocol.device.jobs import (
     Account,
     ConfirmHead,
     EndFreshness,
+    ForeseeSteps,
     GiveAccount,
     RecallCopy,
     Recovered,
@@ -32,6 +33,7 @@ from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
 from hushgrid.protocol.releases import SPOKEN
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
 from hushgrid.protocol.step import Connected, Context, Disconnected, Done, Event, Received, Senses, Step, Tick
+from hushgrid.protocol.steps import sign_steps
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 from hushgrid.system.release import RELEASE
@@ -105,6 +107,8 @@ class Device:
                 job.finish(result, error)
                 if isinstance(job, GiveAccount) and not error:
                     self._give_account(job, result)
+                elif isinstance(job, ForeseeSteps) and not error:
+                    self._give_steps(job, result)
                 elif isinstance(job, Retry) and result and self._last_commit:
                     self._acknowledge()
                 elif isinstance(job, ConfirmHead) and result:
@@ -172,6 +176,8 @@ class Device:
                 if message.copy and (copy := self._copy.opened(message.copy)):
                     self._context.do(RecallCopy(copy))
                 self._context.do(GiveAccount(peer, self.next_interval, message))
+            case "leader", m.AskSteps(interval, is_short):
+                self._context.do(ForeseeSteps(peer, interval, is_short))
             case "leader", m.Ping():
                 self._context.send([peer], message)
             case "leader", m.NewDirectory():  # the membership has it already
@@ -242,6 +248,11 @@ class Device:
         """To whoever sent the last `Commit`."""
         assert self._last_commit
         self._context.do(GiveAccount(self._last_commit[0], self.next_interval))
+
+    def _give_steps(self, job: ForeseeSteps, setpoints_kw: dict[int, float]) -> None:
+        if job.interval == self.next_interval:
+            steps, head = m.Steps(job.interval, job.is_short, setpoints_kw), self._chain.head
+            self._context.send([job.leader], sign_steps(steps, head.hash if head else None, self._membership))
 
     def _give_account(self, job: GiveAccount, account: Account) -> None:
         copy = self._copy_for(job, account)

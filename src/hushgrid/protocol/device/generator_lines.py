@@ -21,6 +21,11 @@ def switched_off_by(record: Record, generators: Index) -> tuple[int, ...]:
     return tuple(generators[np.isin(generators, out)].tolist())
 
 
+def without_a_step(record: Record, agents: Index) -> Index:
+    """Returns those of the agents that a shortage or a surplus must not move: see `protocol.steps`."""
+    return agents[~np.isin(agents, list(record.steps))]
+
+
 def on_their_lines(setpoints: Setpoints, record: Record, generators: Index) -> Index:
     """Those of the generators whose setpoints add up to their line."""
 

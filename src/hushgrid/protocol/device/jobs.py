@@ -184,6 +184,15 @@ class Retry(Job[bool]):
 
 
 @dataclass(eq=False)
+class ForeseeSteps(Job[dict[int, float]]):
+    """Gives the setpoint to which the record of a shortage, or else a surplus, would move each generator."""
+
+    leader: Peer
+    interval: int
+    is_short: bool
+
+
+@dataclass(eq=False)
 class GiveAccount(Job[Account]):
     """For an `Acted`, or with a summons for a `Hello`. Being a job, it waits for all that came before it."""
 

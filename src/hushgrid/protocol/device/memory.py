@@ -16,12 +16,17 @@ import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
-from hushgrid.market.dispatch import Schedule, cut_to, dispatch
+from hushgrid.market.dispatch import Schedule, cut_to, dispatch, steps_kw
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.frozen import Frozen
-from hushgrid.protocol.device.generator_lines import nearest_to_its_line, on_their_lines, switched_off_by
+from hushgrid.protocol.device.generator_lines import (
+    nearest_to_its_line,
+    on_their_lines,
+    switched_off_by,
+    without_a_step,
+)
 from hushgrid.protocol.device.judged import Judged
 from hushgrid.protocol.device.limits import known_limits
 from hushgrid.protocol.messages import Contradiction
@@ -97,6 +102,13 @@ def with_record(
         older = _left_out_of(memory.settled, record)
         memory = replace(memory, settled=older, lines=_other_lines(memory, record))
     return replace(memory, settled=setpoints.remembering(memory.settled)), setpoints
+
+
+def steps_of(memory: Memory, read: Frozen, is_short: bool, rules: Rules) -> dict[int, float]:
+    """Returns where the record of a shortage, or else a surplus, would move the generators that bid."""
+    memory = _with_limits(replace(memory, settled=memory.as_of(read.interval), holds=()), read, rules)
+    bids = memory.limits.select(among(memory.limits.agent, rules.fleet.generator_numbers))
+    return steps_kw(bids, read.interval, is_short, memory.settled, rules.fleet.limits)
 
 
 def with_saved(memory: Memory, record: Record | None, setpoints: Setpoints, rules: Rules) -> Memory:
@@ -191,6 +203,8 @@ def _setpoints_of(
     schedule = replace(schedule, imbalance_kw=record.imbalance_kw or 0.0)
     by_line = np.array([agent for agent, named in memory.lines.items() if named is record], np.int32)
     holding = record.left_out
+    if record.imbalance_kw:
+        holding = np.concatenate([holding, without_a_step(record, rules.fleet.generator_numbers)])
     takes_effect &= not judged.fault
     if judged.joined and judged.frozen:
         bids = judged.joined.without_outsiders(bids)

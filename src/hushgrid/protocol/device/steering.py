@@ -25,6 +25,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.frozen import Frozen
+from hushgrid.protocol.device.generator_lines import without_a_step
 from hushgrid.protocol.device.jobs import ConfirmHead, FollowRecord, Hold
 from hushgrid.protocol.device.judged import Judged
 from hushgrid.protocol.device.memory import Memory, Rules, held_unread, with_hold, with_record, with_told
@@ -207,13 +208,15 @@ def follow(
         return (Steady(memory) if has_spoken else replace(state, memory=memory)), setpoints
     up = job.agents[~among(job.agents, job.down)]
     acting = setpoints.select(~among(setpoints.agent, job.down)) if len(job.down) else setpoints
-    offer = Offer(_with_imbalance(acting, record, job.agents), job.fresh_until)
+    offer = Offer(_with_imbalance(acting, record, job.agents, rules), job.fresh_until)
     return Offering(memory, offer, Unsaved(judged, setpoints, up)), None
 
 
-def _with_imbalance(setpoints: Setpoints, record: Record, agents: Index) -> Setpoints:
-    is_concerned = record.imbalance_kw and not among(agents, record.left_out).all()
-    return replace(setpoints, imbalance_kw=record.imbalance_kw) if is_concerned else setpoints
+def _with_imbalance(setpoints: Setpoints, record: Record, agents: Index, rules: Rules) -> Setpoints:
+    if not record.imbalance_kw or among(agents, record.left_out).all():
+        return setpoints
+    must_hold = without_a_step(record, rules.fleet.generator_numbers)
+    return replace(setpoints, imbalance_kw=record.imbalance_kw, must_hold=tuple(must_hold.tolist()))
 
 
 def interval_to_hold(state: State, overdue: int, senses: Senses) -> int | None:

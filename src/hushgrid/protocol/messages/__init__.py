@@ -11,4 +11,5 @@ from hushgrid.protocol.messages.openings import *  # noqa: F403
 from hushgrid.protocol.messages.orders import *  # noqa: F403
 from hushgrid.protocol.messages.outer import *  # noqa: F403
 from hushgrid.protocol.messages.passes import *  # noqa: F403
+from hushgrid.protocol.messages.steps import *  # noqa: F403
 from hushgrid.protocol.messages.totals import *  # noqa: F403

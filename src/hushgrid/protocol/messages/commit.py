@@ -7,6 +7,7 @@ import msgspec
 from hushgrid.protocol.messages.fields import (
     BaseMessage,
     ByAgent,
+    ByNumber,
     Count,
     RecordBody,
     Records,
@@ -27,6 +28,7 @@ from hushgrid.protocol.messages.openings import (
 )
 from hushgrid.protocol.messages.orders import Witnesses
 from hushgrid.protocol.messages.outer import AskHead, SignedHead, ToAuditor
+from hushgrid.protocol.messages.steps import Steps
 
 
 class AskTime(BaseMessage, frozen=True, tag="AskTime"):
@@ -103,6 +105,8 @@ class AskCountersignature(ToAuditor, frozen=True, tag="AskCountersignature"):
     term: int
     proof: ProofOfTotals | None = None
     witnessed: Witnessed | None = None
+    steps: ByNumber[Steps] = {}
+    """By host, the answers that the record's steps come from."""
 
 
 class Countersignature(BaseMessage, frozen=True, tag="Countersignature"):

@@ -14,6 +14,7 @@ from hushgrid.protocol.messages.openings import AskSeals, Proofs, Seals, Workers
 from hushgrid.protocol.messages.orders import CellStates, Orders
 from hushgrid.protocol.messages.outer import OuterFromHosts, OuterMessage
 from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage
+from hushgrid.protocol.messages.steps import AskSteps, Steps
 from hushgrid.system.later_additions import Tagged, decode_known
 
 OUTER = 10
@@ -31,8 +32,8 @@ BetweenServers = (
     | Workers
 )
 """Servers upgrade one at a time, so these keep the rules of `outer` too."""
-Message = OuterMessage | BetweenServers | PassMessage
-SentByHosts = OuterFromHosts | PassFromHosts
+Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps
+SentByHosts = OuterFromHosts | PassFromHosts | Steps
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
 _NUMBERS = {

@@ -20,6 +20,7 @@ from hushgrid.protocol.messages.outer import HelloSummary
 from hushgrid.protocol.messages.passes import (
     Masses,
 )
+from hushgrid.protocol.messages.steps import AskSteps, CellSteps
 from hushgrid.protocol.messages.totals import (
     AwaitHosts,
     Begun,
@@ -61,8 +62,8 @@ class Traced(BaseMessage, frozen=True, tag="Traced"):
     """Whole, and newest first, as far as hosts have shown them."""
 
 
-CellRequest = AwaitHosts | Sum | RunGossip | TraceChain | Deliver
-CellReply = Begun | Summed | Gossiped | Traced | Delivered
+CellRequest = AwaitHosts | Sum | RunGossip | AskSteps | TraceChain | Deliver
+CellReply = Begun | Summed | Gossiped | CellSteps | Traced | Delivered
 
 
 class CellSettings(msgspec.Struct, frozen=True, array_like=True):

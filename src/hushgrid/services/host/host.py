@@ -168,6 +168,8 @@ class Host(Driver):
                 return store.end_freshness()
             case jobs.MarkStale():
                 return store.mark_stale()
+            case jobs.ForeseeSteps(_, interval, is_short):
+                return store.steps(interval, is_short)
             case jobs.GiveAccount(summons=summons):
                 return store.account(summons)
             case jobs.SaveOwnPrices(prices):

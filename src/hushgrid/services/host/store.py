@@ -24,7 +24,7 @@ from hushgrid.protocol.device import steering
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.jobs import Account, ConfirmHead, FollowRecord, Hold, Recovered
 from hushgrid.protocol.device.judged import Judged, NotedPass, judge
-from hushgrid.protocol.device.memory import Memory, Rules, gates_since, with_record, with_saved
+from hushgrid.protocol.device.memory import Memory, Rules, gates_since, steps_of, with_record, with_saved
 from hushgrid.protocol.device.steering import Offer, Offering, Silent, State
 from hushgrid.protocol.messages import Summon, one_batch
 from hushgrid.protocol.record import Record
@@ -213,6 +213,10 @@ class Store:
         if offer and offer.setpoints.has_fresh_rows:
             self._last_told.keep(offer.setpoints, offer.fresh_until.at, "marked stale")
             self._equipment.act(self._as_of_now(Offer(offer.setpoints)))
+
+    def steps(self, interval: int, is_short: bool) -> dict[int, float]:
+        read = self._saved_bids(interval)
+        return steps_of(self.state.memory, read, is_short, self._rules) if read else {}
 
     def account(self, summons: Summon | None) -> Account:
         memory, offer = self.state.memory, steering.newest_offer(self.state)
