@@ -31,8 +31,8 @@ def test_a_host_with_a_slow_disk_is_soon_back(monkeypatch, tmp_path, away):
         workers[peer] = SlowWorker(world)
         return build(workers[peer])
 
-    def journal_for(disk, now, moment):
-        return FileJournal(tmp_path, None) if now.__self__.peer == SLOW else virtual(disk, now, moment)
+    def journal_for(disk, now, *rest):
+        return FileJournal(tmp_path, None) if now.__self__.peer == SLOW else virtual(disk, now, *rest)
 
     def fsync(_):
         workers[SLOW].busy_s += 1.5

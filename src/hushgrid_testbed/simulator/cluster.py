@@ -178,18 +178,13 @@ class Cluster:
         self.on_moment(process.peer, name)
         if not process.alive:
             raise Killed
-        if (
-            process.peer in self._slow_disks
-            and name.startswith("after saving")
-            and name != "after saving bids"
-        ):
-            process.block(_SLOW_SYNC_S)  # bids share the sync of the entry that they come with
 
     def _membership(self, process: Process, fleet: Fleet, **others: Any) -> FixedMembership:
         return self.setup.membership(process.peer, FixedMembership(fleet, process.peer.number, **others))
 
     def _host(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)
+        await_a_sync = partial(process.block, _SLOW_SYNC_S * (process.peer in self._slow_disks))
         return FaultyHost(
             _Momentous(world, moment),
             _Stage(self, process),
@@ -197,7 +192,7 @@ class Cluster:
             number,
             self._membership(process, setup.fleet.cell(setup.fleet.cell_of(number))),
             setup.timetable,
-            VirtualJournal(self.disks[process.peer], process.true_now, moment),
+            VirtualJournal(self.disks[process.peer], process.true_now, moment, await_a_sync),
             VirtualEquipment(number, self.bids_of, self.ledger, self.acts, moment),
             setup.fleet,
             setup.prover,

@@ -4,10 +4,11 @@ They know its seal, and the mask of any edge whose key or seed the host has show
 come near that seal, with or without those masks. Any field of a row's size is taken for a row.
 
 Homes that share a host hide each other, so only a home that is alone in its member is checked. Where the
-directory lets a total hold one home, the only home of a plan is not: that total is its sealed input anyway.
+directory lets a total hold one home, a home is not once the cell has left out every other home of its plan:
+that total is its sealed input anyway.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -17,6 +18,7 @@ import msgspec
 
 from hushgrid.consensus.masks import ends_of
 from hushgrid.consensus.members import seal_of
+from hushgrid.consensus.tally import Tally
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.proof import Context, Member, Row, edge_key, edge_mask
@@ -59,8 +61,12 @@ class Eavesdropper:
         """By host."""
         self._masks: dict[bytes, list[int]] = {}
         """By key."""
-        self._homes: Counter[bytes] = Counter()
-        """By plan, if its total may hold one home: how many it has."""
+        self._with_homes: defaultdict[bytes, set[int]] = defaultdict(set)
+        """By plan, if its total may hold one home: the hosts that have any in it."""
+        self._left_out: defaultdict[bytes, set[int]] = defaultdict(set)
+        """By plan: the hosts that its cell has left out."""
+        self._no_cover: dict[tuple[int, bytes], set[int]] = {}
+        """For each that was exposed: its own host, and those that had been left out by then."""
 
     @contextmanager
     def knowing_the_seals(self) -> Iterator[None]:
@@ -70,7 +76,7 @@ class Eavesdropper:
             row = seal_of(context, fleet, member, key)
             agent = int(fleet.agent_numbers.searchsorted(member.number))
             if fleet.homes[agent] and fleet.fewest_homes <= 1 and not fleet.part:
-                self._homes[context.digest] += len(member.agents)
+                self._with_homes[context.digest].add(int(fleet.host[agent]))
             could_hide = len(fleet.carrying) > 1 and context.probes >= _COLUMNS
             if len(member.agents) == 1 and fleet.homes[agent] and could_hide:
                 host = int(fleet.host[agent])
@@ -82,7 +88,13 @@ class Eavesdropper:
             self._masks[key] = [row.cell(column) for column in range(_COLUMNS)]
             return row
 
+        def leave_out(tally: Tally, host: int) -> list[int]:
+            self._left_out[tally._context.digest].add(host)
+            return leave_out_of(tally, host)
+
+        leave_out_of = Tally.leave_out
         with (
+            patch.object(Tally, "leave_out", leave_out),
             patch("hushgrid.protocol.device.device_pass.seal_of", seal),
             patch("hushgrid.consensus.masks.edge_mask", mask),
         ):
@@ -104,11 +116,16 @@ class Eavesdropper:
                 if key in self._masks:
                     heard.masks[edge] = [sign * cell for cell in self._masks[key]]
         if kind := heard.giveaway():
-            self.exposed.setdefault((heard.home, heard.context.digest), kind)
+            plan = heard.context.digest
+            self.exposed.setdefault((heard.home, plan), kind)
+            self._no_cover.setdefault((heard.home, plan), self._left_out[plan] | {heard.host})
 
     def findings(self) -> list[str]:
-        exposed = ((home, kind) for (home, plan), kind in self.exposed.items() if self._homes[plan] != 1)
-        return [f"home {home} was not masked in a {kind}" for home, kind in exposed]
+        return [
+            f"home {home} was not masked in a {kind}"
+            for (home, plan), kind in self.exposed.items()
+            if not (plan in self._with_homes and self._with_homes[plan] <= self._no_cover[home, plan])
+        ]
 
 
 class _Tapped(Relay):

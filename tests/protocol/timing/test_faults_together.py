@@ -99,7 +99,6 @@ def test_a_slow_disk_that_is_still_saving_the_last_record_keeps_its_place():
     assert street.record.committed_at - street.record.gate_closed_at > 4.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it saves each missed record before its bid")
 def test_so_does_one_that_is_saving_the_records_of_a_long_outage():
     street = Street(intervals=6, deadline_s=19.0, faults=Faults(slow_disks=0.1))
     leader = street.cluster.network.processes[LEADER]

@@ -60,7 +60,6 @@ def test_every_promise_is_kept(seed, flags):
     assert played.struck
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="withheld evidence holds a cell for 10 s")
 def test_a_host_that_withholds_its_evidence_does_not_make_its_cell_late_for_a_short_deadline():
     assert play(draw_story(40314, cells=True)).findings == []
 

@@ -5,6 +5,7 @@ one equation checks the total. It sees masked rows, proofs, and the keys of edge
 """
 
 import logging
+import math
 from collections.abc import Container
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -61,6 +62,8 @@ class Setting:
     homes_needed: int
     catching_up_s: float
     """For how long a slow disk may still be saving the last record."""
+    were_silent: frozenset[int]
+    """Those that an earlier plan has waited for in vain."""
 
 
 class CellPass:
@@ -68,11 +71,13 @@ class CellPass:
         self.setting = setting
         self.present = set(setting.hosts)
         self.lost: set[int] = set()
+        self.back: set[int] = set()
+        """Those of the lost that have been heard since."""
         self.bare: set[int] = set()
         """The hosts whose homes are out because their last cover was lost."""
         self.book = ProofBook(context, membership, roster.fleet, setting.announce)
         self.tally = Tally(setting.plan, self.book.context)
-        self.patience = cache(self._patience)
+        self._patiences = cache(self._patience)
         self._context = context
         self._membership = membership
         self._roster = roster
@@ -82,8 +87,11 @@ class CellPass:
         self._debtors = Debtors(context, self._fleet, setting.pace, self.patience)
         self._last_calls = LastCalls(setting.plan, self._debtors.clock)
         self._examination: Examination | None = None
+        self._due_at = math.inf
         self._not_begun: set[int] = set()
         """Those that may have lost their `Begin`. They get it again with their next ask."""
+        self._behind: set[int] = set()
+        """Those that say they lack a record. They have been sent it, and need no disk to take it."""
         self._heard: dict[int, int] = {}
         """By host: the number of its newest `HandIn`."""
         self._awaited: set[int] = set()
@@ -91,8 +99,9 @@ class CellPass:
         self._gone: dict[int, m.Complaint] = {}
         """Those that will pay no more. Each is left out as soon as it owes anything."""
 
-    def run(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
+    def run(self, hurry_at: float, due_at: float) -> Work[m.CellTotal | NoTotal]:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
+        self._due_at = due_at
         self._debtors.have_been_asked(self.present)
         slow = sorted(filter(self._is_slow, self.present))  # first, and twice, since a loss costs them most
         self._begin([*slow, *slow, *sorted(self.present.difference(slow))])
@@ -113,7 +122,7 @@ class CellPass:
                 log.error("a total is false, and no host is at fault. Check the auditor, and this machine")
                 return NoTotal.FAILED
             self._examination = Examination(self.tally, self.book.context, self.setting.seed_hashes)
-            self.patience.cache_clear()
+            self._patiences.cache_clear()
         return NoTotal.BROKEN_OFF
 
     def _collect(self, hurry_at: float) -> Work[bool]:
@@ -128,9 +137,10 @@ class CellPass:
             if not ((owing := self._owing()) or self.tally.owing_branch):
                 return True
             has_time = self._context.now() < hurry_at
-            to_ask, silent = self._debtors.review(owing, self.present, has_time)
+            due_in_s = self._due_at - self._context.now()
+            to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
             silent += owing & self.setting.far_watch.dead(self.book.context.probes)
-            if silent and has_time and self._are_too_many(self.lost | {*silent}, hurry_at):
+            if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
                 silent = []
             self._ask(to_ask)
             lost = sorted({*silent} | (owing & self._gone.keys()))
@@ -227,7 +237,11 @@ class CellPass:
             map(self._wait_s, role.children)
         )
 
-    def _patience(self, host: int) -> Patience:
+    def patience(self, host: int) -> Patience:
+        return self._patiences(host, host not in self.book.members and host not in self._behind)
+
+    def _patience(self, host: int, is_bidding: bool) -> Patience:
+        """A host has time for its disk only while it bids. It gets that once, however late the cell is."""
         agents, homes = self._fleet.host_sizes.item(host), self._fleet.host_homes.item(host)
         extra_trip_s = self.setting.extra_trips_s[host]
         role = self.setting.plan.roles.get(host)
@@ -235,9 +249,13 @@ class CellPass:
         own = self.setting.pace.patience(
             agents, agents - homes, rows * self.book.context.probes, extra_trip_s
         )
+        if not is_bidding:
+            work_s = own.work_s if self._examination else self.setting.pace.silence_s
+            return own._replace(work_s=work_s + self._wait_s(host))
         saving_s = self.setting.ready[host].saving_s
         catching_up_s = self.setting.catching_up_s * (saving_s is None or saving_s > timeouts.PROMPT_S)
-        return own._replace(work_s=own.work_s + self._wait_s(host) + catching_up_s)
+        for_its_disk_s = (timeouts.A_HOMES_WORK_S + catching_up_s) * (host not in self.setting.were_silent)
+        return own._replace(work_s=own.work_s + catching_up_s, least_s=own.least_s + for_its_disk_s)
 
     # What it hears.
 
@@ -249,6 +267,8 @@ class CellPass:
     def hear(self, host: int, message: m.HandIn | m.Refusal | m.Echo) -> None:
         if isinstance(message, m.Echo):
             self._debtors.clock.hear(host, message)
+        elif host in self.lost:
+            self.back.add(host)
         elif message.plan != self.book.plan or host not in self.present or host in self._gone:
             return
         elif isinstance(message, m.Refusal):
@@ -266,6 +286,8 @@ class CellPass:
         match reason:
             case "not_begun" | "not_caught_up":
                 self._not_begun.add(host)
+                if reason == "not_caught_up":
+                    self._behind.add(host)
                 return self._debtors.hear(host)
             case "not_prepared" | "left_the_pass":
                 return self._note_gone(host, "disconnected")
@@ -278,6 +300,8 @@ class CellPass:
         """Only the first of each thing counts."""
         tally, examination, held = self.tally, self._examination, self._things_held()
         self._not_begun.discard(host)
+        self._behind.discard(host)
+        one_was_lost = hand_in.number > self._heard.get(host, 0) + 1
         self._heard[host] = max(self._heard.get(host, 0), hand_in.number)
         if hand_in.bid and host not in self.book.members:
             without = self._withouts.get(host, b"")
@@ -298,8 +322,10 @@ class CellPass:
                 examination.take_evidence(host, masks, self._branches(host, hand_in.evidence.given, ()))
             for edge, seed in hand_in.seeds.items():
                 examination.take_seed(host, edge, seed)
-        has_paid = self._things_held() > held
+        has_paid = self._things_held() > held and host in self.book.members
         self._debtors.hear(host, has_paid)
+        if one_was_lost:
+            self._debtors.ask_at_once(host)
         if has_paid:
             self._awaited.discard(host)
 

@@ -116,12 +116,14 @@ class CellSumming:
         return may_do_better and self._context.now() >= self._again.due_at
 
     def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
+        due_at = math.inf if request.due_after_s is None else hurry_at + request.due_after_s
+        hurry_s = hurry_at - self._context.now()
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
             setting = yield from self.planner.plan(request)
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(self._context, self._membership, self.roster, setting)
-            self._result = yield from played.run(hurry_at if runs_left else -math.inf)
+            self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
             if isinstance(self._result, m.CellTotal) and not (
                 self._best and self._best[1].agents > self._result.agents
             ):
@@ -130,9 +132,15 @@ class CellSumming:
             for role in (setting.plan.roles[host] for host in played.bare):
                 self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True
             for host in played.lost:
-                is_silent = self.roster.complaints[host] == "silent"
-                (self.planner.preparation.doubt if is_silent else self.planner.preparation.forget)(host)
+                if self.roster.complaints[host] != "silent":
+                    self.planner.preparation.forget(host)
+                    continue
+                self.planner.were_silent.add(host)
+                if host not in played.back:
+                    self.planner.preparation.doubt(host)
             yield from self.planner.prepare(self.roster.hosts_with_generators())
+            if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
+                hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again
             if self._context.now() >= hurry_at or not self._could_be_better(played, request):
                 return
 

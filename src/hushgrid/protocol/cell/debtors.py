@@ -4,6 +4,9 @@ Silence is timed by the `echo_clock`. A host's patience follows from the directo
 trip, and grows once most echoes have come back late. No host has a history. One that answers without paying
 is at work. It has a fixed time for that, unless so many are at work that they are probably in one queue.
 While a large queue is getting shorter, nobody in it is asked again, since that would only lengthen it.
+
+Such waits follow one another, so each is also held to a share of the time until the cell's total is due.
+Otherwise a few hosts could make the whole cell late.
 """
 
 import math
@@ -30,6 +33,8 @@ _QUEUE_SHARE = 0.1
 class Patience(NamedTuple):
     silence_s: float
     work_s: float
+    least_s: float = math.inf
+    """What it gets however little time the cell has left. It is enough to send an answer that is ready."""
 
 
 class Pace(NamedTuple):
@@ -41,6 +46,7 @@ class Pace(NamedTuple):
     def patience(self, agents: int, generators: int, probes: int, extra_trip_s: float) -> Patience:
         """Returns that of a host. The more that would be lost with it, the longer it may be silent."""
         silence_s = timeouts.A_HOMES_SILENCE * self.silence_s + timeouts.SENDING_S_A_PROBE * probes
+        least_s = silence_s
         work_s = timeouts.A_HOMES_WORK_S
         for_trips_s = timeouts.MOST_FOR_TRIPS_S
         if agents > 1 or generators:
@@ -49,10 +55,12 @@ class Pace(NamedTuple):
             for_trips_s = max(for_trips_s, work_s)
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         if extra_trip_s < for_trips_s:
-            silence_s += min(_ROUND_TRIPS * extra_trip_s, for_trips_s)
+            trips_s = min(_ROUND_TRIPS * extra_trip_s, for_trips_s)
+            silence_s += trips_s
+            least_s += trips_s
         if generators:
             silence_s = max(silence_s, min(timeouts.A_GENERATORS_SILENCE * self.silence_s, self.spare_s))
-        return Patience(silence_s, work_s)
+        return Patience(silence_s, work_s, least_s)
 
 
 @dataclass(slots=True)
@@ -81,6 +89,11 @@ def is_absent(debt: Debt, patience: Patience, clock: float, queue_ends_at: float
     return debt.asks >= _ASKS and clock > debt.heard_at + debt.held_back_s + patience.silence_s
 
 
+def is_overdue(debt: Debt, least_s: float, now: float, due_at: float) -> bool:
+    """Returns whether a debt has had its share of the time. Once the cell is late, haste gains nothing."""
+    return debt.since + max(least_s, timeouts.ONE_DEBTS_SHARE * (due_at - debt.since)) < now < due_at
+
+
 def is_a_crowd(hosts: int, among: int) -> bool:
     """Returns whether so many hosts are more likely to share a cause than to have failed one by one."""
     return hosts > max(FEW_HOSTS, among / 3)
@@ -102,7 +115,7 @@ class Debtors:
         self._ask_every_s = ask_every_s
         self._debts: dict[int, Debt] = {}
         self._silence_s = pace.silence_s
-        self._queue_began_at = 0.0
+        self._a_crowd_owes = False
         self._queue_ends_at = 0.0
         """Once a crowd has paid, the rest get as long again as it took."""
         self._queue_moved_at = -math.inf
@@ -118,14 +131,20 @@ class Debtors:
         now = self.clock.now
         self.clock.unanswered.pop(host, None)
         if debt := self._debts.get(host):
+            if has_paid and self._a_crowd_owes:
+                self._queue_ends_at = max(self._queue_ends_at, 2 * now - debt.since)
             since = now if has_paid else debt.since
             left_until = now + min(
                 (now - since) / 2, max(0.0, timeouts.ASK_AT_WORK_EVERY_S - self._ask_every_s)
             )
             self._debts[host] = Debt(since, left_until, left_until)
 
+    def ask_at_once(self, host: int) -> None:
+        if debt := self._debts.get(host):
+            debt.asked_at = -math.inf
+
     def review(
-        self, owing: Set[int], present: Collection[int], has_time: bool = False
+        self, owing: Set[int], present: Collection[int], has_time: bool = False, due_in_s: float = math.inf
     ) -> tuple[list[int], list[int]]:
         """Returns the hosts that are to be asked now, and those that are absent.
 
@@ -140,9 +159,8 @@ class Debtors:
         new = {host: Debt(now, now, -math.inf) for host in sorted(owing - self._debts.keys())}
         self._debts |= new
         if a_crowd_owes := is_a_crowd(len(owing), len(present)):
-            self._queue_ends_at = max(self._queue_ends_at, 2 * now - self._queue_began_at)
-        else:
-            self._queue_began_at = now
+            self._queue_ends_at = max(self._queue_ends_at, now)
+        self._a_crowd_owes = a_crowd_owes
         if self._is_a_moving_queue(len(owing), len(present)):
             for debt in new.values():
                 debt.note_an_ask(now, self._ask_every_s)
@@ -152,8 +170,10 @@ class Debtors:
             self._queue_ends_at = max(self._queue_ends_at, now + self._silence_s)
         can_be_spared = len(owing) <= FEW_HOSTS and sum(self._sizes[host] for host in owing) <= FEW_HOSTS
         to_ask, absent = [], []
+        hold_up_the_rest = now > self._queue_ends_at and len(owing) < len(present)
+        due_at = now + due_in_s if hold_up_the_rest else math.inf
         for host, debt in sorted(self._debts.items()):
-            if self._is_absent(host, debt, can_be_spared):
+            if self._is_absent(host, debt, can_be_spared, due_at):
                 absent.append(host)
             if a_crowd_owes and self._is_in_the_queue(debt):
                 continue
@@ -171,7 +191,7 @@ class Debtors:
         is_long = owing > max(timeouts.CROWD, _QUEUE_SHARE * present)
         return is_long and self.clock.now < self._long_queue[1] + timeouts.QUEUE_S_A_HOST * owing
 
-    def _is_absent(self, host: int, debt: Debt, can_be_spared: bool) -> bool:
+    def _is_absent(self, host: int, debt: Debt, can_be_spared: bool, due_at: float) -> bool:
         """Many unanswered echoes count as asks. So the dead are timed together, and not one after another.
 
         Where most hosts have been late while it was silent, a few will be later still.
@@ -180,10 +200,11 @@ class Debtors:
         since, echoes = clock.unanswered.get(host, (0.0, 0))
         if echoes >= _ECHOES and (debt.asks < _ASKS or since < debt.heard_at + debt.held_back_s):
             debt = Debt(min(since, debt.since), since, debt.asked_at, echoes)
-        silence_s, work_s = self._patience(host)
-        if not can_be_spared:
-            silence_s = max(silence_s, min(_LAGS * clock.worst_lag_s(debt.since), self._stands_s))
-        return is_absent(debt, Patience(silence_s, work_s), clock.shows, self._queue_ends_at)
+        silence_s, work_s, least_s = self._patience(host)
+        lags_s = 0.0 if can_be_spared else min(_LAGS * clock.worst_lag_s(debt.since), self._stands_s)
+        if is_overdue(debt, max(least_s, lags_s), clock.now, due_at):
+            return True
+        return is_absent(debt, Patience(max(silence_s, lags_s), work_s), clock.shows, self._queue_ends_at)
 
     def _is_in_the_queue(self, debt: Debt) -> bool:
         """Returns whether one of a crowd has been asked, and its answer is probably only waiting its turn."""

@@ -40,6 +40,7 @@ class Planner:
         self.is_unreliable = np.zeros(roster.fleet.hosts, np.bool_)
         """By host: whether its loss has left a home without cover. It gets no edge in a later plan."""
         self.far_watch: FarWatch | None = None
+        self.were_silent: set[int] = set()
         self._context = context
         self._roster = roster
         self._fleet = roster.fleet
@@ -112,6 +113,7 @@ class Planner:
             homes_needed=request.homes_needed,
             catching_up_s=max(0.0, self._caught_up_at - self._context.now())
             * bool(request.announce.interval),
+            were_silent=frozenset(self.were_silent),
         )
 
     def _await_the_seeds(self) -> Work[tuple[Flags, Edges, dict[int, bytes], Flags]]:
@@ -124,9 +126,11 @@ class Planner:
             present = np.zeros(self._fleet.hosts, np.bool_)
             present[[*(self.ready() - self._roster.barred)]] = True
             edges, seed_hashes = self.preparation.agreed()
+            drawn = self.preparation.edges
+            lacks_a_seed = _between(present, edges) < _between(present, drawn)
             edges = edges.take(~(self.is_unreliable[edges.src] | self.is_unreliable[edges.dst]))
             is_bare = present & ~with_cover(edges, present, self._roster.homes(), cover_in(self._fleet))
-            if not is_bare.any() or self._context.now() >= due_at:
+            if not (is_bare.any() and lacks_a_seed) or self._context.now() >= due_at:
                 return present, edges, seed_hashes, is_bare
             yield from sleep(self._context, timeouts.ASK_EVERY_S)
 
@@ -142,6 +146,11 @@ class Planner:
 def _is_usual(times_s: list[float]) -> Flags:
     """Returns the times that don't stand out. The limit grows when the whole cell is slow."""
     return np.array(times_s) < timeouts.PROMPT_S + 3 * float(np.quantile(times_s, 0.75, method="lower"))
+
+
+def _between(hosts: Flags, edges: Edges) -> int:
+    """Returns how many of the edges have both ends among these hosts."""
+    return int((hosts[edges.src] & hosts[edges.dst]).sum())
 
 
 def _among(hosts: Flags) -> set[int]:

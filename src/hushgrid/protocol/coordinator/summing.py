@@ -75,7 +75,7 @@ class Summing:
             return None
         announce, began_at = self._begin_a_pass(standing), self._context.now()
         late_at = self._late_at()
-        self._ask(announce)
+        self._ask(announce, late_at)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
         yield from self._await_cells(began_at, late_at)
         while not self._is_given_up():
@@ -92,7 +92,7 @@ class Summing:
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
-                self._ask(announce)
+                self._ask(announce, late_at)
             yield from self._await_cells(began_at, late_at)
         return None
 
@@ -144,20 +144,26 @@ class Summing:
         )
         return self.announce
 
-    def _ask(self, announce: m.Announce) -> None:
+    def _ask(self, announce: m.Announce, late_at: float) -> None:
         """It asks each cell that has an agent left to take part."""
         whole, requests = self._fleet, {}
-        hurry_at = self._resources.time.read() + self._hurry_s()
+        now, hurry_s = self._context.now(), self._hurry_s()
+        hurry_at = self._resources.time.read() + hurry_s
+        most_s = timeouts.SUMMING_SHARE * max(0.0, self._gate.deadline_at - now)
         for cell in map(whole.cell, whole.cells):
             too_late = self._too_late.get(cell.cell_number)
             if cell.agent_count > (0 if too_late is None else too_late.sum()):
+                homes_needed = self._fewest_homes() - whole.home_count + cell.home_count
+                can_do_without = homes_needed <= 0 and cell.agent_count == cell.home_count
+                due_in_s = late_at - now if can_do_without and late_at > now + hurry_s else most_s
                 requests[cell.cell_number] = m.Sum(
                     announce=announce,
                     version=cell.version,
-                    homes_needed=self._fewest_homes() - whole.home_count + cell.home_count,
+                    homes_needed=homes_needed,
                     hurry_at=hurry_at,
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if too_late is None else to_bitmap(too_late),
+                    due_after_s=max(0.0, due_in_s - hurry_s),
                 )
         self._cells.ask(requests)
 

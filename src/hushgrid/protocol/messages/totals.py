@@ -34,6 +34,8 @@ class Sum(BaseMessage, frozen=True, tag="Sum"):
     """By the operator's order, and by their numbers in the whole fleet."""
     too_late: ByAgent = b""
     """A bitmap of the homes that were left out of a set that the auditor has opened in this interval."""
+    due_after_s: Seconds | None = None
+    """So long after `hurry_at`, the total will be too late to be of use."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):

@@ -147,10 +147,11 @@ class Store:
             self._save_what_was_not_taken()
             judged = self._judge(record)
             if job.fresh_until.has_passed(self._senses):
-                try:
-                    self._follow(job, judged)
-                finally:
-                    self._entries.save("record", record.interval, record.body)
+                with self._entries.together():
+                    try:
+                        self._follow(job, judged)
+                    finally:
+                        self._entries.save("record", record.interval, record.body)
             else:
                 with (
                     self._entries.together()

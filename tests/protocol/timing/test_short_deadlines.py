@@ -1,0 +1,95 @@
+"""Waits that follow one another make no cell late, and no interval stale. Times are virtual."""
+
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import NotePass
+from hushgrid_testbed.faults.misdeeds import misbehaving
+from tests.protocol.street import (
+    A_HOME,
+    GENERATORS,
+    HOMES,
+    LEADER,
+    USUAL_LIMITS,
+    Street,
+    home_at,
+    sharing_a_host,
+)
+
+GATE_S = 3.0
+
+
+def test_a_large_host_that_never_pays_does_not_make_its_cell_late_when_the_leader_was_late_too():
+    street = Street(
+        "cells", host=sharing_a_host(3), deadline_s=30.0, wrap=misbehaving(Peer("host", A_HOME), "stalls")
+    )
+    street.alter("auditor", m.AuditStanding, lambda said: said if street.cluster.network.now > 21 else None)
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+
+
+def test_a_host_wins_no_time_for_its_bid_by_paying_something_else():
+    home, street = home_at("leaf"), Street()
+    dead = home.into[0]
+    street.slow_job(dead, NotePass, 30.0)
+    street.silence(dead, lambda _: street.cluster.network.now > GATE_S + 2.0)
+    street.alter(home.host, m.HandIn, lambda said: replace(said, bid=None))
+    assert street.outcome(dead, home.host).left_out == {dead, home.host}
+    assert street.clearing_s[0] < 4.1
+
+
+def test_a_host_that_has_given_its_bid_gets_no_more_time_for_its_disk():
+    street = Street(host=sharing_a_host(3), wrap=misbehaving(Peer("host", A_HOME), "withholds_its_row"))
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+    assert street.clearing_s[0] < 5.0
+
+
+def test_a_crowd_that_has_died_wins_no_time_for_a_host_that_withholds_its_evidence():
+    street = Street(
+        "cells",
+        deadline_s=15.0,
+        limits=USUAL_LIMITS,
+        wrap=misbehaving(Peer("host", A_HOME), "withholds_evidence"),
+    )
+    dead = {*range(15, GENERATORS + HOMES, 2)}
+    for host in dead:
+        street.silence_at_the_gate(host)
+    assert street.outcome(A_HOME, *dead).left_out == {A_HOME, *dead}
+
+
+def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():
+    """The leader is back only after the second gate, when a slow disk would have 6 s more."""
+    street = Street(intervals=2, deadline_s=19.0)
+    network = street.cluster.network
+    street.alter_by_receiver(
+        LEADER, m.Commit, lambda to, said: None if to.number == A_HOME and said.records else said
+    )
+    street.alter(A_HOME, m.Ready, lambda said: replace(said, saving_s=None))
+    network.after(GATE_S + 2.0, lambda: network.processes[LEADER].pause(18.0))
+    assert street.outcomes[-1] == ("fresh", {A_HOME})
+    assert street.clearing_s[-1] < 2.5
+
+
+def test_a_pass_that_begins_late_does_not_cut_a_slow_disk_short():
+    street = Street(deadline_s=15.0)
+    street.slow_job(A_HOME, NotePass, 2.5)
+    street.alter("auditor", m.AuditStanding, lambda said: said if street.cluster.network.now > 13 else None)
+    assert street.outcome() == (set(), {})
+
+
+def test_a_cell_does_not_wait_for_a_dead_home_if_one_that_it_had_lost_is_back():
+    street, stalled, dead = Street(fleet={"min_homes": HOMES - 1}), A_HOME, A_HOME + 1
+    network = street.cluster.network
+    network.after(GATE_S - 0.1, lambda: network.processes[Peer("host", stalled)].pause(1.0))
+    street.slow_job(dead, NotePass, 30.0)
+    street.silence(dead, lambda _: network.now > GATE_S + 1.0)
+    assert street.outcome(dead).left_out == {dead}
+    assert street.clearing_s[0] < 3.0
+
+
+def test_a_host_whose_answer_was_lost_is_asked_again_at_once():
+    street, home, left = Street(), home_at("leaf").host, [None] * 3
+    street.slow_job(home, NotePass, 1.5)
+    street.alter(home, m.HandIn, lambda said: left.pop() if said.bid and left else said)
+    assert street.outcome() == (set(), {}) and not left
+    assert street.clearing_s[0] < 2.5
