@@ -16,7 +16,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_gossip import CellGossip
 from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
-from hushgrid.protocol.cell.debtors import Pace, is_a_crowd
+from hushgrid.protocol.cell.debtors import VITAL_SUPPLY, Pace, is_a_crowd, share_of_supply
 from hushgrid.protocol.cell.planner import Planner
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.resend import Resend
@@ -116,12 +116,14 @@ class CellSumming:
         return may_do_better and self._context.now() >= self._again.due_at
 
     def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
+        due_at = math.inf if request.due_after_s is None else hurry_at + request.due_after_s
+        hurry_s = hurry_at - self._context.now()
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
             setting = yield from self.planner.plan(request)
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(self._context, self._membership, self.roster, setting)
-            self._result = yield from played.run(hurry_at if runs_left else -math.inf)
+            self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
             if isinstance(self._result, m.CellTotal) and not (
                 self._best and self._best[1].agents > self._result.agents
             ):
@@ -130,11 +132,30 @@ class CellSumming:
             for role in (setting.plan.roles[host] for host in played.bare):
                 self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True
             for host in played.lost:
-                is_silent = self.roster.complaints[host] == "silent"
-                (self.planner.preparation.doubt if is_silent else self.planner.preparation.forget)(host)
+                if self.roster.complaints[host] != "silent":
+                    self.planner.preparation.forget(host)
+                    continue
+                self.planner.were_silent.add(host)
+                if host not in played.back:
+                    self.planner.preparation.doubt(host)
+            self._do_without_small_generators(played)
             yield from self.planner.prepare(self.roster.hosts_with_generators())
+            if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
+                hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again
             if self._context.now() >= hurry_at or not self._could_be_better(played, request):
                 return
+
+    def _do_without_small_generators(self, played: CellPass) -> None:
+        """Those that have stalled in one plan would probably hold up the next too."""
+        roster = self.roster
+        stalled = [
+            h for h in played.lost & roster.hosts_with_generators() if roster.complaints[h] == "silent"
+        ]
+        if (
+            isinstance(self._result, m.CellTotal)
+            and sum(share_of_supply(self.fleet, host) for host in stalled) < VITAL_SUPPLY / 2
+        ):
+            roster.exclude_generators_on(stalled)
 
     def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
         generator_is_back = bool(self.roster.hosts_with_generators() & self.planner.ready() - played.present)

@@ -24,7 +24,7 @@ from hushgrid.protocol.device import steering
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.jobs import Account, ConfirmHead, FollowRecord, Hold, Recovered
 from hushgrid.protocol.device.judged import Judged, NotedPass, judge
-from hushgrid.protocol.device.memory import Memory, Rules, gates_since, with_record, with_saved
+from hushgrid.protocol.device.memory import Memory, Rules, gates_since, steps_of, with_record, with_saved
 from hushgrid.protocol.device.steering import Offer, Offering, Silent, State
 from hushgrid.protocol.messages import Summon, one_batch
 from hushgrid.protocol.record import Record
@@ -147,10 +147,11 @@ class Store:
             self._save_what_was_not_taken()
             judged = self._judge(record)
             if job.fresh_until.has_passed(self._senses):
-                try:
-                    self._follow(job, judged)
-                finally:
-                    self._entries.save("record", record.interval, record.body)
+                with self._entries.together():
+                    try:
+                        self._follow(job, judged)
+                    finally:
+                        self._entries.save("record", record.interval, record.body)
             else:
                 with (
                     self._entries.together()
@@ -213,6 +214,10 @@ class Store:
         if offer and offer.setpoints.has_fresh_rows:
             self._last_told.keep(offer.setpoints, offer.fresh_until.at, "marked stale")
             self._equipment.act(self._as_of_now(Offer(offer.setpoints)))
+
+    def steps(self, interval: int, is_short: bool) -> dict[int, float]:
+        read = self._saved_bids(interval)
+        return steps_of(self.state.memory, read, is_short, self._rules) if read else {}
 
     def account(self, summons: Summon | None) -> Account:
         memory, offer = self.state.memory, steering.newest_offer(self.state)
