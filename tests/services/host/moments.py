@@ -5,11 +5,10 @@ from hushgrid.services.host.store import Store
 
 def before_it_acts(monkeypatch, cluster, host, interval, strike):
     """Calls `strike` once: the host has found that record to be in time, and has told no device."""
-    follow, struck = Store._follow, []
+    follow, own, struck = Store._follow, cluster.network.processes[host].node.host._store, []
 
     def struck_first(store, job, judged):
-        is_its_job = store is cluster.network.processes[host].node.host._store
-        if is_its_job and job.record.interval == interval and not struck:
+        if store is own and job.record.interval == interval and not struck:
             struck.append(True)
             strike()
         follow(store, job, judged)
