@@ -39,6 +39,7 @@ def test_a_node_without_the_native_module_says_how_to_get_it_and_does_not_start(
 
 
 def test_no_ladder_needs_a_table_that_was_not_made_at_the_start():
+    curve.shape.cache_clear()
     curve.table.cache_clear()
     make_proof_tables((-1000.0, 17_500.0))
     made = curve.table.cache_info().misses
