@@ -5,6 +5,7 @@ or a later leader can't work with. No honest record is near these limits.
 """
 
 import msgspec
+import numpy as np
 
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.fleet import Fleet
@@ -22,7 +23,7 @@ _LARGEST_COUNT = 2**31 - 1
 
 
 def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) -> None:
-    generators = int(fleet.generator.sum())
+    generators = np.count_nonzero(fleet.generator)
     named = list(record.generators) if record.status == "fresh" else []
     if record.lists is None or len(record.lists.division.starts) > MAX_LEAVES:
         raise Refused("malformed")

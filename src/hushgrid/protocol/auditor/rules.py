@@ -36,7 +36,7 @@ from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interva
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Flags, Limits, among, price_tolerance
+from hushgrid.market.units import Flags, Limits, price_tolerance
 from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.agent_lists import numbers_in
 from hushgrid.protocol.auditor.log import (
@@ -48,9 +48,10 @@ from hushgrid.protocol.auditor.log import (
     Newest,
     Opened,
     SetFixed,
+    set_in,
 )
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
-from hushgrid.protocol.record import Record, unpack_agents, unpack_flags
+from hushgrid.protocol.record import Record, unpack_agents
 
 MAX_OPENINGS = 24
 MAX_EXACT = 16
@@ -142,7 +143,7 @@ def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants:
     """Rule 1."""
     if fixed.digest != announce.digest:
         raise Refused("second_ladder")
-    if (unpack_flags(fixed.participants, len(participants)) != participants).any():
+    if (set_in(fixed.participants, len(participants)) != participants).any():
         raise Refused("second_set")
 
 
@@ -150,7 +151,7 @@ def check_enough_homes(fleet: Fleet, interval: int, participants: Flags) -> None
     """Rule 1. The signed directory says how many that is."""
     if (participants & ~fleet.active).any():
         raise Refused("not_enrolled")
-    if (participants & fleet.homes).sum() < fleet.fewest_homes_at(interval):
+    if np.count_nonzero(participants & fleet.homes) < fleet.fewest_homes_at(interval):
         raise Refused("too_few_homes")
 
 
@@ -160,7 +161,8 @@ def check_shrinks(log: IntervalLog, fleet: Fleet, announce: Announce, participan
     Generators may come and go. A home that the board has only just enrolled was never left out.
     """
     is_earlier = any(each.pass_number == announce.number for each in log.sets[:-1])
-    if is_earlier or among(fleet.agent_numbers[participants & fleet.homes], log.left_out).any():
+    left_out = log.left_out
+    if is_earlier or (participants & fleet.homes)[left_out[left_out < fleet.agents]].any():
         raise Refused("set_grew")
 
 
@@ -215,7 +217,7 @@ def blur(secret: bytes, fleet: Fleet, announce: Announce, participants: Flags, c
         announce.digest + hashlib.sha256(np.packbits(participants).tobytes()).digest() + column.to_bytes(4)
     )
     drawn = hmac.digest(secret, about, "sha512")
-    most = int(blur_kw(int(fleet.homes.sum())) * UNITS_PER_KW)
+    most = int(blur_kw(fleet.home_count) * UNITS_PER_KW)
     draws = (drawn[_BYTES_A_DRAW * each :][:_BYTES_A_DRAW] for each in range(_DRAWS))
     return sum(int.from_bytes(draw) % (2 * most + 1) - most for draw in draws) // _DRAWS
 
@@ -263,7 +265,7 @@ def _names_the_set(record: Record, fixed: SetFixed) -> bool:
     """The set's participants and the agents that it leaves out are together all that its directory enrols."""
     return (
         (record.homes, record.homes_enrolled) == (fixed.homes, fixed.homes_enrolled)
-        and np.array_equal(record.left_out, unpack_agents(fixed.left_out))
+        and np.array_equal(record.left_out, fixed.agents_left_out)
         and record.lists is not None
         and np.array_equal(numbers_in(record.lists.participants), unpack_agents(fixed.participants))
     )
