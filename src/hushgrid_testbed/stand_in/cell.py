@@ -73,7 +73,9 @@ class MadeProofs(ProofBook):
                         yield None
         self._send_the_batch()
         row, point = Row.sum(self.context.probes, rows), Commitment.sum(inputs)
-        yield m.CellTotal(to_bitmap(present), [row.data], [point.data], False, len(hosts), len(hosts))
+        yield m.CellTotal(
+            to_bitmap(present), [row.data], [point.data], False, len(hosts), len(hosts), self.plan
+        )
 
     def _send_the_batch(self) -> None:
         self._send(self._replicas, self._unchecked)

@@ -1,13 +1,16 @@
 """A concentrator that alters a total is named, no host is blamed for it, and no false total is committed."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.proof import UNITS_PER_KW, Commitment, Row, commit
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.cells import Cells
 from tests.protocol.lies.support import claiming, flipped, lie, only, trust_every_proof, with_more
-from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street
+from tests.protocol.street import A_HOME, AUDITOR, GENERATORS, HOMES, Street
 
 LIAR = Peer("concentrator", 1)
 ITS_HOSTS = {*range(GENERATORS + 1, GENERATORS + HOMES, 2)}
@@ -86,3 +89,25 @@ def test_it_cannot_spoil_another_cells_total_by_what_it_sends_the_auditor():
     street.alter(LIAR, m.Proofs | m.AskSeals, lambda said: [replace(said, cell=cell) for cell in range(3)])
     assert street.outcome() == (set(), {})
     assert street.struck and street.problem is None
+
+
+def test_a_deposed_concentrators_old_proofs_do_not_get_its_successor_named():
+    """The leader stops hearing it once it has its proofs. It sends them again whenever the other asks."""
+    street, proofs, sent_again = Street("cells"), [], []
+    deposed, successor = Peer("concentrator", 0), Peer("concentrator", 1)
+    network = street.cluster.network
+
+    def send_them_again(receiver, seals):
+        if receiver == successor and proofs and seals.cell == proofs[0].cell:
+            for each in proofs:
+                sent_again.append(each)
+                network.processes[deposed].send([AUDITOR], each)
+        return seals
+
+    street.alter(deposed, m.Proofs, lambda said: proofs.append(said) or said)
+    street.alter(deposed, m.CellStates, lambda said: None if proofs else said)
+    street.alter_by_receiver(AUDITOR, m.Seals, send_them_again)
+    accused = []
+    with patch.object(Cells, "accuse", lambda _, cell: accused.append(cell)):
+        assert street.outcome() == (set(), {})
+    assert sent_again and not accused

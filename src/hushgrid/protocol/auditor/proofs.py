@@ -220,6 +220,12 @@ class Proofs:
         self._cells: dict[int, dict[Peer, CellProofs | ProvedAtAWorker]] = {}
         self._added_up: dict[int, tuple[SetOfACell, Seals]] = {}
         """By cell: the last that a worker has added up without proofs."""
+        self._chosen: dict[int, tuple[bytes, int]] = {}
+        """By cell: the name of the plan whose total the leader has."""
+
+    def choose(self, announce: m.Announce, plans: dict[int, int]) -> None:
+        """A deposed concentrator or a late message may bring another plan's proofs, which fit no total."""
+        self._chosen |= {cell: (announce.digest, plans[cell]) for cell in plans.keys() & self._cells.keys()}
 
     def hear(self, sender: Peer, message: m.Proofs | m.AskSeals) -> m.Seals | None:
         proofs = self.of(sender, message)
@@ -240,10 +246,12 @@ class Proofs:
         self._added_up[of.cell] = of, _seals_from(rows, commitments)
 
     def proved(self, announce: m.Announce, cell: int, participants: bytes) -> ProvedSet | None:
-        """The newest sender's proofs come first."""
-        plans = (
+        """Unless the leader has chosen a plan, the newest sender's proofs come first."""
+        plans = [
             each for each in reversed(self._cells.get(cell, {}).values()) if each.name[0] == announce.digest
-        )
+        ]
+        if (chosen := self._chosen.get(cell)) and chosen[0] == announce.digest:
+            plans = [each for each in plans if each.name == chosen]
         return next(filter(None, (each.proved(participants) for each in plans)), None)
 
     def inputs(self, announce: m.Announce, fleet: Fleet, participants: Flags) -> list[Commitment] | None:

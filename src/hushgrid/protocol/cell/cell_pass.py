@@ -414,6 +414,7 @@ class CellPass:
             was_examined=self._examination is not None,
             by_tree=self.tally.by_tree,
             hosts=len(self.tally.inside),
+            plan=book.plan,
         )
 
     def _false_rows(self, total: m.CellTotal, seals: SealsOfASet) -> list[int]:

@@ -210,7 +210,8 @@ class Summing:
 
     def _ask_the_auditor(self, announce: m.Announce) -> Work[dict[int, m.CellSum]]:
         sets = {cell: total.participants for cell, total in self.totals.items()}
-        request = m.AskCellSums(self._context.nonce(), announce.interval, announce, sets)
+        plans = {cell: total.plan for cell, total in self.totals.items()}
+        request = m.AskCellSums(self._context.nonce(), announce.interval, announce, sets, plans)
         return (yield from self._auditor.answer(request, m.CellSums)).cells
 
     # Judging the answers.

@@ -85,7 +85,8 @@ class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):
 
     announce: Announce
     participants: ByNumber[ByAgent] = {}
-    """By cell, as in its total."""
+    plans: ByNumber[int] = {}
+    """Both are by cell, as in its total."""
 
 
 class CellSum(msgspec.Struct, frozen=True, array_like=True):

@@ -51,6 +51,8 @@ class CellTotal(msgspec.Struct, frozen=True, array_like=True):
     by_tree: Count
     """How many of the hosts' rows came in a tree."""
     hosts: Count
+    plan: int = 0
+    """The one whose proofs it is of."""
 
     @property
     def agents(self) -> int:
