@@ -3,7 +3,6 @@
 from functools import partial
 from random import Random
 
-import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -64,11 +63,11 @@ def test_a_home_leaves_with_its_last_neighbour_and_is_not_asked_for_that_key():
     assert 0 not in tally.owing_keys
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tally looks only for a last neighbour")
 def test_two_homes_that_deaths_cut_off_from_the_rest_leave_too():
     cell = Cell(200, 1)
     tally, roles = Tally(cell.plan, CONTEXT), cell.plan.roles
     island = {0, next(iter(roles[0].out))}
     for dead in {other for host in island for other in (*roles[host].out, *roles[host].into)} - island:
         tally.leave_out(dead)
-    assert tally.inside.isdisjoint(island)
+    assert tally.inside.isdisjoint(island) and tally.owing_keys.keys().isdisjoint(island)
+    assert len(tally.inside) > 170

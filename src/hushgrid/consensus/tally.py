@@ -13,6 +13,9 @@ from hushgrid.consensus.masks import ends_of, mask_from_key
 from hushgrid.consensus.plan import Plan
 from hushgrid.proof import Context, Row
 
+_LARGEST_ISLAND = 100
+"""The sum of more hosts than this shows no more than a small cell's total does."""
+
 
 class Tally:
     def __init__(self, plan: Plan, context: Context) -> None:
@@ -75,18 +78,22 @@ class Tally:
                 del self.owing_keys[host]
 
     def leave_out(self, host: int) -> list[int]:
-        """Returns the other hosts that must leave with it, since it was their last cover."""
+        """Returns the other hosts that must leave with it: it was their last cover, or link to the rest."""
         leaving = [host] if host in self.inside else []
         self.inside.discard(host)
         for absent in leaving:
             role = self.plan.roles[absent]
             self.owing_row.discard(absent)
             self.owing_keys.pop(absent, None)
-            for neighbour in sorted(self.inside.intersection([*role.out, *role.into])):
+            for neighbour in sorted(self._neighbours(absent)):
                 self.owing_keys.setdefault(neighbour, set()).update(role.edges_with(absent, neighbour))
                 if self._is_bare(neighbour):
                     self.inside.remove(neighbour)
                     leaving.append(neighbour)
+            if absent == leaving[-1]:
+                on_islands = self._on_islands(near=set().union(*map(self._neighbours, leaving)))
+                self.inside -= on_islands
+                leaving += sorted(on_islands)
         for root in {self.plan.root_of(absent) for absent in leaving}:
             if root in self._carried or (root in self.owing_branch and root not in self.inside):
                 self._settle(root)
@@ -111,9 +118,38 @@ class Tally:
         return Row.sum(self._context.probes, added, less)
 
     def _is_bare(self, host: int) -> bool:
-        role, cover = self.plan.roles[host], self.plan.cover
-        staying = self.inside.intersection([*role.out, *role.into])
+        cover, staying = self.plan.cover, self._neighbours(host)
         return bool(self.plan.needs_cover[host]) and not any(cover.hides(host, other) for other in staying)
+
+    def _neighbours(self, host: int) -> set[int]:
+        role = self.plan.roles[host]
+        return self.inside.intersection([*role.out, *role.into])
+
+    def _on_islands(self, near: set[int]) -> set[int]:
+        """Returns the groups of these hosts that are cut off from the one where most need cover.
+
+        An island leaves whole, and shows no key. Otherwise those that stayed would unmask the others.
+        """
+        groups = []
+        while near:
+            groups.append(self._group_of(min(near)))
+            near -= groups[-1]
+        islands = [each for each in groups if len(each) <= _LARGEST_ISLAND and self._in_need(each)]
+        if islands and all(len(each) <= _LARGEST_ISLAND for each in groups):
+            islands.remove(max(islands, key=self._in_need))
+        return set().union(*islands)
+
+    def _group_of(self, host: int) -> set[int]:
+        """Returns the hosts that edges join it to, or enough of them to show that they are no island."""
+        group, unvisited = {host}, [host]
+        while unvisited and len(group) <= _LARGEST_ISLAND:
+            new = self._neighbours(unvisited.pop()) - group
+            group |= new
+            unvisited += new
+        return group
+
+    def _in_need(self, hosts: set[int]) -> int:
+        return int(self.plan.needs_cover[[*hosts]].sum())
 
     def _settle(self, root: int) -> None:
         """Works out what a tree brings, once its root has handed in its branch or is absent."""

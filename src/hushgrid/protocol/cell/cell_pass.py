@@ -385,7 +385,7 @@ class CellPass:
         self._leave_out(host)
 
     def _leave_out(self, host: int) -> None:
-        for bare in self.tally.leave_out(host):
+        for bare in filter(self.setting.homes.item, self.tally.leave_out(host)):
             self.bare.add(bare)
             self._roster.note(bare, "isolated")
 
