@@ -167,6 +167,8 @@ def test_a_hosts_signature_counts_only_with_its_own_standing_certificate(made, t
     assert not checker.verify_host(1, stranger.certificate, b"ratio", stranger.sign(b"ratio"))
     checker.adopt(newer(made, revoked=frozenset({signer.identity.credential.serial})))
     assert not checker.verify_host(1, certificate, b"ratio", signature)
+    assert checker.verify_host(1, certificate, b"ratio", signature, must_stand=False)
+    assert not checker.verify_host(1, certificate, b"another", signature, must_stand=False)
 
 
 def test_an_offer_that_lacks_a_revocation_is_not_given_to_a_recovering_authority(made):

@@ -5,7 +5,7 @@ it was given. Each check on a host uses only what that host has sent or signed, 
 If all the checks pass, the sum of the rows is true.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from hushgrid.consensus.masks import SecretEdge, edge_number, ends_of, hash_of
 from hushgrid.consensus.tally import Tally
@@ -26,6 +26,7 @@ class Examination:
         self._claims: dict[int, Mapping[int, Commitment]] = {}
         """By host and edge."""
         self._given: dict[int, Given] = {}
+        self._lapsed: set[int] = set()
         self._disputed: set[int] = set()
         """The edges whose ends claim different masks, until one has shown the seed."""
         self._true_masks: dict[int, Row] = {}
@@ -50,7 +51,10 @@ class Examination:
                     owing.setdefault(host, []).append(neighbour)
         return owing
 
-    def take_evidence(self, host: int, claims: Mapping[int, Commitment], given: Given) -> None:
+    def take_evidence(
+        self, host: int, claims: Mapping[int, Commitment], given: Given, lapsed: Iterable[int] = ()
+    ) -> None:
+        """A `lapsed` child's branch clears its parent, and can't convict the child: that key may be stolen."""
         if host in self._claims or host not in self._tally.inside:
             return
         role = self._tally.plan.roles[host]
@@ -59,6 +63,7 @@ class Examination:
             raise Rejected("evidence_of_other_edges")
         self._claims[host] = claims
         self._given[host] = given
+        self._lapsed |= given.keys() & lapsed
         for edge, other in edges.items():
             if other in self._claims and self._claims[other][edge] != claims[edge]:
                 self._disputed.add(edge)
@@ -98,7 +103,7 @@ class Examination:
         """It is judged on the branch that it handed in, or that its parent shows with its signature."""
         parent = self._tally.plan.roles[host].parent
         passed_on = (self._tally.branches if parent is None else self._given.get(parent, {})).get(host)
-        if passed_on is None:
+        if passed_on is None or host in self._lapsed:
             return True
         given = self._given[host].values()
         hosts = frozenset([host]).union(*(hosts for hosts, _ in given))

@@ -99,8 +99,13 @@ class Membership(Verifier, Protocol):
     def certificate(self) -> bytes:
         """What lets others verify a host's signature."""
 
-    def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
-        """Whether the authority issued that certificate to that host, it stands, and its key signed."""
+    def verify_host(
+        self, host: int, certificate: bytes, data: bytes, signature: bytes, must_stand: bool = True
+    ) -> bool:
+        """Whether the authority issued that certificate to that host, and its key signed.
+
+        A certificate stands until it expires or is revoked.
+        """
 
     @property
     def seal_key(self) -> bytes | None:

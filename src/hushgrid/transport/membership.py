@@ -289,11 +289,13 @@ class FileMembership(ListedKeys):
     def certificate(self) -> bytes:
         return self.identity.certificate
 
-    def verify_host(self, host: int, certificate: bytes, data: bytes, signature: bytes) -> bool:
+    def verify_host(
+        self, host: int, certificate: bytes, data: bytes, signature: bytes, must_stand: bool = True
+    ) -> bool:
         match self.identity.vouched_for(certificate, Peer("host", host)):
-            case (credential, key) if credential.expires_at >= time.time():
-                is_signed = _signed_by(key, SIGNATURE_CONTEXT + data, signature)
-                return is_signed and not self.directory.has_revoked(credential)
+            case (credential, key) if _signed_by(key, SIGNATURE_CONTEXT + data, signature):
+                has_lapsed = credential.expires_at < time.time() or self.directory.has_revoked(credential)
+                return not (must_stand and has_lapsed)
         return False
 
     def refresh(self) -> None:

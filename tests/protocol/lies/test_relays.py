@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
+from hushgrid_testbed.simulator.stores import FixedMembership
 from tests.protocol.lies.support import alter_its_branch, flipped, with_more
 from tests.protocol.street import GENERATORS, HOMES, Street, at_every_place, home_at
 
@@ -74,13 +75,38 @@ def test_a_parent_that_misstates_a_dead_childs_branch_is_left_out():
     assert street.outcome(*named) == ({*named}, named)
 
 
-def test_but_not_one_whose_child_has_been_revoked_since_it_signed(monkeypatch):
-    cell_pass = "hushgrid.protocol.cell.cell_pass"
+def lapse_on_the_way(monkeypatch, child) -> None:
+    """The child's certificate stands when its parent checks it, and no longer when the cell does."""
+    verify = FixedMembership.verify_host
+
+    def lapsing(membership, host, *signed, must_stand=True):
+        has_lapsed = host == child.host and membership.number != child.parent
+        return verify(membership, host, *signed) and not (must_stand and has_lapsed)
+
+    monkeypatch.setattr(FixedMembership, "verify_host", lapsing)
+
+
+def test_but_not_one_whose_childs_certificate_has_expired_or_been_revoked_since_it_signed(monkeypatch):
     child, street = home_at("leaf"), Street()
-    monkeypatch.setattr(f"{cell_pass}.is_signed_branch", lambda *_: False)
-    monkeypatch.setattr(f"{cell_pass}.CellPass._has_the_newest_directory", False)
+    lapse_on_the_way(monkeypatch, child)
     street.alter(child.host, m.HandIn, lambda _: None)
     assert street.outcome(child.host) == ({child.host}, {child.host: "silent"})
+
+
+def test_nor_is_such_a_parent_named_in_an_examination(monkeypatch):
+    child, street = home_at("leaf"), Street()
+    liar = max({*range(HOMES)} - {child.host, child.parent})
+    lapse_on_the_way(monkeypatch, child)
+    alter_its_branch(street, liar, more)
+    assert street.outcome(liar) == ({liar}, {liar: "spoiled_the_total"})
+
+
+def test_a_false_branch_under_a_lapsed_certificate_names_nobody_and_changes_no_total(monkeypatch):
+    """A parent may have stolen the child's old key."""
+    child, street = home_at("leaf"), Street()
+    lapse_on_the_way(monkeypatch, child)
+    alter_its_branch(street, child.host, more)
+    assert street.outcome() == (set(), {}) and street.struck
 
 
 @in_both_layouts

@@ -26,7 +26,7 @@ from hushgrid.protocol.cell.far_watch import FarWatch
 from hushgrid.protocol.cell.last_calls import LastCalls
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
-from hushgrid.protocol.signing import is_signed_branch
+from hushgrid.protocol.signing import is_signed_branch, was_signed_branch
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work
 from hushgrid.protocol.world import Membership
@@ -311,7 +311,7 @@ class CellPass:
         if host in tally.inside:
             if hand_in.row is not None:
                 tally.take_row(host, Row.read(hand_in.row, self.book.context.probes))
-            shown = self._branches(host, hand_in.branches, tally.owing_branch, self._has_the_newest_directory)
+            shown = self._branches(host, hand_in.branches, tally.owing_branch)
             for top, branch in shown.items():
                 tally.take_branch(top, *branch)
             for edge, key in hand_in.keys.items():
@@ -319,7 +319,8 @@ class CellPass:
         if host in tally.inside and examination:
             if hand_in.evidence:
                 masks = {edge: Commitment.read(point) for edge, point in hand_in.evidence.masks.items()}
-                examination.take_evidence(host, masks, self._branches(host, hand_in.evidence.given, ()))
+                given = self._branches(host, hand_in.evidence.given, ())
+                examination.take_evidence(host, masks, given, self._lapsed(hand_in.evidence.given))
             for edge, seed in hand_in.seeds.items():
                 examination.take_seed(host, edge, seed)
         has_paid = self._things_held() > held and host in self.book.members
@@ -335,11 +336,11 @@ class CellPass:
         return held + (examination.held if examination else 0)
 
     def _branches(
-        self, host: int, branches: list[m.Branch], roots: Container[int], must_be_signed: bool = True
+        self, host: int, branches: list[m.Branch], roots: Container[int]
     ) -> dict[int, tuple[frozenset[int], Row]]:
         """A root may give its own. Any other must be of one of the host's children.
 
-        Evidence can name a child, so it must always be signed. The equation checks any other branch.
+        The child must have signed it. That its certificate has lapsed since is not the parent's fault.
         """
         read = {}
         for branch in branches:
@@ -348,20 +349,26 @@ class CellPass:
                 continue
             if top != host and not (
                 top in self.setting.plan.roles[host].children
-                and (
-                    not must_be_signed
-                    or is_signed_branch(self._fleet.host_numbers[top], branch, context, self._membership)
-                )
+                and was_signed_branch(self._fleet.host_numbers[top], branch, context, self._membership)
             ):
                 raise Rejected("unsigned_branch")
             read[top] = frozenset(branch.hosts), Row.read(branch.row, context.probes)
         return read
 
+    def _lapsed(self, branches: list[m.Branch]) -> set[int]:
+        """Returns the hosts whose certificates on these branches no longer stand."""
+        numbers, context = self._fleet.host_numbers, self.book.context
+        return {
+            each.hosts[0]
+            for each in branches
+            if not is_signed_branch(numbers[each.hosts[0]], each, context, self._membership)
+        }
+
     # Who is left out.
 
     @property
     def _has_the_newest_directory(self) -> bool:
-        """Under a newer one, a proof or a signature may fail only because its host's key has changed."""
+        """Under a newer one, a proof may fail only because its host's key has changed."""
         return self._membership.fleet.cell(self._fleet.cell_number).version == self._fleet.version
 
     def _check_proofs(self) -> None:
