@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
-from hushgrid.proof import UNITS_PER_KW, Commitment, Row, commit
+from hushgrid.proof import UNITS_PER_KW, Commitment, Row, commit, prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.cells import Cells
 from tests.protocol.lies.support import claiming, flipped, lie, only, trust_every_proof, with_more
@@ -92,8 +92,8 @@ def test_it_cannot_spoil_another_cells_total_by_what_it_sends_the_auditor():
 
 
 def test_a_deposed_concentrators_old_proofs_do_not_get_its_successor_named():
-    """The leader stops hearing it once it has its proofs. It sends them again whenever the other asks."""
-    street, proofs, sent_again = Street("cells"), [], []
+    """It is cut off just as it sends them. They arrive once its successor has its total."""
+    street, proofs, sent_again = Street("cells", prover=prove), [], []
     deposed, successor = Peer("concentrator", 0), Peer("concentrator", 1)
     network = street.cluster.network
 
@@ -104,7 +104,8 @@ def test_a_deposed_concentrators_old_proofs_do_not_get_its_successor_named():
                 network.processes[deposed].send([AUDITOR], each)
         return seals
 
-    street.alter(deposed, m.Proofs, lambda said: proofs.append(said) or said)
+    street.alter(deposed, m.Proofs, proofs.append)
+    street.alter(deposed, m.AskSeals, lambda _: None)
     street.alter(deposed, m.CellStates, lambda said: None if proofs else said)
     street.alter_by_receiver(AUDITOR, m.Seals, send_them_again)
     accused = []
