@@ -54,7 +54,7 @@ class Examination:
     def take_evidence(
         self, host: int, claims: Mapping[int, Commitment], given: Given, lapsed: Iterable[int] = ()
     ) -> None:
-        """A `lapsed` child's branch clears its parent, and can't convict the child: that key may be stolen."""
+        """A `lapsed` child's branch clears its parent, but can't convict it: that key may be stolen."""
         if host in self._claims or host not in self._tally.inside:
             return
         role = self._tally.plan.roles[host]

@@ -34,6 +34,11 @@ class PushSum:
         behind = [self.round - due for due in self._due.values() if due < self.round]
         return not behind or (len(behind) == 1 < len(self._due) and behind[0] <= _ROUNDS_AHEAD)
 
+    @property
+    def late(self) -> list[int]:
+        """The in-neighbours that are so far behind that they may be setting its pace."""
+        return [neighbour for neighbour, due in self._due.items() if 2 * (self.round - due) > _ROUNDS_AHEAD]
+
     def total(self, hosts: int) -> Mass:
         """Returns its estimate of the sum of so many hosts' masses."""
         return self._mass.scaled_to(hosts * WEIGHT_A_HOST)

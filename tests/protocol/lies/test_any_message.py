@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.timeouts import SPARE_SHARE
 from tests.protocol.lies.support import adding, only
 from tests.protocol.street import GENERATORS, Street
 
@@ -183,15 +182,18 @@ def test_a_home_that_hangs_up_and_dials_again(kind):
 
 @pytest.mark.parametrize("delay_s", [0.09, 0.5, 1.3, 3.0, 20.0])
 @pytest.mark.parametrize("kind", [*KINDS[2:], object], ids=lambda kind: kind.__name__)
-def test_a_home_that_dawdles(kind, delay_s, request):
+def test_a_home_that_dawdles(kind, delay_s):
     street = drawing_every_question(kind)
     street.delay(BAD, delay_s, kind)
-    if kind is m.Share and delay_s in (0.5, 1.3):
-        assert harm(street, most_s=MOST_S + SPARE_SHARE * 240.0) == []
-        request.applymarker(
-            pytest.mark.xfail(strict=True, raises=AssertionError, reason="gossip still converges")
-        )
     assert harm(street) == [] and street.struck
+
+
+@pytest.mark.parametrize("delay_s", [0.2, 0.35, 0.5])
+def test_gossip_converges_without_a_home_whose_shares_are_late(delay_s):
+    street = drawing_every_question(m.Share)
+    street.delay(BAD, delay_s, m.Share)
+    assert harm(street) == []
+    assert street.record.consensus == "gossip" and BAD in street.that_tell_the_price()
 
 
 @pytest.mark.parametrize("rounds_each", [5, 15])

@@ -144,7 +144,7 @@ class Keys:
         monkeypatch.setattr(FixedMembership, "verify", verify)
         monkeypatch.setattr(FixedMembership, "verify_auditor", verify_auditor)
         monkeypatch.setattr(
-            FixedMembership, "verify_host", lambda _, host, __, *signed: verify(_, host, -1, *signed)
+            FixedMembership, "verify_host", lambda _, host, __, *signed, **___: verify(_, host, -1, *signed)
         )
         monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", remembered)
 

@@ -96,7 +96,7 @@ def test_gossip_among_homes_that_are_all_far_apart_still_converges(host):
     assert street.record.consensus == "gossip" and street.clearing_s[0] > 2
 
 
-def test_gossip_that_a_far_home_has_held_up_is_tried_again_in_the_next_interval():
+def test_gossip_that_far_homes_have_held_up_is_tried_again_in_the_next_interval():
     street = Street("gossip", homes=12, intervals=2)
-    street.delay(A_HOME, lambda _: 20.0 * (street.cluster.interval == 0), m.Share)
+    street.delay({*range(A_HOME, A_HOME + 6)}, lambda _: 20.0 * (street.cluster.interval == 0), m.Share)
     assert [record.consensus for record in street.play().cluster.ledger.records] == ["sum", "gossip"]

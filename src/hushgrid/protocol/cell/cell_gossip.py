@@ -2,11 +2,12 @@
 
 The hosts gossip on their masked rows, in the record's two columns. One is given the rest of the proved
 total: the generators' rows, and what the absent have left behind. A host that dies or falls far behind takes
-mass with it, so the others start again without it. Nothing here can change the total, or hold up the record
-beyond its time.
+mass with it, so the others start again without it. They do that once, too, for a few hosts whose late shares
+have slowed the rounds. Nothing here can change the total, or hold up the record beyond its time.
 """
 
 import math
+from collections import Counter
 
 from hushgrid.consensus.ratio import TOLERANCE_KW, Mass
 from hushgrid.fleet.fleet import Fleet
@@ -15,11 +16,12 @@ from hushgrid.proof import UNITS_PER_KW, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import CellPass
-from hushgrid.protocol.cell.debtors import Debtors
+from hushgrid.protocol.cell.debtors import Debtors, is_a_crowd
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 
 _ROUNDS_AT_ONCE = 50
+_SLOW_ROUNDS_S = 0.5  # for so many
 _MOST_FANOUT = 64
 """A host has the fanout of all its agents together, up to this."""
 
@@ -44,14 +46,21 @@ class CellGossip:
         )
         self._number = self._until_round = 0
         self._errors_kw: dict[int, float] = {}
-        """By host, once it has played the rounds that it was asked to."""
+        self._late: dict[int, set[int]] = {}
+        """Both are by host, once it has played the rounds that it was asked to."""
 
     def run(self, give_up_at: float) -> Work[bool]:
         """Returns whether every host has converged on the total. It gives up once they get no nearer."""
-        worst_kw = math.inf
+        worst_kw, laggards = math.inf, set[int]()
         self._number = self._context.nonce()
         while self._has_hosts_that_can_mix() and self._context.now() < give_up_at:
-            if not (yield from self._play(give_up_at)):
+            slow_at = self._context.now() + _SLOW_ROUNDS_S
+            can_go_on = yield from self._play(give_up_at)
+            if can_go_on and not laggards and self._context.now() > slow_at:
+                laggards = self._laggards()
+                self._hosts -= laggards
+                can_go_on = not laggards
+            if not can_go_on:
                 self._number, self._until_round, worst_kw = self._context.nonce(), 0, math.inf
                 continue
             before_kw, worst_kw = worst_kw, max(self._errors_kw.values())
@@ -67,6 +76,15 @@ class CellGossip:
             self._debtors.hear(host)
             if message.round >= self._until_round:
                 self._errors_kw[host] = max(abs(error.low), abs(error.high)) / UNITS_PER_KW
+                self._late[host] = {*self._played.setting.plan.roles[host].into}.intersection(message.late)
+
+    def _laggards(self) -> set[int]:
+        """Returns the hosts that most of their out-neighbours find late, if it helps to drop them."""
+        roles = self._played.setting.plan.roles
+        late = Counter(host for each in self._late.values() for host in each)
+        found = {host for host in late if 2 * late[host] > len(self._hosts.intersection(roles[host].out))}
+        has_converged = max(self._errors_kw.values()) <= TOLERANCE_KW
+        return set() if has_converged or is_a_crowd(len(found), len(self._hosts)) else found
 
     def _has_hosts_that_can_mix(self) -> bool:
         """Leaves out each host that hears no other, or that no other hears. Returns whether any are left."""
@@ -79,7 +97,7 @@ class CellGossip:
 
     def _play(self, give_up_at: float) -> Work[bool]:
         """Has the hosts play some more rounds. Returns False if any is lost, or the time is up."""
-        self._errors_kw = {}
+        self._errors_kw, self._late = {}, {}
         self._until_round += _ROUNDS_AT_ONCE
         self.rounds += _ROUNDS_AT_ONCE
         self._debtors.review(set(), self._hosts)

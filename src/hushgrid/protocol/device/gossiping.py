@@ -52,6 +52,7 @@ class Gossiping:
         return 0.0
 
     def _report(self) -> None:
-        self.reported = total = self._push_sum.total(self.request.hosts)
-        estimate = m.Estimate(self.request.plan, self.request.gossip, self._push_sum.round, total.to_bytes())
+        push_sum, request = self._push_sum, self.request
+        self.reported = total = push_sum.total(request.hosts)
+        estimate = m.Estimate(request.plan, request.gossip, push_sum.round, total.to_bytes(), push_sum.late)
         self._context.send([self._cell], estimate)

@@ -48,7 +48,8 @@ class OwnRatio:
     def take_record(self, record: Record) -> None:
         self._record = record
         queues_s = _QUEUES * timeouts.QUEUE_S_A_HOST * self._played.wiring.fleet.hosts
-        within_s = timeouts.RATIO_COMES_WITHIN_S + queues_s
+        is_passed_on = record.consensus != "gossip"
+        within_s = (timeouts.RATIO_COMES_WITHIN_S + queues_s) * is_passed_on
         self._ask = Resend(self._context.now() + within_s, timeouts.RATIO_COMES_WITHIN_S)
         gossiping = self._played.gossiping
         if record.consensus == "gossip" and gossiping and gossiping.reported:

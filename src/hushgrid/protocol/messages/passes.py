@@ -249,6 +249,8 @@ class Estimate(InPlan, frozen=True, tag="Estimate"):
     gossip: int
     round: Count
     total: Numbers
+    late: Hosts = []
+    """The in-neighbours whose shares are several rounds behind."""
 
 
 class Masses(InPass, frozen=True, tag="Masses"):
