@@ -1,7 +1,8 @@
 """The members' page, from a record and the auditor's warnings."""
 
 import re
-from collections import Counter
+import subprocess
+import sys
 from types import SimpleNamespace
 from typing import get_args, get_type_hints
 
@@ -17,6 +18,7 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.warnings import AuditWarning
 from hushgrid.protocol.record import Record
+from tests.console.support import Site
 from tests.findings.enrolled import Enrolled, hushgrid
 
 TIMETABLE = Timetable(first_gate_at=1.8e9)
@@ -26,7 +28,7 @@ CHARTER = Charter(
 GATE_AT = TIMETABLE.gate_at(24)
 
 
-def page(after_s: float = 10, warned: Counter | None = None, **fields) -> str:
+def page(after_s: float = 10, warned: set | None = None, **fields) -> str:
     fields = {"status": "fresh", "price": 200.0, "gate_closed_at": GATE_AT, "committed_at": GATE_AT} | fields
     head = Record(interval=24, prev_hash=None, **fields)
     return members_page("<b>Valley", head, warned, CHARTER, TIMETABLE, GATE_AT + after_s)
@@ -47,7 +49,7 @@ def test_an_old_price_does_not_look_live(fields):
 
 
 def test_a_log_that_has_not_been_read_is_not_one_without_warnings():
-    assert "No warnings" in page(warned=Counter()) and "No warnings" not in page(warned=None)
+    assert "No warnings" in page(warned=set()) and "No warnings" not in page(warned=None)
 
 
 def test_every_warning_is_put_in_plain_words_that_name_no_home():
@@ -56,6 +58,12 @@ def test_every_warning_is_put_in_plain_words_that_name_no_home():
     reader = SimpleNamespace(newest_interval=lambda: None, read=lambda *_: [])
     html = PublicPage(reader, lambda: reviewed, lambda: SimpleNamespace(charter=CHARTER), TIMETABLE, "").html
     assert all(WARNINGS[code][0] in html for code in codes) and not re.search("4321|8765", html)
+
+
+def test_the_operator_cannot_serve_it(tmp_path):
+    argv = [sys.executable, "-m", "hushgrid.console", Site(tmp_path, members_page=True).config_file]
+    refused = subprocess.run(argv, capture_output=True, text=True, timeout=300)
+    assert refused.returncode == 2 and "is for an auditor's config" in refused.stderr
 
 
 def test_the_board_names_the_currency_and_can_change_it(tmp_path):

@@ -87,7 +87,9 @@ class Board:
         return self._report.generators if self._report else []
 
     def start(self) -> None:
-        for poll in (self.records.poll, self.poll_notices, self.damage.poll, self._poll_and_log):
+        with suppress(BadInput):  # read once here, or every thread would read it at the same time
+            self.directory()
+        for poll in (self.records.poll, self.poll_notices, self._scrub, self._poll_and_log):
             threading.Thread(target=_repeat, args=(poll,), daemon=True).start()
 
     def close(self) -> None:
@@ -128,6 +130,11 @@ class Board:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
         health.problems.sort(key=lambda problem: problem.severity != "critical")
         return health
+
+    def _scrub(self) -> None:
+        """Old records wait until the newest have been read, or found unreadable."""
+        if self.records.recent.error != Recent().error:
+            self.damage.poll()
 
     def _poll_and_log(self) -> None:
         before = {problem.code for problem in self._health.problems}

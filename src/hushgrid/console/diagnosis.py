@@ -32,6 +32,9 @@ def diagnose(
     state = state_of(live) if live else None
     late_s = ledger.seconds_late(recent, timetable, now, watching_since)
     problems = [*ledger.damage_problems(damage), *ledger.ledger_problems(recent, live, late_s)]
+    if report:
+        gone = {*state.hosts.gone} if state else set()
+        problems += generators.lost_generators(recent, report.generators, layout.generator_hosts, gone, names)
     if head:
         problems += [schedule.staleness(head, live, state)] if head.status == "stale" else []
         problems += market.grid_problems(head, live.meter_problem if live else None)
@@ -42,9 +45,6 @@ def diagnose(
     if live and state:
         problems += servers.server_problems(live, state)
         problems += protocol_problems(live.health.cells)
-    if report:
-        gone = {*state.hosts.gone} if state else set()
-        problems += generators.lost_generators(recent, report.generators, layout.generator_hosts, gone, names)
     problems += generators.idle_generators(recent, live.health if live else None, names)
     problems += schedule.schedule_problems(head) if head else []
     if live and state:

@@ -1,9 +1,8 @@
-"""A real market, a real home, an OCPP charger and a browser. Set HUSHGRID_PICTURES to keep screenshots."""
+"""A real market, a real home, an OCPP charger and a browser."""
 
 import contextlib
 import datetime
 import json
-import os
 import shutil
 import time
 from pathlib import Path
@@ -94,19 +93,12 @@ def setpoint_kw(status: dict, device: str) -> float | None:
     return status["household"]["devices"][device]["setpoint_kw"]
 
 
-def keep_picture(phone: Phone, name: str) -> None:
-    assert phone.fits()
-    if folder := os.environ.get("HUSHGRID_PICTURES"):
-        phone.browser.execute_script("scrollTo(0, 0)")
-        phone.browser.save_screenshot(Path(folder) / f"home-{name}.png")
-
-
 def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(home):
     with open_browser() as browser:
         phone = Phone(browser, home.page_port)
         phone.type("password", "not the password")
         phone.await_text("Wrong password")
-        keep_picture(phone, "wrong-password")
+        assert phone.fits()
         phone.type("password", PASSWORD)
         phone.await_text("waiting for cheaper power", "#device-car")
         eventually(lambda: home.charger.limit_amps(time.time()) == 0)
@@ -118,7 +110,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
             "agrees with it",
         ):
             phone.await_text(text)
-        keep_picture(phone, "waiting")
+        assert phone.fits()
 
         home.charger.first_charging = None
         phone.press("Charge now")
@@ -129,7 +121,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         ends_at = datetime.datetime.fromisoformat(profile["valid_to"]).timestamp() - GRACE_S
         assert ends_at <= home.timetable.gate_at(status["household"]["interval"] + 1) + 0.5
         phone.await_text('You chose "Charge now"', "#device-car")
-        keep_picture(phone, "charging")
+        assert phone.fits()
 
         phone.type("battery/reserve_percent", "60")
         phone.await_text("Saved", "#device-battery")

@@ -1,10 +1,9 @@
 """The members' page: the price, the outlook, events to come, and what the auditor has warned of. No I/O.
 
 Anybody may read it. So it is made from one record's header and from the kinds of the warnings, and from
-nothing that names a home or says when one was away.
+nothing that names a home or says when one was away. Even a count would rise just as one dropped out.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime
 
@@ -61,12 +60,12 @@ _WHAT_THE_AUDITOR_IS = (
 def members_page(
     title: str,
     head: Record | None,
-    warned: Counter[str] | None,
+    warned: set[str] | None,
     charter: Charter,
     timetable: Timetable,
     now: float,
 ) -> str:
-    """`warned` counts the last week's warnings by code. It is None while the log can't be read."""
+    """`warned` has the codes of the last week's warnings. It is None while the log can't be read."""
     cards = [*_market(head, charter, timetable, now), _auditor(warned)]
     zone = f"<span id=zone>Times are in {datetime.fromtimestamp(now).astimezone():%Z}.</span>"
     source = "This page is from the board's auditor. It shows nothing about any one home."
@@ -113,7 +112,7 @@ def _events(head: Record, tariff: Tariff, timetable: Timetable, now: float) -> I
     )
 
 
-def _auditor(warned: Counter[str] | None) -> str:
+def _auditor(warned: set[str] | None) -> str:
     if warned is None:
         parts = [
             "<p class=old><strong>Not known</strong></p>",
@@ -122,13 +121,10 @@ def _auditor(warned: Counter[str] | None) -> str:
     elif not warned:
         parts = ["<p><strong>No warnings</strong> in the last week</p>"]
     else:
-        parts = [
-            f"<p><strong>{warned.total():,} warning{'s' * (warned.total() > 1)}</strong> in the last week</p>"
-        ]
-        for code, count in warned.most_common():
-            what, meaning = WARNINGS[code]
-            times = "once" if count == 1 else f"{count:,} times"
-            parts.append(f"<dl><dt>{what} ({times})<dd>{meaning}</dl>")
+        kinds = "".join(
+            f"<dt>{what}<dd>{meaning}" for code, (what, meaning) in WARNINGS.items() if code in warned
+        )
+        parts = ["<p><strong>It has warned</strong> in the last week</p>", f"<dl>{kinds}</dl>"]
         parts.append(paragraph("A warning is no proof. It is a reason to ask the board", "faint"))
     parts.append(details("about-the-auditor", "What is the auditor?", paragraph(_WHAT_THE_AUDITOR_IS)))
     return card("auditor", "The auditor's watch on your privacy", parts)

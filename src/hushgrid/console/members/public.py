@@ -1,7 +1,6 @@
 """Serves the members' page, which needs no token. One thread makes it, so readers cost little."""
 
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -47,12 +46,12 @@ class PublicPage:
             self.html = self._made()
 
     def _made(self) -> str:
-        warned: Counter[str] | None = None
+        warned: set[str] | None = None
         with suppress(Unavailable):  # the last record stands, and the page shows it as old
             first = (self._reader.newest_interval() or 0) + 1 - _INTERVALS_READ
             for body in filter(None, (log.committed for log in self._reader.read(first, _INTERVALS_READ))):
                 self._head = parse_header(header_of(body))
-            warned = Counter(warning.code for _, warnings in self._reviewed() for warning in warnings)
+            warned = {warning.code for _, warnings in self._reviewed() for warning in warnings}
         charter = self._directory().charter
         return members_page(self._title, self._head, warned, charter, self._timetable, time.time())
 

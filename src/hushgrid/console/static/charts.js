@@ -50,7 +50,7 @@ function draw(id, traces, layout) {
     plot_bgcolor: "transparent",
     font: { color: colour("quiet"), family: "system-ui, sans-serif", size: 11 },
     margin: { l: 8, r: 8, t: 28, b: 8, pad: 5 },
-    legend: { orientation: "h", x: 0, y: 1, yanchor: "bottom", traceorder: "normal" },
+    legend: { orientation: "h", x: 0, yref: "container", y: 0.99, yanchor: "top", traceorder: "normal" },
     hovermode: "x unified",
     hoverlabel: { bgcolor: colour("page"), bordercolor: colour("line"), font: { color: colour("text") } },
     showlegend: true,
@@ -262,6 +262,7 @@ const plain = (text) => text.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
 
 export function drawGenerators(schedule) {
   const ranked = Object.entries(schedule.generators).sort((a, b) => a[1] - b[1]);
+  if (!reveal("generators-chart", ranked.length > 0)) return;
   const unit = powerUnit(largest(ranked.map(([, kw]) => kw)));
   const names = ranked.map(([agent]) => plain(nameOf("generator", agent)));
   const bars = {

@@ -14,6 +14,7 @@ from hushgrid.services.web.document import card, clock, details, document, live,
 
 _TITLE = "Your home"
 _REFRESH_S = 2
+_NO_MQTT = "The link to your devices is not working properly. Check your smart-home hub, if you have one."
 _HOW_SAVED = (
     "It is what your car, battery and heating would have cost at the day's average price, less what they "
     "cost at the times that were chosen. A battery's losses count against it. It is an estimate from your "
@@ -68,9 +69,13 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
         ]
         if status.link_problem:
             parts.append(details("link", "Technical detail", paragraph(status.link_problem, "faint")))
-    parts += [
-        paragraph(warning, "problem") for warning in warnings(status) if warning != status.choices_problem
-    ]
+    said_otherwise = status.choices_problem, status.broker_problem
+    parts += [paragraph(warning, "problem") for warning in warnings(status) if warning not in said_otherwise]
+    if status.broker_problem:
+        parts.append(paragraph(_NO_MQTT, "problem"))
+        parts.append(
+            details("mqtt", "Technical detail of that link", paragraph(status.broker_problem, "faint"))
+        )
     if any(device.paused != is_paused for device in steered):
         parts.append(paragraph("Your devices change over with the next price", "faint"))
     if is_paused:

@@ -33,6 +33,7 @@ function isBeingEdited(part) {
 
 // Only what has changed is replaced, so a button never goes from under a finger, nor a form that is being edited.
 function update(parent, fresh, sentForm) {
+  parent.className = fresh.className;
   const before = [...parent.children];
   const staysFor = (part) => (old) =>
     old.isEqualNode(part) || (old.id && old.id === part.id && (old.matches("section") || (old !== sentForm && isBeingEdited(old))));
@@ -48,7 +49,7 @@ function update(parent, fresh, sentForm) {
 function wordTheAnswer() {
   const answer = document.querySelector(".answer.note");
   const warns = answer?.parentNode.querySelector(".problem");
-  if (answer) answer.textContent = warns ? "Saved, but see the warning above." : "Saved. It takes effect with the next price.";
+  if (answer) answer.textContent = warns ? "Saved, but see the warning above." : "Saved. It takes effect within a few minutes.";
 }
 
 // Returns the page that came, or null if none did.
@@ -74,6 +75,11 @@ async function load(path, options, sentForm) {
 
 const dropAnswer = () => document.querySelector(".answer")?.remove();
 
+function noteAnEdit({ target }) {
+  dropAnswer();
+  target.form.classList.add("unsaved");
+}
+
 async function choose(event) {
   const form = event.target;
   const section = form.closest("section");
@@ -84,6 +90,7 @@ async function choose(event) {
   const page = await load("/choose", { method: "POST", body }, form);
   const error = page ? page.getElementById("error")?.textContent : "The home did not answer, so this may not be saved.";
   form.reset();
+  form.classList.remove("unsaved");
   dropAnswer();
   const answer = document.createElement("p");
   answer.className = error ? "answer problem" : "answer note";
@@ -107,7 +114,7 @@ async function keepUpToDate() {
 if (main) {
   inLocalTime(document);
   document.addEventListener("submit", choose);
-  document.addEventListener("input", dropAnswer);
+  document.addEventListener("input", noteAnEdit);
   document.addEventListener("visibilitychange", keepUpToDate);
   nextRefresh = setTimeout(keepUpToDate, refreshMs);
 }
