@@ -99,7 +99,8 @@ const steps = (name, y, tint, style) => ({
 function line(name, y, tint, extra) {
   const isAlone = (_, index) => (y[index - 1] ?? y[index + 1] ?? null) === null;
   const marker = { color: colour(tint), opacity: 1, line: { width: 0 }, size: y.map((...each) => (isAlone(...each) ? 5 : 0)) };
-  return { ...steps(name, y, tint, { width: 2 }), mode: "lines+markers", marker, ...extra };
+  const mode = y.some((value, index) => value !== null && isAlone(value, index)) ? "lines+markers" : "lines";
+  return { ...steps(name, y, tint, { width: 2 }), mode, marker, ...extra };
 }
 // The outline closes the hairline gaps between bars, which shimmer when there are hundreds.
 const solid = (tint) => ({ color: colour(tint), line: { color: colour(tint), width: 1 } });

@@ -131,8 +131,8 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
-  const parts = [showServices, showHosts, showCharts, showAlarmList, () => showControls(schedule)];
-  const outcomes = await Promise.allSettled([showTop, loadSchedule].map(async (part) => part(health)));
+  const parts = [showCharts, showAlarmList, () => showControls(schedule)];
+  const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
   const failure = outcomes.find((outcome) => outcome.reason)?.reason;
   byId("in-part").textContent = failure ? `Part of this page may be out of date: ${failure.message}` : "";
