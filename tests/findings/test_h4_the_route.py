@@ -16,8 +16,8 @@ from hushgrid.transport import broker_links
 from hushgrid.transport.broker_links import credentials
 from tests.support import free_port
 from tests.transport.relay import Relay
-from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2
-from tests.transport.test_broker_links import Brokered, Client
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered
+from tests.transport.test_broker_links import Client
 from tests.transport.test_byte_limit import Host
 
 FORGING = b"\r$JS.ACK.s.c.1.2.3.4.5@"

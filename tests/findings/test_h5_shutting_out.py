@@ -20,8 +20,9 @@ from tests.transport.support import (
     HOST_2,
     BareAuditorConfig,
     BareCoordinatorConfig,
+    Brokered,
 )
-from tests.transport.test_broker_links import Brokered, Client
+from tests.transport.test_broker_links import Client
 from tests.transport.test_byte_limit import Host, announce
 
 HOST = np.concatenate([np.arange(1, 3001), np.zeros(600, np.int64)])

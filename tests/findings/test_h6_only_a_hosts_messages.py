@@ -6,8 +6,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from hushgrid.protocol import messages as m
-from tests.transport.support import HOST_1
-from tests.transport.test_broker_links import Brokered
+from tests.transport.support import HOST_1, Brokered
 from tests.transport.test_byte_limit import Host
 
 STATE = m.CellState(False, None, [bytes(256)] * m.HEADS_LISTED, None, None, False, None, 0, None, None)

@@ -1,5 +1,6 @@
 """What an altered concentrator says of who has acted (N513)."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -16,10 +17,11 @@ def test_n513_it_cannot_say_that_agents_have_acted(host, is_nonsense):
     """Host 0 is in the leader's own cell."""
     story = Story("concentrators")
     agents = story.cluster.setup.fleet.agents_of(host)
-    extra = b"\x00\x00\x00\x80\x01" if is_nonsense else agents.tobytes()
+    everyone = np.array([0, story.cluster.setup.fleet.agents], np.int32).tobytes()
 
     def lie(_, state):
-        health = state.health and replace(state.health, acted=state.health.acted + extra)
+        nonsense = state.health and state.health.acted + b"\x00\x00\x00\x80\x01"
+        health = state.health and replace(state.health, acted=nonsense if is_nonsense else everyone)
         return replace(state, health=health)
 
     lie_about_cells(story, lie)

@@ -67,10 +67,10 @@ def test_a_further_concentrator_a_site_or_a_note_is_news_to_no_home():
     signer.sign()
     signer.head = DirectoryIndex(concentrators=("a:1",) * 6, sites=(("concentrator-0", "north"),))
     cell = signer.cells[1]
-    signer.sign(cell._replace(keys=msgspec.structs.replace(cell.keys, notes=b"renewed"), concentrator=0))
+    signer.sign(cell._replace(keys=msgspec.structs.replace(cell.keys, notes=b"renewed")))
     held = signer.opened()
     assert (held.fleet.version, held.fleet.cell_versions) == (3, (2, 2, 2))
-    assert (held.cells[1].keys.notes, held.index.cells[1].concentrator) == (b"renewed", 0)
+    assert (held.cells[1].keys.notes, len(held.index.cells[1].concentrators)) == (b"renewed", 2)
 
 
 def test_a_new_charter_raises_every_cells_version_and_reaches_a_home_without_a_roll():

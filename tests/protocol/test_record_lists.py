@@ -1,7 +1,6 @@
 """A record's lists can be read with no directory, and a home can check its own leaf against the header."""
 
 import zlib
-from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -9,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.directory import MAX_AGENTS
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
 from hushgrid.protocol import merkle
 from hushgrid.protocol.agent_lists import LEAF_AGENTS, AgentLists, Division, division_for, numbers_in
@@ -73,7 +73,8 @@ def test_an_agent_that_was_enrolled_after_a_record_has_a_leaf_in_it():
 def test_a_record_of_400_000_homes_stays_small_however_they_are_dealt_to_cells(by_lot, leaves):
     draw, homes = np.random.default_rng(1), np.arange(400_000)
     cell = draw.integers(160, size=len(homes)) if by_lot else homes // 2500
-    fleet = SimpleNamespace(agents=len(homes), host=homes, host_cell=cell, cells=range(160))
+    columns = homes, homes < 0, homes >= 0, np.zeros_like(homes)
+    fleet = Fleet(1, b"", 0.0, 1.0, 1, len(homes), *columns, host_cell=cell, cell_versions=(1,) * 160)
     lists = AgentLists.of(division_for(fleet), homes >= 0, draw.random(len(homes)) < 0.02, homes < 0)
     record = BARE.with_lists(lists)
     assert lists.division.leaves == leaves

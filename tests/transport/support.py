@@ -1,8 +1,10 @@
 """A small provisioned fleet, and real peers on real sockets that share one event loop."""
 
 import dataclasses
+import os
 import socket
 import ssl
+import subprocess
 from collections import Counter
 
 import msgspec
@@ -11,6 +13,7 @@ import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import certificate_pem
+from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.key_files import write_keys
@@ -22,6 +25,7 @@ from hushgrid.transport.broker_links import BrokerLinks
 from hushgrid.transport.config import NodeConfig, load_config
 from hushgrid.transport.links import Links
 from hushgrid.transport.membership import FileMembership
+from hushgrid_testbed.cluster.brokers import broker_argv
 from hushgrid_testbed.cluster.provision import provision
 from tests.support import eventually, free_port
 
@@ -178,3 +182,28 @@ class Network:
             closable.close()
         self.step()
         self.loop.close()
+
+
+class Brokered(Network):
+    def __init__(self, folder, **sizes):
+        self.servers = [Server(*free_addresses(2)) for _ in range(2)]
+        super().__init__(folder, self.servers, **sizes)
+        self.brokers = [self.start_broker(number) for number in range(2)]
+
+    def start_broker(self, number):
+        config = self.made.folder / f"broker-{number}/nats.conf"
+        return subprocess.Popen(broker_argv(config), stderr=subprocess.DEVNULL)
+
+    def reaches(self, sender, receiver):
+        """Sends until one arrives."""
+        frame, peer = os.urandom(8), receiver.membership.identity.credential.peer
+        self.until(lambda: sender.links.send(peer, frame) or frame in dict(map(reversed, receiver.frames)))
+
+    def keys(self, peer):
+        return self.made.config_path(peer).parent
+
+    def close(self):
+        super().close()
+        for broker in self.brokers:
+            broker.kill()
+            broker.wait()

@@ -6,7 +6,6 @@ import os
 import signal
 import socket
 import ssl
-import subprocess
 import time
 
 import psutil
@@ -19,49 +18,21 @@ from hushgrid.fleet.broker_access import (
     BrokerAccess,
     beacon_subject,
 )
-from hushgrid.fleet.broker_servers import Server
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 from hushgrid.transport import beacon
 from hushgrid.transport.config import Limits
 from hushgrid.transport.nats import NatsClient, trusting
 from hushgrid.transport.session import Session
-from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.transport.support import (
     COORDINATOR,
     HOST_0,
     HOST_1,
     HOST_2,
-    Network,
-    free_addresses,
+    Brokered,
     new_keys,
     next_version,
 )
-
-
-class Brokered(Network):
-    def __init__(self, folder, **sizes):
-        self.servers = [Server(*free_addresses(2)) for _ in range(2)]
-        super().__init__(folder, self.servers, **sizes)
-        self.brokers = [self.start_broker(number) for number in range(2)]
-
-    def start_broker(self, number):
-        config = self.made.folder / f"broker-{number}/nats.conf"
-        return subprocess.Popen(broker_argv(config), stderr=subprocess.DEVNULL)
-
-    def reaches(self, sender, receiver):
-        """Sends until one arrives."""
-        frame, peer = os.urandom(8), receiver.membership.identity.credential.peer
-        self.until(lambda: sender.links.send(peer, frame) or frame in dict(map(reversed, receiver.frames)))
-
-    def keys(self, peer):
-        return self.made.config_path(peer).parent
-
-    def close(self):
-        super().close()
-        for broker in self.brokers:
-            broker.kill()
-            broker.wait()
 
 
 class Client:

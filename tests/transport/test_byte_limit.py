@@ -13,8 +13,8 @@ from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.runtime import NodeRuntime
 from hushgrid.transport.session import RESET
-from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, config_of
-from tests.transport.test_broker_links import Brokered, Client
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered, config_of
+from tests.transport.test_broker_links import Client
 
 ROW = 31_000
 FRAME = ROW + (1 << 16)

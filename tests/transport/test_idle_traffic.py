@@ -16,7 +16,7 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.transport import broker_links, link_clock, nats
 from tests.transport import relay
-from tests.transport.test_broker_links import Brokered
+from tests.transport.support import Brokered
 
 HOSTS = [Peer("host", number) for number in range(13)]
 COORDINATORS = [Peer("coordinator", number) for number in range(3)]

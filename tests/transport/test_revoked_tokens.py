@@ -29,8 +29,7 @@ from hushgrid.transport.revocations import KEPT_FILE, PAGE, RevokedTokens
 from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.findings.enrolled import Enrolled
 from tests.support import eventually
-from tests.transport.support import COORDINATOR, HOST_0, HOST_1, Network, config_of, next_version
-from tests.transport.test_broker_links import Brokered
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, Brokered, Network, config_of, next_version
 
 OTHER_COORDINATOR = Peer("coordinator", 1)
 

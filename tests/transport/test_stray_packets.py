@@ -10,8 +10,7 @@ from hushgrid.fleet.broker_access import beacon_subject, subject
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.transport import link_clock
 from hushgrid.transport.session import KNOCK, PART, RESET, WELCOME, Session
-from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2
-from tests.transport.test_broker_links import Brokered
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered
 
 HOSTS = 300
 STRAY = PART + bytes(8)

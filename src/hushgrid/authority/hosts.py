@@ -18,6 +18,7 @@ from hushgrid.authority.storage import Store
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.directory.charter import Fee
 from hushgrid.fleet.directory.drafts import CellDraft
+from hushgrid.fleet.directory.placement import first_brokers, first_in_front
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.fleet import drawn_for_sample
 from hushgrid.fleet.names import Peer, parse_peer
@@ -236,10 +237,12 @@ class Hosts:
 
     def drafts(self) -> Iterator[CellDraft]:
         cells, brokers = self.cells, self._servers.index.brokers
+        firsts = first_brokers([each.pair for each in cells.outlines], brokers)
         for cell in sorted(cells.changed) if cells.is_divided else [0]:
             pair = cells.outlines[cell].pair
             number = cell if cells.is_divided else None
-            roll = cells[cell].roll(number, brokers[pair] if brokers else (), self._servers.charter.fees)
+            own = first_in_front(brokers[pair], firsts[cell]) if brokers else ()
+            roll = cells[cell].roll(number, own, self._servers.charter.fees)
             yield CellDraft(roll, cells[cell].keys(), pair)
 
     def active(self) -> tuple[int, int]:

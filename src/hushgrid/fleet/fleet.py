@@ -5,6 +5,7 @@ hosts and agents from 0, so a pass never needs more than that. Its `Part` says w
 """
 
 import hashlib
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -78,6 +79,8 @@ class Fleet:
     """By host, in a whole fleet of several cells."""
     cell_versions: tuple[int, ...] = ()
     """Then also, by cell: the version in which it last changed."""
+    cell_concentrators: tuple[tuple[int, ...], ...] = ()
+    """And by cell: its concentrator and then its standby, as far as the index names them."""
     part: Part | None = None
     """In one such cell."""
     terms: tuple[HomeTerms, ...] = ()
@@ -148,6 +151,10 @@ class Fleet:
         return frozenset(np.flatnonzero(self.host_sizes).tolist())
 
     @cached_property
+    def carrying_count(self) -> int:
+        return int(np.count_nonzero(self.host_sizes))
+
+    @cached_property
     def host_homes(self) -> Index:
         return np.bincount(self.host[self.homes], minlength=self.hosts).astype(np.int32)
 
@@ -205,6 +212,19 @@ class Fleet:
         host = self.own_host.get(host_number, self.hosts) if self.part else host_number
         return int(self.host_sizes[host]) if host < self.hosts else 0
 
+    def sizes_of(self, host_numbers: Sequence[int]) -> Index:
+        """Returns `size_of` for each."""
+        return np.array([*map(self._sizes_by_number.get, host_numbers, itertools.repeat(0))], np.int32)
+
+    @cached_property
+    def _sizes_by_number(self) -> dict[int, int]:
+        return dict(zip(self.host_numbers, self.host_sizes.tolist(), strict=True))
+
+    @cached_property
+    def runs(self) -> Index:
+        """Returns its agents' numbers as runs: the first of each, and then the number after its last."""
+        return runs_of_ascending(self.agent_numbers)
+
     def rating_of(self, agent_numbers: Index) -> Floats:
         """Meaningless for an agent that is not enrolled here, which hosts ignore."""
         if self.rating_kw is None:
@@ -250,6 +270,7 @@ class Fleet:
                 rating_kw=None if self.rating_kw is None else self.rating_kw[agents],
                 host_cell=None,
                 cell_versions=(),
+                cell_concentrators=(),
                 part=Part(number, hosts, agents),
                 terms=tuple(each.only_for(agents) for each in self.terms),
             )
@@ -263,6 +284,11 @@ class Fleet:
     @cached_property
     def _cells(self) -> dict[int, "Fleet"]:
         return {}
+
+
+def runs_of_ascending(numbers: Index) -> Index:
+    is_first = np.diff(numbers, prepend=-2) != 1
+    return np.column_stack([numbers[is_first], numbers[np.roll(is_first, -1)] + 1]).ravel()
 
 
 def homes_needed(min_homes: int, share: float, homes: int) -> int:

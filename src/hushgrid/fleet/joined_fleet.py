@@ -37,7 +37,32 @@ class JoinedFleet(Fleet):
     def size_of(self, host_number: int) -> int:
         if self._cell is None or host_number >= self.hosts:
             return super().size_of(host_number)
-        return self.cell(self.cell_of(host_number)).size_of(host_number)
+        cell, place = self._find(host_number)
+        return int(cell.host_sizes[place])
+
+    def agents_of(self, host: int) -> Index:
+        if self._cell is None:
+            return super().agents_of(host)
+        cell, place = self._find(host)
+        return cell.agent_numbers[cell.agents_of(place)]
+
+    def ever_agents_of(self, host: int) -> Index:
+        if self._cell is None:
+            return super().ever_agents_of(host)
+        cell, place = self._find(host)
+        return cell.agent_numbers[cell.ever_agents_of(place)]
+
+    def _find(self, host: int) -> tuple[Fleet, int]:
+        """Returns a host's cell, and its number there."""
+        cell = self.cell(self.cell_of(host))
+        assert cell.part
+        return cell, int(cell.part.hosts.searchsorted(np.int32(host)))
+
+    @cached_property
+    def generator_numbers(self) -> Index:
+        if self._cell is None:
+            return self.agent_numbers[self.generator]
+        return np.sort(np.concatenate([self.cell(number).generator_numbers for number in self.cells]))
 
     @cached_property
     def agents(self) -> int:

@@ -57,7 +57,7 @@ def runs_of_pairs(pairs: Pairs) -> Runs:
     return np.ravel(np.array(pairs, np.int64).reshape(-1, 2) + np.array([0, 1]))
 
 
-def are_in(runs: Runs, numbers: Index | Ints) -> Flags:
+def are_in(runs: Runs | Index, numbers: Index | Ints) -> Flags:
     return (runs.searchsorted(numbers, "right") & 1).astype(np.bool_)
 
 
@@ -74,9 +74,14 @@ class Division:
     @classmethod
     def of(cls, leaf_of_agent: Index | Ints) -> Self:
         """Numbers beyond the last agent's go to its leaf."""
-        starts = np.flatnonzero(np.diff(leaf_of_agent, prepend=-1))
-        leaf = leaf_of_agent[starts].astype(np.int64)
-        return cls(starts, np.append(starts[1:], MAX_AGENTS), leaf, int(leaf.max()) + 1)
+        return cls.of_pieces(np.arange(len(leaf_of_agent)), leaf_of_agent.astype(np.int64))
+
+    @classmethod
+    def of_pieces(cls, starts: Ints, leaf: Ints) -> Self:
+        """Each piece reaches to the start of the next, and the first reaches back to 0."""
+        is_new = np.diff(leaf, prepend=-1) != 0
+        cuts = starts[is_new][1:]
+        return cls(np.append(0, cuts), np.append(cuts, MAX_AGENTS), leaf[is_new], int(leaf.max()) + 1)
 
     @classmethod
     def by_number(cls, agents: int) -> Self:
@@ -128,11 +133,12 @@ def division_for(fleet: Fleet) -> Division:
 
     Naming the cell of every home that was dealt by lot would make a record 40 times as large.
     """
-    cell = np.zeros(fleet.agents, np.int32) if fleet.host_cell is None else fleet.host_cell[fleet.host]
-    is_scattered = np.count_nonzero(cell[1:] != cell[:-1]) > _MOST_RUNS_OF_CELLS
-    if is_scattered or not fleet.agents or len(fleet.cells) > MAX_LEAVES:
+    by_cell = [fleet.cell(cell).runs[::2] for cell in fleet.cells]
+    starts = np.concatenate(by_cell).astype(np.int64)
+    if not 0 < len(starts) <= _MOST_RUNS_OF_CELLS + 1 or len(fleet.cells) > MAX_LEAVES:
         return Division.by_number(fleet.agents)
-    return Division.of(cell)
+    order = starts.argsort()
+    return Division.of_pieces(starts[order], np.repeat(fleet.cells, [*map(len, by_cell)])[order])
 
 
 @dataclass(frozen=True, eq=False)

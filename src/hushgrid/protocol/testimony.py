@@ -100,7 +100,7 @@ def testimony(
     named = {host for host in said.missing if host < fleet.hosts}
     largest = _agents_of_the_largest(fleet, (named | fleet.sample.keys()) - answering)
     other_missing = max(0, missing - len(largest))
-    homes = fleet.home_count - int(fleet.homes[largest].sum()) - other_missing
+    homes = fleet.home_count - len(np.setdiff1d(largest, fleet.generator_numbers)) - other_missing
     return Testimony(
         nothing_newer=nothing_newer,
         empty=answered - nothing_newer,
@@ -130,12 +130,12 @@ def are_enough(hosts: Testimony, count_the_empty: bool) -> bool:
 
 
 def _agents_of_the_largest(fleet: Fleet, hosts: set[int]) -> Index:
-    return max(map(fleet.agents_of, sorted(hosts)), key=len, default=np.empty(0, np.int32))
+    return fleet.agents_of(max(sorted(hosts), key=fleet.size_of)) if hosts else np.empty(0, np.int32)
 
 
 def unlisted(fleet: Fleet, head: Record | None) -> int:
     """At least so many agents were enrolled after this directory, which keeps even those that left."""
     if head is None:
         return 0
-    homes_ever = fleet.agents - int(np.count_nonzero(fleet.generator))
+    homes_ever = fleet.agents - len(fleet.generator_numbers)
     return max(0, head.homes_enrolled - homes_ever) + sum(agent >= fleet.agents for agent in head.generators)

@@ -23,8 +23,11 @@ class World(Senses, Protocol):
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """A hint: keep links open with the hosts that this one sends to, and hears from, ready for a pass."""
 
-    def serve(self, cells: Iterable[int]) -> None:
-        """Have the hosts of these cells link up with this node, and let any others go."""
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+        """Have the hosts of these cells link up with this node, and let any others go.
+
+        While it `is_calm`, there is time to change brokers before the next gate.
+        """
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         """Run blocking work off the node's thread, one piece at a time, in order. Polls the node after."""

@@ -85,11 +85,11 @@ class CellsDriver(Driver):
     """For a node that runs cells. It has the world link up with their hosts."""
 
     concentrator: Concentrator
-    _served: tuple[int, ...] | None = None
+    _served: tuple[tuple[int, ...], bool] | None = None
 
     def poll(self) -> float:
         wake_in_s = super().poll()
-        if self._served != (served := tuple(self.concentrator.served)):
+        if self._served != (served := (tuple(self.concentrator.served), self.concentrator.is_calm())):
             self._served = served
-            self._world.serve(served)
+            self._world.serve(*served)
         return wake_in_s

@@ -7,6 +7,9 @@ the connection. The beacon is not signed: a broker that forges it does no more t
 
 The route between two brokers may also come and go. So a beacon names its sender's broker, and is numbered.
 A node at another broker that finds one missing moves to the sender's, where it needs no route.
+
+A cell of homes has a first broker. After a failure its concentrator goes back to that between two gates, and
+its homes follow, a few at each beacon.
 """
 
 import asyncio
@@ -34,6 +37,9 @@ _FROM_A_GUARD = guard_subject("").encode()
 _NAMED_FOR_S = 10.0  # a guard repeats itself at each look
 _LOOK_AGAIN_S = 2.0
 _LEADER_STAYS_LONGER = 4  # times, at a useless broker; or it and the hosts could keep changing places
+_GO_BACK_SHARE = 0.2  # at each beacon
+_GO_BACK_AFTER_S = 15.0  # of a try, and twice as long after each that did not last
+_GO_BACK_WITHIN_S = 900.0
 
 NewFeed = Callable[[NatsClient], GuardFeed]
 BrokerState = Literal["up", "down", "cut_off"]
@@ -47,6 +53,28 @@ class Beacon(msgspec.Struct, frozen=True, array_like=True):
     """The sender's."""
     number: int
     """It starts again when the sender connects."""
+    is_calm: bool = False
+    """No gate is near, so a host may change brokers."""
+
+
+class WayBack:
+    """Takes a node back to its cell's first broker. It can't know whether that is up, so it tries."""
+
+    __slots__ = ("_client", "_due_at", "_wait_s")
+
+    def __init__(self, client: NatsClient) -> None:
+        self._client = client
+        self._due_at = 0.0
+        self._wait_s = _GO_BACK_AFTER_S
+
+    def offer(self, broker: str) -> None:
+        """Call it at each beacon that is calm."""
+        now = self._client.clock.now()
+        if self._client.could_move_to(broker) and now >= self._due_at and random.random() < _GO_BACK_SHARE:
+            has_lasted = now > self._due_at + _GO_BACK_WITHIN_S
+            self._wait_s = _GO_BACK_AFTER_S if has_lasted else min(2 * self._wait_s, _GO_BACK_WITHIN_S)
+            self._due_at = now + self._wait_s
+            self._client.move_to(broker, "it goes back to its cell's first broker")
 
 
 class BrokerTrial:
@@ -76,6 +104,10 @@ class BrokerTrial:
     def sender_is_new(self) -> bool:
         """The last beacon was the first since its sender connected."""
         return self._last.number == 1
+
+    def is_calm_at(self, broker: str) -> bool:
+        """Returns whether the last beacon came from that broker, with no gate near."""
+        return self._last.is_calm and self._last.broker == broker
 
     def heard_frame(self) -> None:
         """On a thin line the beacon may be far behind. But a route that is seldom up carries frames too."""

@@ -33,7 +33,7 @@ from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.protocol.messages import Begin, Gossip
 from hushgrid.system.errors import BadInput, Rejected
-from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial
+from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial, WayBack
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.contact import Contact, RateLimit
@@ -142,14 +142,18 @@ class BrokerLinks:
         self._review_at = -math.inf
         """By the wall clock: when the first certificate of any session ends, or sooner."""
         check_credentials(config.keys)
-        servers = brokers_of(config, membership.directory, cells[0])
-        self._client = new_client(loop, servers, config.number, partial(credentials, config.keys), self)
+        if self.me.role == "host":
+            self._cells = [membership.fleet.cell_number]
+        self._client = new_client(loop, *self._brokers(), partial(credentials, config.keys), self)
         self._client.on_reply_subject = self._hear_reply_subject
         self.now = self._client.clock.now
         self.outbox = Outbox(self._client)
         self.trial = BrokerTrial(self._client)
         self.leads: Callable[[], bool] = lambda: False
         """While this is so, it sends its cells' beacons."""
+        self.is_calm = False
+        """As in `World.serve`."""
+        self._way_back = WayBack(self._client)
         self._beacon_at = 0.0
         self._beacons_sent: Counter[int] = Counter()
         """By cell, on this connection."""
@@ -164,6 +168,8 @@ class BrokerLinks:
 
     def serve(self, cells: Sequence[int]) -> None:
         """Lets go of the hosts of any others that it served."""
+        if cells == self._cells:
+            return
         fleet, given_up = self.membership.fleet, {*self._cells} - {*cells}
         for peer, contact in list(self._contacts.items()):
             if not cells or fleet.cell_of(peer.number) in given_up:
@@ -343,6 +349,8 @@ class BrokerLinks:
             self.trial.heard_beacon(subject, payload)
         if self.me.role == "host" and (contact := self._sender(subject)):
             contact.hear_beacon(sender_is_new=self.trial.sender_is_new)
+            if self.trial.is_calm_at(first := self._first_broker()):
+                self._way_back.offer(first)
 
     def _tick_soon(self) -> None:
         if self._resting and self._client.up:
@@ -363,15 +371,19 @@ class BrokerLinks:
 
     def _send_beacon(self) -> None:
         """Its own broker is of use while most of its cells' agents are connected."""
+        is_calm = self.is_calm
         for cell in self._cells:
             self._beacons_sent[cell] += 1
-            beacon = msgspec.msgpack.encode(Beacon(self._client.server, self._beacons_sent[cell]))
+            beacon = msgspec.msgpack.encode(Beacon(self._client.server, self._beacons_sent[cell], is_calm))
             self.outbox.publish(beacon_subject(cell, peer_name(self.me)).encode(), beacon)
         self._beacon_at = self.now() + BEACON_EVERY_S
         fleet = self.membership.fleet
         hosts = [peer.number for peer, contact in self._contacts.items() if contact.answered]
-        if 2 * fleet.host_sizes[hosts].sum() >= sum(fleet.cell(cell).agent_count for cell in self._cells):
+        cells = [*map(fleet.cell, self._cells)]
+        if sum(2 * cell.sizes_of(hosts).sum() - cell.agent_count for cell in cells) >= 0:
             self.trial.passed()
+        if is_calm:
+            self._way_back.offer(self._first_broker())
 
     def _sender(self, subject: bytes) -> Contact | None:
         peer = _sender_in(subject)
@@ -437,7 +449,19 @@ class BrokerLinks:
             peers = [Peer("coordinator", number) for number in range(len(directory.coordinators))]
         for peer in peers:
             self._contact(peer)
-        self._client.use(brokers_of(self.config, directory, self._cells[0]), me.number)
+        self._client.use(*self._brokers())
+
+    def _brokers(self) -> tuple[tuple[str, ...], int]:
+        """Returns its pair, and the place of the one to dial first."""
+        brokers = brokers_of(self.config, self.membership.directory, self._cells[0])
+        first = self._first_broker()
+        return brokers, brokers.index(first) if first in brokers else self.me.number
+
+    def _first_broker(self) -> str:
+        """Returns that of most of its cells. Cell 0 has none, since its leader may be anywhere."""
+        held = self.membership.directory.cells
+        firsts = [first for cell in self._cells if cell for first in held[cell].roll.brokers[:1]]
+        return max(firsts, key=firsts.count, default="")
 
     @property
     def _names_senders(self) -> bool:

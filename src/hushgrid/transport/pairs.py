@@ -34,7 +34,7 @@ class Pairs:
         self._revoked = OfferedPages()
         self.serve([0] if config.role == "coordinator" else [])
 
-    def serve(self, cells: Iterable[int]) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         by_pair = defaultdict(list)
         for cell in cells:
             by_pair[self._pair(cell)].append(cell)
@@ -47,6 +47,7 @@ class Pairs:
                 self._links[pair] = BrokerLinks(self._loop, self._config, self._membership, events, cells=own)
                 self._links[pair].leads = lambda: self.leads()
             self._links[pair].serve(own)
+            self._links[pair].is_calm = is_calm
 
     def brokers(self) -> dict[str, BrokerState]:
         """By address. Only a coordinator knows."""

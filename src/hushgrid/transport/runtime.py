@@ -160,9 +160,9 @@ class NodeRuntime(abc.ABC):
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
         self._links["host"].prepare(peers, callers)
 
-    def serve(self, cells: Iterable[int]) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         if isinstance(links := self._links["host"], Pairs):
-            links.serve(cells)
+            links.serve(cells, is_calm)
 
     def _send_frame(self, peer: Peer, frame: bytes) -> None:
         self._links[peer.role].send(peer, frame)

@@ -90,7 +90,7 @@ def _steps_of(message: m.Message) -> list[str]:
     """Returns its kind, and those of the cells' requests or replies that it carries."""
     carried: list[object] = []
     if isinstance(message, m.Orders):
-        carried += message.requests.values()
+        carried += [*message.requests.values(), message.deliver]
     elif isinstance(message, m.CellStates):
         carried += [state.reply for state in message.cells.values()]
     return [type(each).__name__ for each in (message, *carried)]

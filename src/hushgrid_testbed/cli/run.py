@@ -33,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--hosts", type=int, metavar="H", help="by default 12 to 32, to suit the fleet and the machine")
     add("--coordinators", type=int, default=Options.coordinators, metavar="C", help="default %(default)s")
     add("--auditors", type=int, default=Options.auditors, metavar="A", help="more than one share an etcd")
+    add("--sites", type=int, default=Options.sites, metavar="S", help="servers are dealt to so many in turn")
     add("--brokers", type=int, default=Options.brokers, metavar="B", help="NATS servers; 0 for direct links")
     # Gains: each home has its own connection, as real ones do (the gain in bugs found was not measured). Off
     # because it is far slower: 15 to 37 s an interval at 4,000 homes. Turn it on to test one-home hosts. See

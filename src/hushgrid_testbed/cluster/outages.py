@@ -95,7 +95,7 @@ class Outages:
                 for _, other in events
                 if other.at <= outage.at <= self._next_gate_at(other.until + _RECOVERY_S)
             }
-            cells = [cell for cell in fleet.cells[1:] if (cell - 1) % listed in down]
+            cells = [cell for cell in fleet.cells[1:] if fleet.cell_concentrators[cell][0] in down]
             agents = sorted(agent for cell in cells for agent in fleet.cell(cell).agent_numbers.tolist())
             moved_at = outage.until if len(down) == listed else outage.at
             for interval in self._touched(outage.at, moved_at + _RECOVERY_S):

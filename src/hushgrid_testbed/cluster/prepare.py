@@ -64,6 +64,7 @@ class Options:
     field: bool = False
     concentrators: int | None = None
     cell_hosts: int = CELL_HOSTS
+    sites: int = 1
 
     def __post_init__(self) -> None:
         if not 1 <= self.coordinators <= _MAX_REPLICAS:
@@ -78,6 +79,8 @@ class Options:
             raise BadInput(
                 "--concentrators needs --brokers or --field: they reach hosts only through brokers"
             )
+        if self.sites < 1:
+            raise BadInput("--sites must be at least 1")
         if self.cell_hosts < _SMALLEST_CELL:
             raise BadInput(f"--cell-hosts must be at least {_SMALLEST_CELL}")
         for flag, seconds in (("--deadline-s", self.deadline_s), ("--period-s", self.period_s)):
@@ -181,7 +184,7 @@ def prepare(
         placed = msgspec.structs.replace(config, data_dir=disk, timetable=timetable)
         nodes.append(("" if emulated else addresses[peer], placed))
     provisioned = provision(
-        run.setup, fleet, nodes, brokers, _PAIR if has_cells else None, options.cell_hosts
+        run.setup, fleet, nodes, brokers, _PAIR if has_cells else None, options.cell_hosts, options.sites
     )
     if with_hosts:
         feeds = [run.feed(number) for number in range(processes)]
@@ -213,6 +216,8 @@ def release(run: RunFolder, first_gate_at: float | None) -> None:
         hosts = len(plan.field.emulator) if plan.field else plan.hosts
         for peer in peers(hosts, plan.coordinators, plan.auditors):
             path = run.config(peer_name(peer))
+            if not path.exists():  # an emulator on another machine makes its own homes'
+                continue
             config = tomllib.loads(path.read_text())
             config["timetable"]["first_gate_at"] = first_gate_at
             path.write_text(tomli_w.dumps(config))

@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_access import BrokerAccess
-from hushgrid.fleet.broker_servers import Server, write_servers
+from hushgrid.fleet.broker_servers import Server, server_name, write_servers
 from hushgrid.fleet.directory import (
     CELL_HOSTS,
     AuditorListing,
@@ -81,6 +81,7 @@ def provision(
     brokers: Sequence[Server] = (),
     pair_size: int | None = None,
     cell_hosts: int = CELL_HOSTS,
+    sites: int = 1,
 ) -> Provisioned:
     """`nodes` holds the advertised address and the config of every node. A large fleet is divided into cells.
 
@@ -101,6 +102,8 @@ def provision(
         if config.number != len(addresses[config.role]):
             raise ValueError(f"{config.role}s must be numbered from 0 with no gaps")
         addresses[config.role].append(address)
+    servers = [peer_name(config.peer) for _, config in nodes if config.role != "host"]
+    servers += map(server_name, range(len(brokers)))
     directory = FlatDirectory(
         fleet=fleet,
         hosts=tuple(addresses["host"]) or ("",) * fleet.hosts,
@@ -110,6 +113,7 @@ def provision(
         concentrators=tuple(addresses["concentrator"]),
         brokers=tuple(tuple(server.address for server in pair) for pair in pairs.values()),
         cell_hosts=cell_hosts,
+        sites=tuple((name, f"site-{site_of(name, sites)}") for name in sorted(servers)),
     )
     directory = divide(directory, np.random.default_rng())
     configs = [config for _, config in nodes]
@@ -129,6 +133,11 @@ def provision(
     provisioned = Provisioned(folder, authority, directory, publish(directory, authority.key))
     provisioned.publish(directory)
     return provisioned
+
+
+def site_of(server: str, sites: int) -> int:
+    """A run deals the servers of each kind to its sites in turn."""
+    return int(server.rpartition("-")[2]) % sites
 
 
 def write_nodes(

@@ -225,7 +225,7 @@ class Process:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Virtual links need no warming."""
 
-    def serve(self, cells: Iterable[int]) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         self._network.serve(self, set(cells))
 
     def submit(self, work: Callable[[], T]) -> Future[T]:

@@ -79,7 +79,7 @@ class _SharedMembership:
 
 
 class _Runtime(ConcentratorRuntime):
-    def serve(self, cells: Iterable[int]) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         """Their brokers do not run."""
 
     def run_beside(self, first: "_Runtime", homes: Homes, stack: contextlib.ExitStack) -> None:

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from hushgrid.consensus.members import members_of
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import Fleet, runs_of_ascending
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags, Floats
@@ -101,7 +101,7 @@ class StandInCell(Cell):
 
     def health(self) -> m.HostsHealth:
         cell, next_interval = self._fleets[-1], self.delivery.orders.next_interval
-        acted = cell.agent_numbers[cell.active].tobytes()
+        acted = runs_of_ascending(cell.agent_numbers[cell.active]).tobytes()
         return m.HostsHealth(len(cell.carrying), 0, [], None, m.PriceChecks(), next_interval, acted)
 
     def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:

@@ -34,8 +34,7 @@ from tests.protocol.outer.support import (
     later_frame,
     with_later_fields,
 )
-from tests.transport.support import HOST_1
-from tests.transport.test_broker_links import Brokered
+from tests.transport.support import HOST_1, Brokered
 from tests.transport.test_byte_limit import Host
 
 
@@ -136,7 +135,7 @@ def test_a_handshake_may_go_on_after_its_certificate_and_that_is_signed():
 
 def test_a_beacon_may_have_more_fields():
     trial = BrokerTrial(mock.Mock())
-    trial.heard_beacon(b"subject", msgpack.encode(["north:7200", 1, LATER]))
+    trial.heard_beacon(b"subject", msgpack.encode(["north:7200", 1, False, LATER]))
     assert trial.sender_is_new
 
 

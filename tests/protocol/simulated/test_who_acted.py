@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.agent_lists import AgentLists
+from hushgrid.protocol.agent_lists import AgentLists, runs_of
+from hushgrid.protocol.agent_runs import without
 from hushgrid.protocol.auditor.log import IntervalLog
 from hushgrid.protocol.record import parse_record
 from hushgrid_testbed.scenario.markets import GENERATORS
@@ -202,11 +203,10 @@ def test_the_auditor_signs_no_fresh_record_that_misstates_who_was_enrolled(monke
     cluster = cluster_for(steady(HOMES, 1), timetable=Timetable(30.0, EPOCH + 1, 25.0, 1))
     absent, present = (cluster.setup.fleet.agents_of(host)[-1] for host in (3, 2))
     is_listed = {"nobody": -1, "a participant": present, "an absent home": absent}[hides] != AGENTS
-    honest = AgentLists.of
+    hidden = runs_of(~is_listed)
     monkeypatch.setattr(
-        AgentLists,
-        "of",
-        lambda at, enrolled, out, idle: honest(at, enrolled & is_listed, out & is_listed, idle),
+        "hushgrid.protocol.coordinator.verdict.AgentLists",
+        lambda at, enrolled, out, idle: AgentLists(at, without(enrolled, hidden), without(out, hidden), idle),
     )
     cluster.kill(cluster.hosts[3], down_s=100)
     play_until(cluster, 29)

@@ -15,6 +15,7 @@ from hushgrid.fleet.directory.bundle import Bundle, Find
 from hushgrid.fleet.directory.charter import Charter, open_charter, sign_charter
 from hushgrid.fleet.directory.index import CellRow, DirectoryIndex, open_index, sign_index
 from hushgrid.fleet.directory.parts import hash_of
+from hushgrid.fleet.directory.placement import placed
 from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, sign_pages
 from hushgrid.fleet.directory.roll import (
     Envelopes,
@@ -32,8 +33,6 @@ class CellDraft(NamedTuple):
     roll: Roll
     keys: Keys
     pair: int = 0
-    concentrator: int | None = None
-    standby: int | None = None
 
 
 class Draft(NamedTuple):
@@ -101,6 +100,7 @@ def sign_next(
         cells=cells,
         revoked_tokens=sign_pages(key, OF_THE_CHARTER, charter.revoked, version, last.revoked_tokens),
     )
+    index = replace(index, cells=placed(index, last))
     made[index.charter] = signed_charter
     named = set(last.hashes)
     return Bundle(sign_index(index, key), tuple(part for name, part in made.items() if name not in named))
@@ -112,8 +112,8 @@ def row_of(cell: CellDraft, roll_hash: bytes, keys_hash: bytes) -> CellRow:
         homes=int((cell.roll.active & ~cell.roll.generator).sum()),
         agents=int(cell.roll.active.sum()),
         pair=cell.pair,
-        concentrator=cell.concentrator,
-        standby=cell.standby,
+        concentrator=None,
+        standby=None,
         roll=roll_hash,
         keys=keys_hash,
     )

@@ -66,6 +66,8 @@ class FlatDirectory:
     revoked_before: dict[str, int] = field(default_factory=dict)
     """By node, in Unix seconds: its certificates from before then are revoked, whatever their serial numbers.
     A restored authority may have forgotten some."""
+    sites: tuple[tuple[str, str], ...] = ()
+    """As in the index."""
 
     def __post_init__(self) -> None:
         if len(self.hosts) != self.fleet.hosts or len(self.cell_pairs) != len(self.fleet.cell_versions):

@@ -330,6 +330,7 @@ def whole_fleet(
         agents=index.agents,
         host_cell=_host_cell(index, cells, held),
         cell_versions=tuple(cell.fleet.version for cell in cells.values()),
+        cell_concentrators=tuple(row.concentrators for row in index.cells),
         home_count=sum(row.homes for row in index.cells),
         agent_count=sum(row.agents for row in index.cells),
         sample=dict(index.sample),

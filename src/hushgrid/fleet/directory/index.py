@@ -19,9 +19,13 @@ class CellRow(msgspec.Struct, frozen=True, array_like=True, kw_only=True, gc=Fal
     pair: Count
     concentrator: Count | None
     standby: Count | None
-    """None leaves the choice to the leader."""
+    """Both are chosen by `placement`. None leaves the choice to the leader."""
     roll: Hash
     keys: Hash
+
+    @property
+    def concentrators(self) -> tuple[int, ...]:
+        return tuple(each for each in (self.concentrator, self.standby) if each is not None)
 
 
 class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True):

@@ -13,6 +13,7 @@ from hushgrid.fleet.directory.held import Cell, Directory, open_bundle, whole_fl
 from hushgrid.fleet.directory.index import DirectoryIndex
 from hushgrid.fleet.directory.older_formats import open_flat
 from hushgrid.fleet.directory.parts import NO_HASH, as_bad_directory
+from hushgrid.fleet.directory.placement import first_brokers, first_in_front
 from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll, encode_keys
 from hushgrid.fleet.names import Peer, parse_peer
 
@@ -72,10 +73,12 @@ def draft_of(flat: FlatDirectory) -> Draft:
         signed_at=flat.signed_at,
         concentrators=flat.concentrators,
         brokers=flat.brokers,
+        sites=flat.sites,
         sample=tuple(fleet.sample.items()) if fleet.cell_versions else (),
         keys_expire_at=flat.keys_expire_at,
     )
-    return Draft(charter, head, [_cell(flat, number, serials, dates) for number in fleet.cells])
+    firsts = first_brokers(flat.cell_pairs, flat.brokers)
+    return Draft(charter, head, [_cell(flat, n, firsts[n], serials, dates) for n in fleet.cells])
 
 
 def _is_in_a_roll(flat: FlatDirectory, peer: Peer) -> bool:
@@ -83,7 +86,11 @@ def _is_in_a_roll(flat: FlatDirectory, peer: Peer) -> bool:
 
 
 def _cell(
-    flat: FlatDirectory, number: int, serials: list[tuple[int, int]], dates: list[tuple[int, int]]
+    flat: FlatDirectory,
+    number: int,
+    first_broker: int,
+    serials: list[tuple[int, int]],
+    dates: list[tuple[int, int]],
 ) -> CellDraft:
     fleet = flat.fleet.cell(number)
     places = range(fleet.hosts) if flat.fleet.part else fleet.host_numbers
@@ -97,7 +104,7 @@ def _cell(
         cohort=fleet.cohort,
         rating_kw=fleet.rating_kw,
         addresses=tuple(flat.hosts[place] for place in places),
-        brokers=flat.brokers_of(number),
+        brokers=first_in_front(flat.brokers_of(number), first_broker),
         protocols=fleet.protocols,
         envelopes=tuple(map(Envelopes.of, fleet.terms)),
         links=fleet.links,

@@ -1,6 +1,6 @@
 """Which hosts a cell has heard from, and which of the others are worth waiting for.
 
-For each new leader it *summons* every host, and then each that connects, until it answers with a `Hello`.
+A cell that begins *summons* every host, and then each that connects, until it answers with a `Hello`.
 """
 
 import math
@@ -87,6 +87,9 @@ class Attendance:
     def awaits(self, host: int, nonce: int | None = None) -> bool:
         summons = self._unanswered.get(host)
         return summons is not None and nonce in (None, summons.message.nonce)
+
+    def awaits_any(self) -> bool:
+        return bool(self._unanswered)
 
     def answered_promptly(self, host: int) -> bool:
         """Takes note of its answer."""

@@ -1,4 +1,4 @@
-"""One cell, for one leader's spell: it keeps its hosts up to date, and carries out one request at a time.
+"""One cell: it keeps its hosts up to date, and carries out one request at a time.
 
 Here hosts have their numbers in the whole fleet. The roster and the pass use the cell's own.
 """
@@ -9,7 +9,7 @@ import random
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import Fleet, runs_of_ascending
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -34,6 +34,7 @@ HostMessage = m.ToCell | m.Hello | m.Acted | m.Steps
 _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
 _TROUBLED_LISTED = 20
+_SUMMONED_FOR_REACH = 4
 
 
 class Cell:
@@ -63,6 +64,12 @@ class Cell:
         self._tended_at = self._gate_at = self._look_again_at = self._health_at = context.now()
         settling_s = min(orders.settings.rejoin_s, timeouts.SETTLING_SHARE * orders.settings.deadline_s)
         self._settled_by = context.now() + settling_s * orders.is_serving
+        self._health: m.HostsHealth | None = None
+        self._is_stirred = False
+        """A host has come, gone or said where it stands since the health was counted."""
+        self._sample_due_at: float | None = None
+        """Under a new leader, until the hosts that it has summoned have had their time."""
+        self._awaited_interval = -1
         self._turn = 0
         self._request: m.CellRequest | None = None
         self._reply: m.CellReply | None = None
@@ -83,13 +90,64 @@ class Cell:
         self.delivery.orders = orders
         self._attendance.obey(orders)
         if (request := orders.requests.get(self._number)) and orders.turn > self._turn:
-            if not (self._work and _is_the_same_pass(request, self._request)):
-                self._lacks_directory = False
-                self._work = self._begin(request)
-            self._turn, self._reply, self._request = orders.turn, None, request
+            self._turn = orders.turn
+            self._take(request)
         self._masses.masses = orders.masses or self._masses.masses
         if orders.catch_up:
             self.delivery.catch_up(orders.catch_up)
+
+    def _take(self, request: m.CellRequest) -> None:
+        if isinstance(request, m.AwaitHosts) and (running := self._running(self.delivery.orders)):
+            self._reply = m.Begun(running.number, running.gate_closed_at, running)
+            return
+        if not (self._work and _is_the_same_pass(request, self._request)):
+            self._lacks_directory = False
+            self._work = self._begin(request)
+        self._reply, self._request = None, request
+
+    def _running(self, orders: m.Orders) -> m.Announce | None:
+        """Returns the pass that it was last asked for, unless that interval is over."""
+        announce = self._request.announce if isinstance(self._request, m.Sum) else None
+        return announce if announce and announce.interval == orders.next_interval else None
+
+    def can_carry_on(self, orders: m.Orders) -> bool:
+        """Returns whether a new leader's ledger ends where the last one's did, or has its one last record."""
+        last = self.delivery.orders
+        is_the_same = (orders.next_interval, orders.head_hash) == (last.next_interval, last.head_hash)
+        is_one_on = last.is_serving and orders.next_interval == last.next_interval + 1
+        has_most = self._has_heard_enough and 2 * len(self.delivery.hosts) > len(self._carrying)
+        return (is_the_same or is_one_on) and orders.settings == self._settings and has_most
+
+    def carry_on(self, orders: m.Orders) -> None:
+        """Goes on under a new leader.
+
+        It summons the sample, the hosts that may know more than it, and a few to show that they are in reach.
+        """
+        last, version = self.delivery.orders.next_interval, self._fleets[-1].version
+        said = ((host, at.said) for host, at in self.delivery.hosts.items())
+        known = {
+            host: it.next_interval for host, it in said if it.next_interval <= last and it.version <= version
+        }
+        vouched_for = self._lost_records.start_from(known) - self._membership.fleet.sample.keys()
+        self._attendance.obey(orders)
+        a_few = sorted(vouched_for)[:: 1 + len(vouched_for) // _SUMMONED_FOR_REACH]
+        self._attendance.summon(
+            sorted((self._attendance.connected - vouched_for).union(a_few)), orders.next_interval
+        )
+        self._attendance.expect_an_answer()
+        self._sample_due_at = self._context.now() + timeouts.A_HOMES_SILENCE * self._settings.silence_s
+        if self._running(orders):
+            self._work = self._hand_over(self._work, self._reply)
+        else:
+            self._work = self._request = None
+        self._turn, self._reply = 0, None
+
+    def _hand_over(self, work: Work[m.CellReply] | None, reply: m.CellReply | None) -> Work[m.CellReply]:
+        """Finishes the last leader's pass, and keeps the total until the new leader asks for that pass."""
+        summed = (yield from work) if work else reply
+        assert summed
+        yield from until(lambda: self._turn and self._reply is None)
+        return summed
 
     def tick(self) -> bool:
         """Returns whether it has just got a reply."""
@@ -102,8 +160,8 @@ class Cell:
         if self._work is None or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
-        if isinstance(reply, m.Begun | m.Summed | m.Delivered):  # the next record says who has not acted
-            self._health_at = self._context.now()
+        if self._is_stirred or isinstance(reply, m.Delivered):  # the next record says who has not acted
+            self._health = None
         return True
 
     @property
@@ -111,13 +169,18 @@ class Cell:
         return isinstance(self._request, m.AwaitHosts | m.Sum | m.RunGossip)
 
     def state(self, with_health: bool) -> m.CellState:
-        """`with_health` asks for that too, if it is due."""
         orders, now = self.delivery.orders, self._context.now()
-        if with_health := with_health and now >= self._health_at:
-            self._health_at = now + timeouts.HEALTH_EVERY_S
+        stands_s = timeouts.HEALTH_EVERY_S if self._is_stirred else timeouts.HEALTH_STANDS_S
+        if with_health and (self._health is None or now >= self._health_at + stands_s):
+            self._health, self._health_at, self._is_stirred = self.health(), now, False
         self._has_heard_enough = self._heard_enough()
+        is_awaited = (
+            self._sample_due_at is not None and now < self._sample_due_at and self._attendance.awaits_any()
+        )
+        if not (is_awaited or self._attendance.unheard_s()):
+            self._sample_due_at = None
         return m.CellState(
-            has_heard_enough=self._has_heard_enough,
+            has_heard_enough=self._has_heard_enough and self._sample_due_at is None,
             witnesses=None if orders.is_serving else self._lost_records.witnesses(self._fleets[-1]),
             heads=self._lost_records.heads(orders.next_interval),
             clock_offset_s=self.delivery.clock_offset_s(),
@@ -126,7 +189,7 @@ class Cell:
             has_masses_of=self._masses.masses.pass_id if self._masses.masses else None,
             turn=self._turn,
             reply=self._reply,
-            health=self.health() if with_health else None,
+            health=self._health if with_health else None,
             fleets_offset_s=self.delivery.fleets_offset_s(),
             latest_offset_s=self.delivery.latest_offset_s(),
             unheard_s=self._attendance.unheard_s(),
@@ -134,19 +197,20 @@ class Cell:
 
     def health(self) -> m.HostsHealth:
         cell, delivery = self._fleets[-1], self.delivery
-        sizes = zip(cell.host_numbers, cell.host_sizes.tolist(), strict=True)
-        hosts = [self._host_health(host, agents) for host, agents in sizes if agents]
+        in_doubt = (self._carrying - self._attendance.connected).union(self._complaints, delivery.in_doubt())
+        named = in_doubt & self._carrying if self._number else self._carrying
+        hosts = [self._host_health(host, cell.size_of(host)) for host in sorted(named)]
         troubled = [host for host in hosts if host.state != "up" or host.complaint or host.damaged]
         troubled.sort(key=lambda host: host.complaint in (None, *m.TOO_SLOW))
         count = Counter(host.state for host in hosts)
         return m.HostsHealth(
-            up=count["up"],
+            up=len(self._carrying) - count["slow"] - count["gone"],
             slow=count["slow"],
             listed=troubled[:_TROUBLED_LISTED] if self._number else hosts,
             forked=min(delivery.forked, default=None),
             price_checks=delivery.price_checks(),
             next_interval=delivery.orders.next_interval,
-            acted=delivery.acted_on_the_newest().tobytes(),
+            acted=runs_of_ascending(delivery.acted_on_the_newest()).tobytes(),
             releases=delivery.releases(),
         )
 
@@ -161,10 +225,12 @@ class Cell:
     # The hosts' side.
 
     def connected(self, host: int) -> None:
+        self._is_stirred = True
         self._attendance.copies.note_link(host)
         self._attendance.summon([host], self.delivery.orders.next_interval)
 
     def disconnected(self, host: int) -> None:
+        self._is_stirred = True
         self.delivery.forget(host)
         self._complaints.pop(host, None)
         if not self._attendance.connected:
@@ -177,10 +243,12 @@ class Cell:
 
     def receive(self, host: int, message: HostMessage) -> None:
         if isinstance(message, m.Hello):
+            self._is_stirred = True
             if self._trace:
                 self._trace.hear(host, message)
             self._greet(host, message)
         elif isinstance(message, m.Acted):
+            self._is_stirred = True
             self._acted(host, message)
         elif isinstance(message, m.Steps):
             if self._step_poll:
@@ -319,7 +387,7 @@ class Cell:
         self._masses.spread()
         waiting = Waiting(lambda: self._carrying, self._worth_waiting_for(inherited))
         yield from until(lambda: not self._is_settling() and waiting.is_over())
-        self._gate_at = self._context.now()
+        self._gate_at, self._awaited_interval = self._context.now(), self.delivery.orders.next_interval
         self.delivery.spread_directory()
         if self._settings.period_s is None:
             yield from self._summing_of(
@@ -370,6 +438,8 @@ class Cell:
             self._lacks_directory = True
             yield
         self._lacks_directory = False
+        if self._settings.period_s and self._awaited_interval != request.announce.interval:
+            yield from self._await_hosts(inherited=False)
         returning = Waiting(lambda: self._carrying - self.delivery.hosts.keys(), self._is_expected_back)
         yield from until(lambda: not self._is_settling() and returning.is_over())
         summing = self._summing_of(request.announce.interval, cell)

@@ -3,9 +3,10 @@
 It keeps nothing that matters: its cells' hosts and the next orders tell it all that it needs.
 """
 
-import itertools
 import math
 from collections import defaultdict
+
+from msgspec.structs import replace
 
 from hushgrid.consensus.cover import cover_in
 from hushgrid.fleet.names import Peer
@@ -14,6 +15,8 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
 from hushgrid.protocol.cell.head_relay import HeadRelay
+from hushgrid.protocol.cell.reports import COPIES, Reports
+from hushgrid.protocol.cell.shelf import Shelf
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
@@ -39,7 +42,12 @@ class Concentrator:
         self._is_behind = False
         self._moves: dict[int, int] = {}
         """From the last orders, for the next leader."""
-        self._greetings = itertools.count(1)
+        self._obeyed_at = -math.inf
+        self._spell = 0
+        self._shelf = Shelf(membership)
+        self.greeted = 0
+        """How many hellos its cells have taken."""
+        self._greetings = iter(self._count_a_hello, None)
 
     def serve(self, cells: list[int]) -> None:
         for cell in {*cells} - {*self.served}:
@@ -50,10 +58,14 @@ class Concentrator:
         """A cell that this node's directory lacks must wait for that."""
         self.follow_directory()
         if self._orders is None or orders.spell != self._orders.spell:
-            self.cells = {}
+            self._change_leader(orders)
         elif orders.turn < self._orders.turn:
             return
-        self._orders = orders
+        for deliver in filter(None, (orders.deliver, orders.catch_up)):
+            self._shelf.keep(deliver)
+        if orders.deliver:
+            orders = replace(orders, requests=dict.fromkeys(orders.cells, orders.deliver))
+        self._orders, self._obeyed_at = orders, self._context.now()
         self._moves = orders.moves
         self._is_behind = orders.uptime_s > self._context.now() + timeouts.READING_LAG_S
         self.serve(sorted({*orders.cells} & {*self._fleet.cells}))
@@ -62,9 +74,24 @@ class Concentrator:
         for cell in self.cells.values():
             cell.obey(orders)
 
+    def _change_leader(self, orders: m.Orders) -> None:
+        """Its cells carry on, unless it was out of touch and another may have run them meanwhile."""
+        is_next = (
+            orders.spell != self._spell and self._context.now() < self._obeyed_at + timeouts.CELLS_KEPT_S
+        )
+        kept = [cell for cell in orders.cells if cell and cell in self.cells and is_next]
+        self.cells = {cell: self.cells[cell] for cell in kept if self.cells[cell].can_carry_on(orders)}
+        for cell in self.cells.values():
+            cell.carry_on(orders)
+        self._spell, self._shelf = orders.spell, Shelf(self._membership)
+
     def is_superseded(self, orders: m.Orders) -> bool:
         """Whether it is obeying the leader of a later term."""
         return self._orders is not None and orders.term < self._orders.term
+
+    def pause(self) -> None:
+        """Stops its cells' work until the next orders."""
+        self._orders = None
 
     def stand_down(self) -> None:
         self.cells, self._orders = {}, None
@@ -73,10 +100,21 @@ class Concentrator:
         """Returns whether a cell has just got a reply."""
         self.follow_directory()
         now = self._context.now()
-        if self._strays and self._orders and now - self._strays_told_at >= timeouts.STRAYS_EVERY_S:
+        if self._orders is None:
+            return False
+        if self._strays and now - self._strays_told_at >= timeouts.STRAYS_EVERY_S:
             self._strays_told_at = now
             self._tell_strays()
         return any([cell.tick() for cell in self.cells.values()])  # noqa: C419
+
+    def is_calm(self) -> bool:
+        """Returns whether the last record has been delivered, and the next gate is still far off."""
+        orders = self._orders
+        if orders is None or orders.prepare_at is None:
+            return False
+        left_s = orders.prepare_at - orders.offset_s - self._context.now()
+        needed_s = max(timeouts.REDIAL_S, timeouts.SPARE_SHARE * (orders.settings.period_s or 0.0))
+        return left_s > needed_s and all(cell.delivery.has_had_its_time() for cell in self.cells.values())
 
     def draw_graphs(self) -> None:
         """Between intervals, so that a new directory is ready before its first gate."""
@@ -89,12 +127,29 @@ class Concentrator:
             life=self.life,
             uptime_s=self._context.now(),
             version=self._fleet.version,
-            greeted=next(self._greetings),
-            cells={number: cell.state(with_health) for number, cell in self.cells.items()},
+            greeted=self.greeted,
+            cells={
+                number: self._state_of(cell, with_health)
+                for number, cell in self.cells.items()
+                if self._orders
+            },
             moves=self._moves,
             is_behind=self._is_behind,
             has_an_auditor=has_an_auditor,
         )
+
+    def _state_of(self, cell: Cell, with_health: bool) -> m.CellState:
+        """The leader is asked only for the records that are not on the shelf."""
+        state = cell.state(with_health)
+        first = state.wants_records_from
+        if self._orders and first is not None and (batch := self._shelf.batch_from(first, self._orders)):
+            cell.delivery.catch_up(batch)
+            return replace(state, wants_records_from=None)
+        return state
+
+    def _count_a_hello(self) -> int:
+        self.greeted += 1
+        return self.greeted
 
     def step(self, event: Connected | Disconnected | Received) -> None:
         """Of a host."""
@@ -176,15 +231,21 @@ class ConcentratorMachine:
         self._leader: Peer | None = None
         self._replicas: set[int] = set()
         """The auditor's that are connected."""
-        self._ordered_at = self._reported_at = -math.inf
+        self._ordered_at = self._looked_at = self._report_by = -math.inf
+        self._heartbeat_s = 0.0
+        self._reports = Reports({})
+        self._greeted = 0
+        """As it last told the leader."""
+        self._is_clearing = False
         self._versions_sent: dict[Peer, int] = {}
         """Of the directory, by coordinator, on its present link. Copies would hold up the cells' states."""
 
     def step(self, event: Event) -> Step:
         if self._heads.takes(event):
             return self._context.end_step()
-        is_clearing = any(cell.is_clearing for cell in self.concentrator.cells.values())
-        if self._sleep.may_have_slept([self._leader] if self._leader else [], self._offset_s, is_clearing):
+        if self._sleep.may_have_slept(
+            [self._leader] if self._leader else [], self._offset_s, self._is_clearing
+        ):
             # It may have been suspended, and then the time in its orders is behind. So it is as if restarted.
             self.concentrator.life = self._context.nonce()
             self.concentrator.stand_down()
@@ -225,7 +286,9 @@ class ConcentratorMachine:
         now = self._context.now()
         self._leader, self._ordered_at = leader, now
         if orders.life != self.concentrator.life:
-            return self._context.send([leader], self.concentrator.states(with_health=False))
+            return self._context.send(
+                [leader], replace(self.concentrator.states(with_health=False), cells={})
+            )
         version = self._membership.fleet.version
         if orders.version < version and self._versions_sent.get(leader) != version:
             self._versions_sent[leader] = version
@@ -233,14 +296,26 @@ class ConcentratorMachine:
         self._offset_s = orders.offset_s
         self.concentrator.obey(orders)
         self.concentrator.draw_graphs()
+        self._is_clearing = any(cell.is_clearing for cell in self.concentrator.cells.values())
+        self._reports, self._report_by = Reports(orders.held), now
+        self._heartbeat_s = timeouts.heartbeat_s(orders.settings.silence_s)
 
     def _tick(self) -> None:
         now = self._context.now()
         if now - self._ordered_at > timeouts.ORDERS_STAND_S:
             self._leader = None
-            self.concentrator.stand_down()
+            self.concentrator.pause()
         has_replied = self.concentrator.tick()
-        if self._leader and (has_replied or now - self._reported_at >= timeouts.ORDERS_EVERY_S):
-            self._reported_at = now
-            states = self.concentrator.states(with_health=True, has_an_auditor=bool(self._replicas))
-            self._context.send([self._leader], states)
+        if self._leader and (
+            has_replied or now >= min(self._report_by, self._looked_at + timeouts.ORDERS_AGAIN_S)
+        ):
+            self._report([self._leader] * (COPIES if has_replied else 1), now)
+
+    def _report(self, leader: list[Peer], now: float) -> None:
+        """If the leader's heartbeat is late, it sends its own, so a leader that has paused finds it alive."""
+        self._looked_at = now
+        states = self.concentrator.states(with_health=True, has_an_auditor=bool(self._replicas))
+        news = self._reports.news(states.cells)
+        if news or states.greeted != self._greeted or now >= self._report_by:
+            self._greeted, self._report_by = states.greeted, now + self._heartbeat_s + timeouts.ORDERS_AGAIN_S
+            self._context.send(leader, replace(states, cells=news))

@@ -61,7 +61,7 @@ class Standing:
 
 
 class Delivery:
-    """Lasts for one leader's spell. Hosts have their numbers in the whole fleet."""
+    """Lasts as long as its cell. Hosts have their numbers in the whole fleet."""
 
     def __init__(self, context: Context, membership: Membership, cell: Fleet, orders: m.Orders) -> None:
         self._context = context
@@ -109,6 +109,15 @@ class Delivery:
         now = self._context.now()
         return self._hellos_spent_until.get(host, now) > now + timeouts.HELLOS_AHEAD_S
 
+    def in_doubt(self) -> set[int]:
+        """Returns the hosts that may be silent, damaged, restarting or on a wrong clock."""
+        now, offset_s, slack_s = self._context.now(), self.orders.offset_s, timeouts.LEAST_CLOCK_SLACK_S
+        odd = {
+            h for h, at in self.hosts.items() if at.said.damaged or abs(at.gate_offset_s - offset_s) > slack_s
+        }
+        restarting = (host for host, until in self._hellos_spent_until.items() if until > now)
+        return odd.union(restarting, self._wait.missing if self._wait and self.has_had_its_time() else ())
+
     def forget(self, host: int) -> None:
         self.hosts.pop(host, None)
         self.forked.discard(host)
@@ -135,7 +144,7 @@ class Delivery:
     def _count_clocks(self) -> None:
         if self._clocks_counted:
             return
-        sizes, agents = self._membership.fleet.host_sizes[list(self.hosts)], self.cell.agent_count
+        sizes, agents = self.cell.sizes_of([*self.hosts]), self.cell.agent_count
         self._clock_offset_s = majority_offset_s([at.offset_s for at in self.hosts.values()], sizes, agents)
         later_s = [max(at.offset_s, at.gate_offset_s) for at in self.hosts.values()]
         by_agents_s = majority_offset_s(later_s, sizes, agents)
@@ -234,7 +243,7 @@ class Delivery:
 
     def price_checks(self) -> m.PriceChecks:
         """What the hosts last said of the newest record, or of the one before while they are at that."""
-        sizes, next_interval = self._membership.fleet.host_sizes, self.orders.next_interval
+        next_interval = self.orders.next_interval
         recent = {
             host: said
             for host, said in self._last_words.items()
@@ -242,10 +251,10 @@ class Delivery:
         }
         checks = [
             check
-            for host, said in recent.items()
+            for said, agents in zip(recent.values(), self.cell.sizes_of([*recent]).tolist(), strict=True)
             if (check := said.price_check)
             and next_interval - 2 <= check.interval < next_interval
-            and check.agreeing + check.unknown <= sizes[host]
+            and check.agreeing + check.unknown <= agents
         ]
         newest = max((check.interval for check in checks), default=None)
         checks = [check for check in checks if check.interval == newest]

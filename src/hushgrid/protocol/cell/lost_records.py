@@ -6,7 +6,7 @@ A cell only gathers this. The leader adds up the cells and decides: see `coordin
 import heapq
 import random
 from collections import defaultdict
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from typing import Literal
 
@@ -47,6 +47,17 @@ class LostRecords:
         if answer == "ahead" and hello.records:
             self._shown[host] = hello.records[0]
         return answer
+
+    def start_from(self, next_intervals: Mapping[int, int]) -> set[int]:
+        """Keeps for a new leader only the word of these hosts, if they are on this chain. Returns those."""
+        self._answers = {
+            host: "nothing_newer" if next_interval else "empty"
+            for host, next_interval in next_intervals.items()
+            if self._answers.get(host) in ("nothing_newer", "empty")
+        }
+        self._summaries, self._shown = {}, {}
+        self._witnesses = self._genuine = None
+        return {*self._answers}
 
     def witnesses(self, cell: Fleet) -> m.Witnesses:
         fleets = cell, self._membership.fleet

@@ -6,10 +6,10 @@ and a new leader carries on where the old one stopped.
 """
 
 import logging
-from collections import defaultdict
 from collections.abc import Callable
 from typing import ClassVar
 
+import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.gossip import USUAL_FANOUT
@@ -79,7 +79,7 @@ class Clearing:
         """Whether it has its verdict. Raises `StartOver`."""
         if (
             self._resources.membership.fleet.version != self.gate.fleet.version
-            and self._is_refused_its_directory()
+            and self._needs_the_new_directory()
         ):
             raise StartOver("starting the interval again, with the new directory")
         if self._context.now() >= self.gate.deadline_at:
@@ -96,9 +96,13 @@ class Clearing:
         is_own_pass = self._sealed.announce == self.summing.announce
         return self._sealed.masses(record, [*self.summing.totals.values()] if is_own_pass else [])
 
-    def _is_refused_its_directory(self) -> bool:
-        states = self._cells.states.values() if self.phase.now is ClearingPhase.SUMMING else ()
-        return self._auditor.has_other_directory or any(state.has_other_directory for state in states)
+    def _needs_the_new_directory(self) -> bool:
+        """A new cell takes its hosts from an old one, whose pass would wait for them in vain."""
+        if self.phase.now is not ClearingPhase.SUMMING:
+            return self._auditor.has_other_directory
+        has_a_new_cell = self._cells.numbers != self.gate.fleet.cells
+        is_refused = any(state.has_other_directory for state in self._cells.states.values())
+        return self._auditor.has_other_directory or has_a_new_cell or is_refused
 
     def _run(self) -> Work[None]:
         while self.phase.now is not ClearingPhase.DECIDED:
@@ -111,7 +115,7 @@ class Clearing:
     # The phases.
 
     def _consult(self) -> Work[ClearingPhase]:
-        if self.gate.fleet.homes.sum() < self.gate.fleet.fewest_homes_at(self.gate.interval):
+        if self.gate.fleet.home_count < self.gate.fleet.fewest_homes_at(self.gate.interval):
             return self._decide(Verdict("too_few_homes"))
         request = m.AskStanding(self._context.nonce(), self.gate.interval)
         self._standing = standing = yield from self._auditor.answer(request, m.AuditStanding)
@@ -203,9 +207,10 @@ class Clearing:
         """Asks where a shortage or a surplus will move the generators. Also returns their hosts' answers."""
         if not verdict.offers:
             return verdict, {}
-        gate, is_short, hosts = self.gate, verdict.reason == "shortage", defaultdict(list)
-        for host in sorted({int(gate.fleet.host[generator]) for generator in verdict.offers}):
-            hosts[gate.fleet.cell_of(host)].append(host)
+        gate, is_short, hosts = self.gate, verdict.reason == "shortage", {}
+        for cell in (each for each in map(gate.fleet.cell, gate.fleet.cells) if len(each.generator_numbers)):
+            if own := {*cell.host[np.isin(cell.agent_numbers, [*verdict.offers])].tolist()}:
+                hosts[cell.cell_number] = [cell.host_numbers[host] for host in sorted(own)]
         spare_s = timeouts.SPARE_SHARE * max(0.0, gate.deadline_at - self._context.now())
         wait_s = min(timeouts.ACTS_WITHIN_S, spare_s)
         self._cells.ask({cell: m.AskSteps(gate.interval, is_short, hosts[cell], wait_s) for cell in hosts})
@@ -283,4 +288,4 @@ def _search_after(gate: Gate) -> Search:
     fleet, last = gate.fleet, gate.previous
     fall_kw = last.bracket.fall_kw if last and last.bracket else 0.0
     known = (last.price, fall_kw, last.homes_kw + sum(last.generators.values())) if last else (None, 0.0, 0.0)
-    return Search(fleet.limits, int(fleet.homes.sum()), *known, gate.operator.bid)
+    return Search(fleet.limits, fleet.home_count, *known, gate.operator.bid)

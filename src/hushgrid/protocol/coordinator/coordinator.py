@@ -113,7 +113,7 @@ class CoordinatorMachine:
             hosts=hosts,
             clearing_s=leader.clearing_s if leader else {},
             guilty=[a for h in guilty for a in self._membership.fleet.agents_of(h).tolist()][:_GUILTY_NAMED],
-            idle_generators=leader.idle_generators(healths) if leader else [],
+            idle_generators=leader.idle_generators() if leader else [],
             price_checks=added_up([each.price_checks for each in healths.values()]),
             auditor=of_clearing if of_clearing.problem or not leader else self._auditor_for_terms.health(),
             cells=[cells.health_of(cell, healths) for cell in cells.numbers] if cells else [],

@@ -25,6 +25,7 @@ import msgspec
 from hushgrid.fleet.names import Peer, Role
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.coordinator.assignment import most_cells
 from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
@@ -101,12 +102,14 @@ class Election:
         self._failing_since = math.inf
 
     def reach(self) -> int:
-        """Any one concentrator could run all the cells that are not this coordinator's own."""
+        """Any concentrator could run any cell that is not this coordinator's own, up to its most."""
         fleet, hosts = self._membership.fleet, self._answering("host")
         central = sum(map(fleet.cell(0).size_of, hosts))
         agents = central if self._membership.concentrators else int(fleet.host_sizes[list(hosts)].sum())
-        if self._answering("concentrator"):
-            agents += fleet.agent_count - fleet.cell(0).agent_count
+        share = (
+            most_cells(self._membership) * len(self._answering("concentrator")) / max(1, len(fleet.cells) - 1)
+        )
+        agents += int(min(1.0, share) * (fleet.agent_count - fleet.cell(0).agent_count))
         return self.weighted(agents, central) if self._answering("auditor") else 0
 
     def _reach_with_the_ledger(self) -> int:

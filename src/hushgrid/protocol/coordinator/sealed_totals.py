@@ -8,7 +8,6 @@ import hashlib
 from typing import Self
 
 import msgspec
-import numpy as np
 
 from hushgrid.consensus.members import generators_among, in_order
 from hushgrid.consensus.ratio import Mass
@@ -18,9 +17,10 @@ from hushgrid.market.controls import AtGate
 from hushgrid.market.search import Window
 from hushgrid.market.units import KW_DECIMALS, most_rounding_kw
 from hushgrid.proof import Commitment, Row
+from hushgrid.protocol import agent_runs
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.opened import Columns
-from hushgrid.protocol.record import Record, pack_flags
+from hushgrid.protocol.record import Record
 
 _DIGEST_BYTES = 32
 
@@ -30,7 +30,7 @@ class SealedTotals(msgspec.Struct, frozen=True):
     window: Window
     participants: bytes
     left_out: bytes
-    """By the pass's own directory. Both are packed by `pack_flags`."""
+    """By the pass's own directory. Both are packed by `agent_runs.pack`."""
     rows: list[bytes]
     inputs: list[bytes]
     seals: list[bytes]
@@ -50,12 +50,15 @@ class SealedTotals(msgspec.Struct, frozen=True):
         cells: dict[int, tuple[m.CellTotal, m.CellSum]],
     ) -> Self:
         """Adds up the cells' totals. Each comes with the auditor's word that bears it out."""
-        participants, numbers, by_cell = np.zeros(fleet.agents, np.bool_), [], []
+        absent, numbers, by_cell = [], [], []
         for cell, (total, proved) in cells.items():
             own = from_bitmap(total.participants, fleet.cell(cell).agents)
-            participants[fleet.cell(cell).agent_numbers] = own
+            absent.append((fleet.cell(cell), fleet.cell(cell).active & ~own))
             numbers.append(generators_among(fleet.cell(cell), own))
             by_cell.append([*zip(total.rows, proved.inputs, proved.seals, strict=True)])
+        late = (agent_runs.enrolled_in(fleet.cell(cell)) for cell in fleet.cells if cell not in cells)
+        left_out = agent_runs.joined([agent_runs.of_cells(absent), *late])
+        participants = agent_runs.without(agent_runs.enrolled_in(fleet), left_out)
         homes, generators = in_order(by_cell, numbers)
         row = Row.sum(len(announce.probes), [Row(each[0]) for each in homes])
         points = (Commitment.sum([Commitment(each[part]) for each in homes]).data for part in (1, 2))
@@ -67,12 +70,12 @@ class SealedTotals(msgspec.Struct, frozen=True):
         return cls(
             announce=announce,
             window=window,
-            participants=pack_flags(participants),
-            left_out=pack_flags(fleet.active & ~participants),
+            participants=agent_runs.pack(participants),
+            left_out=agent_runs.pack(left_out),
             rows=rows,
             inputs=inputs,
             seals=seals,
-            bound_kw=min(most_rounding_kw(int(participants.sum())), rounding_kw),
+            bound_kw=min(most_rounding_kw(agent_runs.count(participants)), rounding_kw),
             consensus="tree" if has_trees else "sum",
         )
 

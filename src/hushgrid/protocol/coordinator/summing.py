@@ -8,13 +8,17 @@ A late cell is left out at a fixed time, unless the fleet needs its homes or it 
 import logging
 from typing import Literal
 
+import numpy as np
+from msgspec.structs import replace
+
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.members import generators_among
 from hushgrid.consensus.plan import DEPTH
+from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.market.search import Search
-from hushgrid.market.units import Flags, among
+from hushgrid.market.units import Flags
 from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -24,7 +28,7 @@ from hushgrid.protocol.coordinator.election import CLEARLY_MORE
 from hushgrid.protocol.coordinator.resources import Resources
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate
-from hushgrid.protocol.record import unpack_agents
+from hushgrid.protocol.record import unpack_flags
 from hushgrid.protocol.signing import outlook_for
 from hushgrid.protocol.work import Work, sleep
 from hushgrid.system.errors import Rejected
@@ -56,6 +60,8 @@ class Summing:
         """By cell, as it last said in this pass. That stands while it is asked again."""
         self._paused_s = 0.0
         """How long this process was paused while it waited in this pass. That makes no cell late."""
+        self._counted: dict[tuple[int, bytes], tuple[int, int]] = {}
+        """By cell and bitmap: how many agents it has, and how many homes."""
         self._own_passes = 0
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
@@ -109,7 +115,7 @@ class Summing:
             "outcome": outcome,
             "probes": len(self.announce.probes),
             "cells": len(self.totals),
-            "agents": sum(int(self._participants(cell).sum()) for cell in self.totals),
+            "agents": sum(each.agents for each in self.totals.values()),
             "hosts": sum(each.hosts for each in self.totals.values()),
             "by_tree": sum(each.by_tree for each in self.totals.values()),
             "took_s": max((each.took_s for each in self._summed.values()), default=0.0),
@@ -123,10 +129,12 @@ class Summing:
         self._own_passes += 1
         self._paused_s = 0.0
         self.rounds += SECRET_ROUNDS + DEPTH + 1
-        self.passes = 1 + max([self.passes, *(each.pass_number for each in standing.openings)])
+        newest_opened = max((each.pass_number for each in standing.openings), default=0)
+        self.passes = 1 + max(self.passes, newest_opened)
         if standing.left_out:
-            late = fleet.homes & among(fleet.agent_numbers, unpack_agents(standing.left_out))
-            self._too_late = {cell: late[fleet.cell(cell).agent_numbers] for cell in fleet.cells}
+            late = unpack_flags(standing.left_out, MAX_AGENTS)
+            cells = map(fleet.cell, fleet.cells)
+            self._too_late = {cell.cell_number: late[cell.agent_numbers] & cell.homes for cell in cells}
         blurred_left = rules.openings_left(
             [each.exact for each in standing.openings], fleet.limits, exact=False
         )
@@ -142,6 +150,10 @@ class Summing:
             outlook=outlook_for(self._gate.interval, self._gate.previous, self._resources.membership).digest,
             consensus=self._tuning.consensus if len(fleet.cells) == 1 else "tree",
         )
+        # The cells may have gone on with an earlier leader's pass. If it is the one that is due, it will do.
+        running = self._gate.running if self._own_passes == 1 and self.passes - 1 > newest_opened else None
+        if running and running == replace(self.announce, number=self.passes - 1, pass_id=running.pass_id):
+            self.announce, self.passes = running, running.number
         return self.announce
 
     def _ask(self, announce: m.Announce, late_at: float) -> None:
@@ -187,10 +199,12 @@ class Summing:
         If enough cells took long, the rest get as long again, since they probably share the cause.
         """
         now, replies = self._context.now, -1
-        ask_again_at = now() + self._hurry_s()
+        ask_again_at = over_at = now() + self._hurry_s()
+        look_at = now()
         while True:
-            is_over = self._cells.have_replied()
-            summed = self._cells.replies(m.Summed)
+            is_over, summed = self._cells.have_replied(), self._summed
+            if is_over or now() >= min(look_at, over_at):
+                summed, look_at = self._cells.replies(m.Summed), now() + timeouts.LEADER_TICK_S
             if is_over or len(summed) != replies:
                 replies, self._summed = len(summed), summed
                 self.totals = {c: each.total for c, each in summed.items() if each.total and self._has_any(c)}
@@ -237,17 +251,20 @@ class Summing:
 
     def _has_any(self, cell: int) -> bool:
         total = self._summed[cell].total
-        return total is not None and bool(
-            from_bitmap(total.participants, self._fleet.cell(cell).agents).any()
-        )
+        return total is not None and self._count(cell, total)[0] > 0
+
+    def _count(self, cell: int, total: m.CellTotal) -> tuple[int, int]:
+        if (key := (cell, total.participants)) not in self._counted:
+            own = from_bitmap(total.participants, self._fleet.cell(cell).agents)
+            homes = own & self._fleet.cell(cell).homes
+            self._counted[key] = int(np.count_nonzero(own)), int(np.count_nonzero(homes))
+        return self._counted[key]
 
     def _participants(self, cell: int) -> Flags:
         return from_bitmap(self.totals[cell].participants, self._fleet.cell(cell).agents)
 
     def _homes(self, cell: int) -> int:
-        return (
-            int((self._participants(cell) & self._fleet.cell(cell).homes).sum()) if cell in self.totals else 0
-        )
+        return self._count(cell, self.totals[cell])[1] if cell in self.totals else 0
 
     def _fewest_homes(self) -> int:
         return self._fleet.fewest_homes_at(self._gate.interval)
@@ -302,7 +319,7 @@ class Summing:
         Returns whether this one can do better itself. That is once, and only if there is time for it.
         """
         election, now = self._resources.election, self._context.now()
-        sizes = {cell: int(self._participants(cell).sum()) for cell in self.totals}
+        sizes = {cell: self._count(cell, total)[0] for cell, total in self.totals.items()}
         agents = election.weighted(sum(sizes.values()), sizes.get(0, 0))
         needed_s = max(timeouts.LONGEST_HOLD_S, 2 * max(self._summed[cell].took_s for cell in sizes))
         hold_s = min(timeouts.LONGEST_HOLD_S, self._gate.deadline_at - needed_s - now)

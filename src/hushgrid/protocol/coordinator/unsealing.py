@@ -7,8 +7,6 @@ interval stale.
 
 from collections import deque
 
-import numpy as np
-
 from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
@@ -16,12 +14,14 @@ from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
 from hushgrid.market.units import balance_tolerance_kw
 from hushgrid.proof import Commitment, Row
+from hushgrid.protocol import agent_runs
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.agent_lists import are_in
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Verdict
 from hushgrid.protocol.opened import Columns, OpenedRows, digest_of_inputs, show, shown, to_kw
-from hushgrid.protocol.record import Record, unpack_flags
+from hushgrid.protocol.record import Record
 from hushgrid.system.errors import Rejected
 
 
@@ -30,7 +30,7 @@ class Unsealing:
         self.sealed = sealed
         self.consensus = sealed.consensus
         self._fleet = fleet
-        self._participants = unpack_flags(sealed.participants, fleet.agents)
+        self._participants = agent_runs.unpack(sealed.participants, fleet)
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, sealed.bound_kw, sealed.operator.bid)
         self._crossing = search.crossing()
@@ -99,11 +99,12 @@ class Unsealing:
             raise Rejected("other_seals")
         verdict = Verdict(
             participants=self._participants,
-            packed_left_out=sealed.left_out,
+            left_out=agent_runs.unpack(sealed.left_out, self._fleet),
             operator=sealed.operator,
             consensus=self.consensus,
         )
-        generators = np.flatnonzero(self._participants & self._fleet.generator).tolist()
+        numbers = self._fleet.generator_numbers
+        generators = numbers[are_in(self._participants, numbers)].tolist()
         if isinstance(finding, Imbalance):
             offers = dict(zip(generators, opened.lines_kw(0.0), strict=True))
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw, offers=offers)

@@ -4,16 +4,15 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
-from hushgrid.market.units import Flags, Index
-from hushgrid.protocol.agent_lists import AgentLists, division_for
-from hushgrid.protocol.messages import Source
-from hushgrid.protocol.record import Record, unpack_flags
+from hushgrid.protocol import agent_runs
+from hushgrid.protocol.agent_lists import AgentLists, Runs, division_for
+from hushgrid.protocol.messages import Announce, Source
+from hushgrid.protocol.record import Record
 
 
 @dataclass(frozen=True, eq=False)
@@ -31,6 +30,8 @@ class Gate:
     inherited: bool
     """It is this leader's first, so an earlier one may have begun it."""
     operator: AtGate
+    running: Announce | None = None
+    """The pass that most cells were running for an earlier leader."""
 
     @property
     def deadline_at(self) -> float:
@@ -43,8 +44,8 @@ class Verdict(NamedTuple):
     reason: str | None = None
     bracket: Bracket | None = None
     imbalance_kw: float | None = None
-    participants: Flags | None = None
-    packed_left_out: bytes = b""
+    participants: Runs | None = None
+    left_out: Runs = agent_runs.NOBODY
     generators: Mapping[int, float] = {}
     offers: Mapping[int, float] = {}
     steps: Mapping[int, float] = {}
@@ -58,7 +59,7 @@ class Verdict(NamedTuple):
     """The record that has been made of the rest, and committed."""
 
 
-def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Index, now: float) -> Record:
+def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Runs, now: float) -> Record:
     """`acted` has the agents that have said that they acted on the previous record."""
     fleet, previous = gate.fleet, gate.previous
     operator = verdict.operator or gate.operator
@@ -80,13 +81,12 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Ind
         consensus=verdict.consensus,
         **operator.figures(verdict.bracket, fleet.limits, previous.import_kw if previous else None),
     )
-    enrolled, left_out, homes = fleet.active, np.zeros(fleet.agents, np.bool_), 0
+    enrolled, homes = agent_runs.enrolled_in(fleet), 0
     if verdict.participants is not None:  # the pass's directory may be older than the gate's
-        left_out = unpack_flags(verdict.packed_left_out, fleet.agents)
-        enrolled = verdict.participants | left_out
-        homes = int((verdict.participants & ~fleet.generator).sum())
-    lists = AgentLists.of(division_for(fleet), enrolled, left_out, _not_acted(gate, acted))
-    record = replace(record, homes=homes, homes_enrolled=int((enrolled & ~fleet.generator).sum()))
+        enrolled = agent_runs.joined([verdict.participants, verdict.left_out])
+        homes = agent_runs.count_homes(verdict.participants, fleet)
+    lists = AgentLists(division_for(fleet), enrolled, verdict.left_out, _not_acted(gate, acted))
+    record = replace(record, homes=homes, homes_enrolled=agent_runs.count_homes(enrolled, fleet))
     record = record.with_lists(lists)
     bracket = verdict.bracket
     if bracket is None:
@@ -108,17 +108,17 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Ind
     )
 
 
-def _not_acted(gate: Gate, acted: Index) -> Flags | None:
+def _not_acted(gate: Gate, acted: Runs) -> Runs | None:
     """Returns None if the previous record has no list of its participants, or has agents that are unknown.
 
     A leader whose directory lacks an agent could not have heard it act.
     """
-    idle = np.zeros(gate.fleet.agents, np.bool_)
-    if gate.previous is None:
-        return idle
-    scheduled = gate.previous.scheduled
-    if scheduled is None or scheduled.max(initial=-1) >= len(idle):
+    previous = gate.previous
+    if previous is None or previous.status == "stale":
+        return agent_runs.NOBODY
+    if (
+        previous.lists is None
+        or (scheduled := previous.lists.participants).max(initial=0) > gate.fleet.agents
+    ):
         return None
-    idle[scheduled] = True
-    idle[acted] = False
-    return idle
+    return agent_runs.without(scheduled, acted)

@@ -1,6 +1,9 @@
 """Adds up what the cells say of their hosts' newest records, for `protocol.testimony`."""
 
 from dataclasses import replace
+from weakref import WeakKeyDictionary
+
+import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
@@ -9,6 +12,7 @@ from hushgrid.protocol.testimony import Testimony, testimony, unlisted
 from hushgrid.protocol.world import Membership
 
 _HOSTS_NAMED = 5
+_silent_cells: WeakKeyDictionary[Fleet, m.Witnesses] = WeakKeyDictionary()
 
 
 def added_up(fleet: Fleet, cells: Cells) -> m.Witnesses:
@@ -67,5 +71,8 @@ def _by_cell(fleet: Fleet, cells: Cells) -> list[m.Witnesses]:
 
 
 def _silent(cell: Fleet) -> m.Witnesses:
-    named = [cell.host_numbers[host] for host, _ in zip(cell.carrying, range(_HOSTS_NAMED), strict=False)]
-    return m.Witnesses(missing_hosts=len(cell.carrying), missing=named)
+    if cell not in _silent_cells:
+        hosts = np.flatnonzero(cell.host_sizes)[:_HOSTS_NAMED]
+        named = cell.part.hosts[hosts] if cell.part else hosts
+        _silent_cells[cell] = m.Witnesses(missing_hosts=cell.carrying_count, missing=named.tolist())
+    return _silent_cells[cell]

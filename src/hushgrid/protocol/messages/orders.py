@@ -79,12 +79,12 @@ class CellSettings(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Orders(BaseMessage, frozen=True, tag="Orders"):
-    """All that the leader now wants of a concentrator. It is sent again and again, and needs no history."""
+    """All that the leader now wants of a concentrator. It is its heartbeat too, and needs no history."""
 
     term: int
     """The auditor's number for this leader's term. A concentrator obeys the highest."""
     spell: int
-    """Drawn afresh by each leader. The cells then summon their hosts again."""
+    """Drawn afresh by each leader. Cell 0's hosts and those of the sample are then summoned again."""
     life: int | None
     """Of the concentrator, as it last said. To one that has restarted since, the rest means nothing."""
     cells: Hosts
@@ -111,6 +111,12 @@ class Orders(BaseMessage, frozen=True, tag="Orders"):
     """By cell: how far it has been passed along the concentrators. It is kept for the next leader."""
     uptime_s: float = 0.0
     """The concentrator's monotonic clock stood at least here."""
+    deliver: Deliver | None = None
+    """It stands for the same request to every cell, so that a record travels once."""
+    held: ByNumber[tuple[int, int]] = {}
+    """By cell: the checksums of the state that the leader holds. See `cell.reports`."""
+    confirmed: int = 0
+    """As `Deliver.greeted`, for the records that the concentrator has kept."""
 
 
 Complaint = Literal[
@@ -178,7 +184,7 @@ class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
     price_checks: PriceChecks
     next_interval: Count
     acted: ByAgent
-    """int32: the agents that have said that they moved to a fresh setpoint on the record before that."""
+    """int32 runs of the agents that say that they moved to a fresh setpoint on the record before that."""
     releases: Releases = Releases()
 
 
@@ -215,7 +221,7 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     turn: Count
     reply: CellReply | None
     health: HostsHealth | None
-    """Now and then."""
+    """None if the leader has it already."""
     fleets_offset_s: float | None = None
     """Like `clock_offset_s`, but no one host can hold it back."""
     latest_offset_s: float | None = None
@@ -225,7 +231,7 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
 
 
 class CellStates(BaseMessage, frozen=True, tag="CellStates"):
-    """From a concentrator: a few times a second, and at once when a cell has a reply."""
+    """A concentrator sends this in answer to all orders, and when a cell has news."""
 
     spell: int
     life: int
@@ -234,6 +240,7 @@ class CellStates(BaseMessage, frozen=True, tag="CellStates"):
     greeted: int
     """A count that rises with each hello that it takes."""
     cells: ByNumber[CellState]
+    """Only those that differ from what the leader holds."""
     moves: ByNumber[Count] = {}
     """As in the last orders that it obeyed, whoever gave them."""
     is_behind: bool = False

@@ -8,7 +8,7 @@ from hushgrid.protocol.messages.passes import Announce, ByMember
 
 
 class AwaitHosts(BaseMessage, frozen=True, tag="AwaitHosts"):
-    """The gate is due. Wait for hosts that are a moment from being ready."""
+    """The gate is due. Wait for hosts that are a moment from being ready. With a period, `Sum` implies it."""
 
     inherited: bool
 
@@ -18,6 +18,8 @@ class Begun(BaseMessage, frozen=True, tag="Begun"):
 
     passes: Count
     gate_closed_at: Seconds | None
+    running: Announce | None = None
+    """The pass that the cell was last asked for. It has gone on with that, and keeps its total."""
 
 
 class Sum(BaseMessage, frozen=True, tag="Sum"):

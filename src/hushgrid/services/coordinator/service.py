@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from hushgrid.fleet.directory import Directory
 from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.posts import note_an_upgrade
 from hushgrid.ledger.signer import Signer
@@ -28,7 +29,8 @@ from hushgrid.transport.runtime import Runtime
 Wrap = Callable[[World, Callable[[World], Node]], Node]
 
 _HEALTH_EVERY_S = 0.25
-_HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host
+_HEALTH_EVERY_S_A_HOST = 2e-4  # the file lists every host of cell 0 ...
+_HOSTS_LISTED_A_CELL = 10  # ... and about so many of each other
 _HEALTH_AT_LEAST_EVERY_S = 5.0  # or the console would take this process for dead
 
 
@@ -67,7 +69,9 @@ def serve(
                 functools.partial(_check_head, config.timetable),
                 store,
             )
-            every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * runtime.membership.fleet.cell(0).hosts)
+            fleet = runtime.membership.fleet
+            listed = fleet.cell(0).hosts + _HOSTS_LISTED_A_CELL * len(fleet.cells)
+            every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * listed)
             every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
             runtime.every(every_s, lambda: _write_health(config, runtime, node, meter))
             runtime.send_beacon_while(lambda: node.machine.leader is not None)
@@ -94,6 +98,15 @@ def _warn_of_unused_gossip() -> None:
     logging.getLogger(__name__).warning("gossip needs a fleet of one cell, so the tree is used")
 
 
+def _sites(directory: Directory) -> dict[str, object]:
+    """A cell is at the site of its usual concentrator. One that the leader runs is at none."""
+    assert directory.index
+    site_of = dict(directory.index.sites)
+    places = {site: place for place, site in enumerate(sorted({*site_of.values()}))}
+    sites = (site_of.get(f"concentrator-{row.concentrator}", "") for row in directory.index.cells)
+    return {"sites": [*places], "cell_sites": [*map(places.get, sites)]}
+
+
 def _write_health(
     config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator, meter: MqttMeter | None
 ) -> None:
@@ -110,6 +123,7 @@ def _write_health(
         "brokers": runtime.brokers(),
         "pairs": directory.brokers,
         "cell_pairs": directory.cell_pairs,
+        **_sites(directory),
         "gossip_unused": gossip_unused,
         "generators": directory.generators,
         "homes_needed": fleet.fewest_homes,

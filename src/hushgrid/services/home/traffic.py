@@ -107,8 +107,8 @@ class CountingWorld:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         self._world.prepare(peers, callers)
 
-    def serve(self, cells: Iterable[int]) -> None:
-        self._world.serve(cells)
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+        self._world.serve(cells, is_calm)
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._world.submit(work)

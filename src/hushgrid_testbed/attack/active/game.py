@@ -248,7 +248,7 @@ class _World:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """There are no links to warm."""
 
-    def serve(self, cells: Iterable[int]) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         """Nor to end."""
 
     def submit(self, work: Callable[[], T]) -> Future[T]:

@@ -1,0 +1,99 @@
+"""Which concentrator runs each cell.
+
+The index names a cell's concentrator and its standby. If neither is live, the cell goes to the live one with
+the fewest. No concentrator gets more than its most, so a cell sits out rather than swamp the survivors.
+
+One that answers may yet be cut off from its brokers, or lie. So a cell can be *passed on* to the next in its
+line, and stays there. The concentrators tell each new leader of such moves.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from hushgrid.protocol.world import Membership
+
+OWN = -1
+"""The number of the leader's own concentrator."""
+_CELLS_ANY_CAN_RUN = 12
+_MOST_MOVES = 1 << 30  # that a leader believes: half of what orders can carry, so it has room for its own
+
+
+def most_cells(membership: Membership) -> int:
+    """Returns how many one concentrator may be given. It is twice an even share."""
+    share = math.ceil((len(membership.fleet.cells) - 1) / max(1, len(membership.concentrators)))
+    return max(_CELLS_ANY_CAN_RUN, 2 * share)
+
+
+class Assignment:
+    def __init__(self, membership: Membership, own_cells: Iterable[int]) -> None:
+        self._membership = membership
+        self.runners = dict.fromkeys(own_cells, OWN)
+        """By cell: its concentrator, if it has one."""
+        self.moves: Counter[int] = Counter()
+        """By cell: how many places along its line it has been passed. They only rise."""
+        self._passed: set[int] = set()
+        """The cells that this leader has passed on. It knows better than anyone where they belong."""
+        self._settled_for: object = None
+
+    def learn_moves(self, number: int, moves: Mapping[int, int]) -> None:
+        """Takes an earlier leader's. No concentrator's own word gives it a cell: others repeat true moves."""
+        for cell in moves.keys() - self._passed:
+            further = moves[cell] - self.moves[cell]
+            is_news = cell in self._membership.fleet.cells and further > 0 and moves[cell] < _MOST_MOVES
+            if is_news and self._usual(cell, further) != number:
+                self._move(cell, further)
+
+    def pass_on(self, cells: Iterable[int], live: Sequence[int]) -> list[int]:
+        """Passes each to the next live concentrator in its line. Returns those for which there was one."""
+        passed = []
+        for cell in sorted(cells):
+            others, places = {*live} - {self.runners.get(cell)}, range(len(self._membership.concentrators))
+            further = next((n for n in places if self._usual(cell, n) in others), None)
+            if further is not None and self._membership.fleet.cell(cell).agent_count:
+                self._move(cell, further)
+                passed.append(cell)
+        self._passed.update(passed)
+        return passed
+
+    def update(self, live: Sequence[int], going_back: Collection[int]) -> list[int]:
+        """Returns the cells that have changed hands. One leaves a live concentrator only by `going_back`."""
+        fleet, before = self._membership.fleet, self.runners
+        if self._settled_for == (facts := (fleet, live, going_back)):
+            return []
+        self._settled_for, usable, most = facts, {OWN, *live}, most_cells(self._membership)
+        self.runners = {cell: runner for cell, runner in before.items() if runner in usable}
+        loads = Counter(self.runners.values())
+
+        def give(cell: int, runner: int) -> None:
+            if runner == OWN or loads[runner] < most:
+                loads[self.runners.get(cell, OWN)] -= 1
+                loads[runner] += 1
+                self.runners[cell] = runner
+
+        for cell in fleet.cells:
+            if (cell in going_back or cell not in self.runners) and (usual := self._usual(cell)) in usable:
+                give(cell, usual)
+        for cell in sorted(fleet.cells - self.runners.keys()) if live else ():
+            named = [each for each in self._named(cell) if each in usable and loads[each] < most]
+            give(cell, min(named or live, key=loads.__getitem__))
+        return [cell for cell in fleet.cells if self.runners.get(cell) != before.get(cell)]
+
+    def _move(self, cell: int, further: int) -> None:
+        self.moves[cell] += further
+        self._settled_for = None
+
+    def _named(self, cell: int) -> tuple[int, ...]:
+        named = self._membership.fleet.cell_concentrators
+        return named[cell] if cell < len(named) else ()
+
+    def _usual(self, cell: int, further: int = 0) -> int:
+        """A cell's line has the concentrators that the index names for it, and then all others in turn."""
+        listed, named, place = self._membership.concentrators, self._named(cell), self.moves[cell] + further
+        if not (cell and listed):
+            return OWN
+        place %= len(listed)
+        if place < len(named):
+            return named[place]
+        others = [each for each in listed if each not in named] if named else listed
+        return others[(cell - 1 + place) % len(others)]
