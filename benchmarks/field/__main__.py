@@ -48,6 +48,10 @@ Figures = dict[str, Any]
 _SETTLE_S = 10.0  # between the last record and the idle count
 _FIVE_MINUTES_S = 300.0
 _REAL = "real_home"
+_KILL = (
+    "Lost a {victim} {after_gate_s} s after the gate: {status} in {clearing_s} s and {passes} passes."
+    " Usual, by passes: {usual_s}. Left out, then and at the next two gates: {left_out}."
+)
 
 
 def write_town(folder: Path, arguments: argparse.Namespace) -> None:
@@ -75,7 +79,10 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     write_town(folder / "scenario", arguments)
     options = Options(
         field=True,
-        coordinators=2 if "leader" in arguments.kill else 1,
+        coordinators=max(arguments.sites, 1 + ("leader" in arguments.kill)),
+        auditors=arguments.sites,
+        ledger="etcd" if arguments.sites > 1 else "sqlite",
+        sites=arguments.sites,
         brokers=arguments.brokers,
         concentrators=arguments.concentrators,
         cell_hosts=arguments.cell_hosts,
@@ -88,13 +95,14 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         if arguments.starve:
             stack.enter_context(starved(launcher))
         figures = {"load_before": round(os.getloadavg()[0], 1)}
-        figures |= play(launcher, counts, Kills(launcher, arguments.kill))
+        figures |= play(launcher, counts, kills := Kills(launcher, arguments.kill))
         shares = shares_of_a_core(launcher)
         figures |= {"share_of_a_core": statistics.median_low(shares), "shares_range": [shares[0], shares[-1]]}
         if arguments.idle_s:
             figures |= idle(launcher, counts, arguments.idle_s)
         figures["load_after"] = round(os.getloadavg()[0], 1)
         figures |= condense(launcher.collect(), figures["sent_by_interval"])
+        figures["kills"] = kills.figures(figures["clearing_s"])
     verdict = check_run(folder / "scenario", folder / "run")
     return figures | {
         "promises_kept": verdict.ok,
@@ -140,7 +148,6 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
     return {
         "cells": len(launcher.prepared.provisioned.directory.fleet.cells),
         "processes": Counter(role for role, _ in processes(launcher)),
-        "kills": kills.figures(),
         "real_home_cpu_ms": round(real_home_ms),
         "real_home_clearing_ms": round(1000 * (clearing_s[-1] - clearing_s[0]) / max(1, len(cpu_s) - 1), 1),
         "until_first_gate_s": first_gate_s,
@@ -265,8 +272,6 @@ def describe(figures: Figures) -> str:
         "The homes' processes ran for {shares_range[0]:.0%} to {shares_range[1]:.0%} of the time that they"
         " wanted to.",
     ]
-    if figures["kills"]:
-        lines.append("After each kill, [gate, commit, left out] of two intervals: {kills}.")
     if "idle_messages" in figures:
         lines.append(
             "Idle, in five minutes: {idle_messages} messages. With pings, {idle_segments_with_data} TCP"
@@ -276,7 +281,9 @@ def describe(figures: Figures) -> str:
     verdict = (
         ["Check clean."] if figures["promises_kept"] else ["A PROMISE WAS BROKEN:", *figures["findings"]]
     )
-    return "\n".join([*(line.format(**figures) for line in lines), *verdict])
+    return "\n".join(
+        [*(line.format(**figures) for line in lines), *map(_KILL.format_map, figures["kills"]), *verdict]
+    )
 
 
 def main() -> int:
@@ -290,6 +297,7 @@ def main() -> int:
     add("--emulators", type=int, default=12, help="processes, besides the real home's")
     add("--brokers", type=int, default=0, help="by default as many as `hushgrid run` would start")
     add("--concentrators", type=int, help="by default one for each cell of homes")
+    add("--sites", type=int, choices=(1, 3), default=1, help="each has a coordinator, an auditor and etcd")
     add("--cell-hosts", type=int, default=Options.cell_hosts)
     add("--period-s", type=float, help="by default intervals are back to back")
     add("--far-homes", type=float, default=0.02)
@@ -298,10 +306,14 @@ def main() -> int:
     add("--seed", type=int, default=11, help="draws the fleet")
     add("--idle-s", type=float, default=_FIVE_MINUTES_S, help="0 skips the idle count")
     add("--starve", action="store_true", help="give each process of homes a tenth of a core")
-    add("--kill", nargs="+", choices=VICTIMS, default=[], help="each takes two of the last intervals")
+    add("--kill", nargs="+", choices=VICTIMS, default=[], help="each takes three of the last intervals")
     add("--out", type=Path, help="keep the scenario and the run in this new folder")
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()
+    if "site" in arguments.kill and arguments.sites == 1:
+        parser.error("--kill site needs --sites 3")
+    if "carrier" in arguments.kill and arguments.emulators % 5:
+        parser.error("--kill carrier needs a multiple of five --emulators")
     git = ["git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*"]
     commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
     settings = {key: value for key, value in vars(arguments).items() if key not in ("out", "save")}

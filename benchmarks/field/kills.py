@@ -1,20 +1,27 @@
-"""Kills servers in mid-clearing, one victim in every other interval at the end of a run."""
+"""Strikes in mid-clearing, one victim after another at the end of a run.
 
+A server is killed, and stays down until the interval has its record. Every broker starts again at once.
+A `site` is every server at the leader's, and a `carrier` is a fifth of the emulators. Both freeze, so no
+connection is closed. The site then wakes up, and the homes all start again at once.
+"""
+
+import itertools
+import statistics
 import time
 from collections.abc import Sequence
 from typing import Any
 
 from hushgrid_testbed.cluster.launcher import Launcher
+from hushgrid_testbed.cluster.provision import site_of
 from hushgrid_testbed.cluster.stage import read_lines
 
-VICTIMS = ("broker", "concentrator", "leader", "every-broker")
+VICTIMS = ("broker", "concentrator", "leader", "every-broker", "site", "carrier")
 
-_EVERY = 2
+_EVERY = 3
+"""The interval that is struck, and two more."""
 
 
 class Kills:
-    """One server stays down until the interval has its record. Every broker starts again at once."""
-
     def __init__(self, launcher: Launcher, victims: Sequence[str]) -> None:
         self._launcher = launcher
         self.first = launcher.scenario.settings.intervals - _EVERY * len(victims)
@@ -25,27 +32,41 @@ class Kills:
     def tend(self) -> None:
         interval, nodes = len(self._launcher.records), self._launcher.nodes
         while self._held and interval not in self._done:
-            nodes.revive(self._held.pop())
+            if (name := self._held.pop()).startswith("host"):
+                nodes.kill(name)
+            nodes.revive(name)
         if interval in self._due and self._is_mid_clearing(interval):
             victim = self._due.pop(interval)
             self._done[interval] = victim, time.time()
             names = self._names(victim)
             for name in names:
-                nodes.kill(name, hold=True)
+                if victim in ("site", "carrier"):
+                    nodes.pause(name)
+                else:
+                    nodes.kill(name, hold=True)
             self._held += names
-            while len(names) > 1 and self._held:
+            while victim == "every-broker" and self._held:
                 nodes.revive(self._held.pop())
 
-    def figures(self) -> list[dict[str, Any]]:
-        """`then` is of two intervals: seconds from the kill to gate and commit, and agents left out."""
+    def figures(self, clearing_s: Sequence[float]) -> list[dict[str, Any]]:
+        """`usual_s` is the median of the unstruck intervals, by their passes."""
+        records = self._launcher.records
+        unstruck = sorted(
+            (each.passes, clearing_s[each.interval])
+            for each in records[1:]
+            if each.interval not in self._done
+        )
+        by_passes = itertools.groupby(unstruck, lambda each: each[0])
+        usual_s = {passes: round(statistics.median(s for _, s in own), 1) for passes, own in by_passes}
         return [
             {
                 "victim": victim,
-                "interval": interval,
-                "then": [
-                    [round(each.gate_closed_at - at, 1), round(each.committed_at - at, 1), len(each.left_out)]
-                    for each in self._launcher.records[interval : interval + _EVERY]
-                ],
+                "after_gate_s": round(at - records[interval].gate_closed_at, 1),
+                "status": records[interval].status,
+                "clearing_s": round(clearing_s[interval], 1),
+                "passes": records[interval].passes,
+                "usual_s": usual_s,
+                "left_out": [len(each.left_out) for each in records[interval : interval + _EVERY]],
             }
             for interval, (victim, at) in self._done.items()
         ]
@@ -60,6 +81,11 @@ class Kills:
     def _names(self, victim: str) -> list[str]:
         brokers = [f"broker-{number}" for number in range(len(self._launcher.brokers))]
         named = {"broker": brokers[-1:], "concentrator": ["concentrator-0"], "every-broker": brokers}
+        launcher, sites = self._launcher, self._launcher.options.sites
+        if victim == "site":
+            servers = (name for name in launcher.programs if not name.startswith("host"))
+            return [name for name in servers if site_of(name, sites) == site_of(self._leader(), sites)]
+        named["carrier"] = [f"host-{number}" for number in range(4, launcher.hosts - 1, 5)]
         return named.get(victim) or [self._leader()]
 
     def _leader(self) -> str:

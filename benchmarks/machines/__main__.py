@@ -8,14 +8,16 @@ import random
 import statistics
 import subprocess
 import sys
+import time
 import tomllib
 from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.machines.layout import Kills, Layout, place, place_field, read_layout
+from benchmarks.machines.layout import SITES, Kills, Layout, place, place_field, place_sites, read_layout
 from hushgrid.fleet.directory import CELL_HOSTS
+from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
 
 _FIELD_LINES = {"delay_ms": 30.0, "jitter_ms": 10.0}
@@ -31,16 +33,25 @@ def provision(given: argparse.Namespace) -> int:
     options = Options(None, 3, "etcd", given.deadline_s, given.period_s, tuning=tuning, auditors=3)
     addresses = given.addresses.read_text().split()
     machines = place(addresses, given.ledger_apart)
+    if given.servers_a_site is not None and not given.field:
+        raise BadInput("--servers-a-site needs --field")
     if given.field:
-        if given.period_s or given.ledger_apart:
-            raise BadInput("--field goes with neither --period-s nor --ledger-apart")
+        if given.ledger_apart:
+            raise BadInput("--field does not go with --ledger-apart")
         options = replace(options, field=True, cell_hosts=given.cell_hosts)
         cells = options.cells_of_homes(given.homes)
-        machines = place_field(addresses, cells, given.emulators)
         options = replace(options, concentrators=cells)
+        if given.servers_a_site is None:
+            machines = place_field(addresses, cells, given.emulators)
+        else:
+            options = replace(options, sites=SITES)
+            brokers = options.broker_count(given.homes)
+            machines = place_sites(addresses, given.servers_a_site, brokers, cells, given.emulators)
     hosts, kills = sum(each.host is not None or bool(each.concentrators) for each in machines), None
     if not 0 <= given.kill_hosts < hosts:
         raise BadInput(f"{given.addresses} leaves {hosts} machines for hosts, which is too few")
+    if given.kill_hosts and given.servers_a_site:
+        raise BadInput("--kill-hosts does not go with sites: cut one off, and tell `assemble` with --cut")
     if given.kill_in is not None:
         if not 0 <= given.kill_in < given.intervals:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
@@ -54,8 +65,14 @@ def provision(given: argparse.Namespace) -> int:
         "faults": faults,
     }
     recipe = Recipe(given.homes, given.generators, given.intervals, **fleet)
-    layout = Layout(machines, given.port, recipe, given.period_s is not None, kills, given.machines_a_cell)
-    provision(given.folder, given.kits / f"{given.folder.name}.kit", layout, options, given.first_gate_in_s)
+    first_gate_at = float(round(time.time() + given.first_gate_in_s)) if given.period_s else None
+    timetable = Timetable(given.period_s, first_gate_at, given.deadline_s, given.intervals)
+    layout = Layout(machines, given.port, recipe, timetable, kills, given.machines_a_cell)
+    provision(given.folder, given.kits / f"{given.folder.name}.kit", layout, options)
+    for site, own in layout.sites.items():
+        print(f"{site} has machines {', '.join(map(str, own))}")
+    if first_gate_at:
+        print(f"Gate n closes at Unix time {first_gate_at:.0f} + {given.period_s:g} n")
     return 0
 
 
@@ -86,12 +103,14 @@ def assemble(given: argparse.Namespace) -> int:
     from benchmarks.machines.assemble import assemble
     from hushgrid_testbed.cluster.supervisor import Pause
 
-    machines = read_layout(given.folder / "prepared" / "setup").machines
+    layout = read_layout(given.folder / "prepared" / "setup")
+    groups = layout.sites | {str(n): [n] for n in range(len(layout.machines))}
+    nodes = {group: [name for n in own for name in layout.machines[n].names] for group, own in groups.items()}
     cuts = [
         Pause(name, float(at), float(until))
         for names, at, until in given.cut
         for each in names.split(",")
-        for name in (machines[int(each)].names if each.isdigit() else [each])
+        for name in nodes.get(each, [each])
     ]
     run, figures = assemble(given.folder, given.parcels, cuts)
     check = [
@@ -141,11 +160,12 @@ def _parser() -> argparse.ArgumentParser:
         "--port",
         type=int,
         default=7400,
-        help="the first of 14, and one for each concentrator; give runs that follow each other their own",
+        help="the first of a machine's; give runs that follow each other their own",
     )
     add("--ledger-apart", action="store_true", help="etcd on machines 3 to 5, not beside the coordinators")
     add("--field", action="store_true", help="every home on its own line, with 60 ms round trips and jitter")
     add("--emulators", type=int, default=4, help="in the field: for each machine, best one a core")
+    add("--servers-a-site", type=int, help="in the field: three sites, each with so many machines for cells")
     add("--machines-a-cell", type=int, default=4, help="over which its homes are spread")
     add("--cell-hosts", type=int, default=CELL_HOSTS)
     add("--tuning", action="append", default=[], metavar="KEY=VALUE", help="of the coordinators")
@@ -173,7 +193,7 @@ def _parser() -> argparse.ArgumentParser:
     add = command(assemble, "build FOLDER/run from the parcels, check it, and print its figures")
     add("folder", type=Path)
     add("parcels", type=Path, nargs="+", help="folders to search for them")
-    cut = "what was cut off, such as host-1,host-4 or machines 7,9, and between which Unix times"
+    cut = "what was cut off, such as host-1,host-4, machines 7,9 or site-0, and between which Unix times"
     add("--cut", nargs=3, action="append", default=[], metavar=("HOSTS", "FROM", "UNTIL"), help=cut)
     return parser
 

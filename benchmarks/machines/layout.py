@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 
 from hushgrid.fleet.broker_servers import Server
+from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.scenario.recipe import Recipe
 
@@ -13,9 +14,9 @@ CLOCK_PORT, COORDINATOR_PORT, HOST_PORT, AUDITOR_PORT = range(4)
 """Above the run's first port."""
 STORE_PORTS = {"ledger": range(4, 8), "auditor_store": range(8, 12)}
 """Likewise, for a member of each etcd."""
-BROKER_PORT = 12
-"""And the next, for the other server of its pair."""
-FIRST_CONCENTRATOR_PORT = 14
+FIRST_BROKER_PORT = 12
+"""A machine's brokers take two ports each, and its concentrators those after them."""
+SITES = 3
 FILE = "layout.json"
 AUTHORITY_KEY_FILE = "authority.key"
 
@@ -37,8 +38,9 @@ class Machine(msgspec.Struct, frozen=True):
     ledger: int | None = None
     host: int | None = None
     emulators: tuple[int, ...] = ()
-    broker: int | None = None
+    brokers: tuple[int, ...] = ()
     concentrators: tuple[int, ...] = ()
+    site: int | None = None
 
     @property
     def hosts(self) -> tuple[int, ...]:
@@ -49,9 +51,10 @@ class Machine(msgspec.Struct, frozen=True):
     def names(self) -> list[str]:
         """The auditor shares the operator's machines, as it never would in a deployment."""
         roles = dict.fromkeys(STORE_PORTS, self.ledger)
-        roles |= {"auditor": self.coordinator, "coordinator": self.coordinator, "broker": self.broker}
+        roles |= {"auditor": self.coordinator, "coordinator": self.coordinator}
         return [
             *(f"{role}-{number}" for role, number in roles.items() if number is not None),
+            *(f"broker-{number}" for number in self.brokers),
             *(f"concentrator-{number}" for number in self.concentrators),
             *(f"host-{number}" for number in self.hosts),
         ]
@@ -62,7 +65,7 @@ class Layout(msgspec.Struct, frozen=True):
     """Coordinator n is on machine n."""
     port: int
     recipe: Recipe
-    timetabled: bool
+    timetable: Timetable
     kills: Kills | None
     machines_a_cell: int
     """In the field, over how many machines the homes of a cell are spread."""
@@ -70,6 +73,18 @@ class Layout(msgspec.Struct, frozen=True):
     @property
     def hosts(self) -> int:
         return sum(len(machine.hosts) for machine in self.machines)
+
+    @property
+    def timetabled(self) -> bool:
+        return self.timetable.period_s is not None
+
+    @property
+    def sites(self) -> dict[str, list[int]]:
+        """By site, its machines."""
+        sites = sorted({machine.site for machine in self.machines} - {None})
+        return {
+            f"site-{site}": [n for n, each in enumerate(self.machines) if each.site == site] for site in sites
+        }
 
     @property
     def field(self) -> bool:
@@ -80,8 +95,12 @@ class Layout(msgspec.Struct, frozen=True):
         return self.kills is not None and machine in [among[number] for number in self.kills.hosts]
 
     def brokers(self) -> list[Server]:
-        own = sorted((each.broker, each.address) for each in self.machines if each.broker is not None)
-        return [Server.at(f"{address}:{self.port + BROKER_PORT}") for _, address in own]
+        own = {
+            number: f"{machine.address}:{self.port + FIRST_BROKER_PORT + 2 * place}"
+            for machine in self.machines
+            for place, number in enumerate(machine.brokers)
+        }
+        return [Server.at(own[number]) for number in sorted(own)]
 
 
 def place(addresses: list[str], ledger_apart: bool) -> list[Machine]:
@@ -110,12 +129,39 @@ def place_field(addresses: list[str], cells: int, emulators: int) -> list[Machin
             f"--field takes 5 machines and an even number more, but no more than its {cells} cells"
         )
     machines = place(addresses[:COORDINATORS], ledger_apart=False)
-    machines += [Machine(first, emulators=(0,), broker=0), Machine(second, broker=1)]
+    machines += [Machine(first, emulators=(0,), brokers=(0,)), Machine(second, brokers=(1,))]
     for n, address in enumerate(rest):
         own = tuple(range(1 + n * emulators, 1 + (n + 1) * emulators))
         concentrators = tuple(range((n + 1) % len(rest), cells, len(rest)))
         broker = 2 + (n + len(rest) // 2) % len(rest)
-        machines.append(Machine(address, emulators=own, broker=broker, concentrators=concentrators))
+        machines.append(Machine(address, emulators=own, brokers=(broker,), concentrators=concentrators))
+    return machines
+
+
+def place_sites(
+    addresses: list[str], servers_a_site: int, brokers: int, concentrators: int, emulators: int
+) -> list[Machine]:
+    """Coordinators, then the machines for brokers and concentrators, then those for homes.
+
+    The first two kinds go to the sites in turn. Homes are at none, so that a site's loss takes no home.
+    """
+    servers = SITES * servers_a_site
+    if servers_a_site < 1 or len(addresses) <= COORDINATORS + servers:
+        raise BadInput(
+            f"--servers-a-site {servers_a_site} takes over {COORDINATORS + max(SITES, servers)} machines"
+        )
+    if concentrators < servers:
+        raise BadInput(
+            f"{servers} machines for servers need as many concentrators, and there are {concentrators}"
+        )
+    machines = [Machine(address, n, n, site=n) for n, address in enumerate(addresses[:COORDINATORS])]
+    for n, address in enumerate(addresses[COORDINATORS : COORDINATORS + servers]):
+        own_brokers, own = (tuple(range(n, count, servers)) for count in (brokers, concentrators))
+        machines.append(Machine(address, brokers=own_brokers, concentrators=own, site=n % SITES))
+    for n, address in enumerate(addresses[COORDINATORS + servers :]):  # the first has the generators too
+        machines.append(
+            Machine(address, emulators=tuple(range(bool(n) + n * emulators, 1 + (n + 1) * emulators)))
+        )
     return machines
 
 

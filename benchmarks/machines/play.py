@@ -27,7 +27,6 @@ from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.identity import read_key
 from hushgrid.ledger.audit.location import open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
-from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.config import HEALTH_FILE
@@ -49,7 +48,7 @@ from hushgrid_testbed.scenario.recipe import sample_bids
 
 _TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
 _LAST_HOST_S = 30.0
-_DESERTED_S = 30.0  # so a cut must be shorter, or its machine goes home
+_DESERTED_S = 30.0
 _LINGER_S, _LONGEST_LINGER_S = 1.5, 15.0
 _FIELD_LINGER_S_A_HOME, _LONGEST_FIELD_LINGER_S = 2e-3, 30.0
 
@@ -89,17 +88,16 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
 
 def _make_homes(run: RunFolder, layout: Layout, machine: Machine) -> None:
     plan, authority = run.read_plan(), Authority.of(read_key(run.setup / AUTHORITY_KEY_FILE))
-    assert plan.field and plan.deadline_s
+    assert plan.field
     directory = read_directory(run.setup / DIRECTORY_FILE, authority.key.public_key())
     emulator = np.array(plan.field.emulator, np.int32)
     is_here = np.isin(emulator, machine.emulators)
-    timetable = Timetable(None, deadline_s=plan.deadline_s, intervals=plan.intervals)
     disks = {number: RunFolder(Path("../..")).disk(f"host-{number}") for number in machine.emulators}
     configs = [
         HostConfig(
             number=home,
             keep_intervals=None,
-            timetable=timetable,
+            timetable=layout.timetable,
             data_dir=disks[emulator[home]] / f"host-{home}",
         )
         for home in np.flatnonzero(is_here).tolist()
@@ -132,7 +130,7 @@ class Player:
         try:
             if self._machine.host is not None:
                 self._host(self._machine.host)
-            elif self._machine.broker is not None:
+            elif self._machine.emulators or self._machine.brokers or self._machine.concentrators:
                 self._field()
             else:
                 self._serve()
@@ -156,12 +154,14 @@ class Player:
         self._wait(lambda: False, _LINGER_S / 3 + self._vigil_s())
 
     def _deserted(self) -> bool:
-        """No coordinator's machine tells the time any more. Runs with a timetable may have long outages."""
-        clock = self._book.clock
+        """No coordinator's machine tells the time any more. Before the last gate, that may be a cut."""
+        clock, timetable = self._book.clock, self._layout.timetable
+        last_gate_at = timetable.gate_at(self._layout.recipe.intervals - 1) or 0.0
+        may_be_over = self._layout.field or not self._layout.timetabled
         return (
-            not self._layout.timetabled
+            may_be_over
             and clock.exists()
-            and time.time() - clock.stat().st_mtime > _DESERTED_S
+            and time.time() > max(last_gate_at, clock.stat().st_mtime) + _DESERTED_S
         )
 
     def _serve(self) -> None:

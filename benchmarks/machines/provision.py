@@ -5,7 +5,6 @@ In the field it holds the authority's in place of the homes', and each machine m
 """
 
 import tarfile
-import time
 from pathlib import Path
 
 import msgspec
@@ -27,14 +26,14 @@ from hushgrid_testbed.scenario.generate import generate
 from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 
 
-def provision(folder: Path, kit: Path, layout: at.Layout, options: Options, first_gate_in_s: float) -> None:
+def provision(folder: Path, kit: Path, layout: at.Layout, options: Options) -> None:
     allow_open_files()
     with new_folder(folder):
         generate(folder / "scenario", layout.recipe)
         scenario, run = load_scenario(folder / "scenario"), RunFolder(folder / "prepared")
         stores = Stores(_store(run, layout, "ledger"), _store(run, layout, "auditor_store"))
         (_prepare_field if layout.field else _prepare_hosts)(run, scenario, layout, stores, options)
-        release(run, time.time() + first_gate_in_s if layout.timetabled else None)
+        release(run, layout.timetable.first_gate_at)
         (run.setup / at.FILE).write_bytes(msgspec.json.encode(layout))
         kit.parent.mkdir(parents=True, exist_ok=True)
         with tarfile.open(kit, "w:gz", compresslevel=1, format=tarfile.GNU_FORMAT) as archive:
@@ -68,13 +67,13 @@ def _prepare_field(
 
 def _emulators(fleet: Fleet, layout: at.Layout) -> Index:
     """By agent. Cells are dealt to groups of machines in turn, so those of a group begin a pass far apart."""
-    machines = [machine for machine in layout.machines if machine.concentrators]
+    machines = [machine for machine in layout.machines if any(machine.emulators)]
     count = max(1, len(machines) // layout.machines_a_cell)
     emulator = np.zeros(fleet.agents, np.int32)
     for n in range(count):
         homes = np.concatenate([fleet.cell(cell).agent_numbers for cell in fleet.cells[1 + n :: count]])
         emulator[homes] = np.resize(
-            [each for one in machines[n::count] for each in one.emulators], len(homes)
+            [each for one in machines[n::count] for each in one.emulators if each], len(homes)
         )
     return emulator
 
@@ -87,7 +86,8 @@ def _addresses(layout: at.Layout) -> dict[Peer, str]:
                 addresses[Peer(role, machine.coordinator)] = f"{machine.address}:{layout.port + port}"
         if machine.host is not None:
             addresses[Peer("host", machine.host)] = f"{machine.address}:{layout.port + at.HOST_PORT}"
-        for port, number in enumerate(machine.concentrators, layout.port + at.FIRST_CONCENTRATOR_PORT):
+        first_port = layout.port + at.FIRST_BROKER_PORT + 2 * len(machine.brokers)
+        for port, number in enumerate(machine.concentrators, first_port):
             addresses[Peer("concentrator", number)] = f"{machine.address}:{port}"
     return addresses
 
