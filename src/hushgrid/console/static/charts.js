@@ -50,7 +50,7 @@ function draw(id, traces, layout) {
     plot_bgcolor: "transparent",
     font: { color: colour("quiet"), family: "system-ui, sans-serif", size: 11 },
     margin: { l: 8, r: 8, t: 28, b: 8, pad: 5 },
-    legend: { orientation: "h", x: 0, y: 1, yanchor: "bottom", traceorder: "normal" },
+    legend: { orientation: "h", x: 0, yref: "container", y: 0.99, yanchor: "top", traceorder: "normal" },
     hovermode: "x unified",
     hoverlabel: { bgcolor: colour("page"), bordercolor: colour("line"), font: { color: colour("text") } },
     showlegend: true,
@@ -99,7 +99,8 @@ const steps = (name, y, tint, style) => ({
 function line(name, y, tint, extra) {
   const isAlone = (_, index) => (y[index - 1] ?? y[index + 1] ?? null) === null;
   const marker = { color: colour(tint), opacity: 1, line: { width: 0 }, size: y.map((...each) => (isAlone(...each) ? 5 : 0)) };
-  return { ...steps(name, y, tint, { width: 2 }), mode: "lines+markers", marker, ...extra };
+  const mode = y.some((value, index) => value !== null && isAlone(value, index)) ? "lines+markers" : "lines";
+  return { ...steps(name, y, tint, { width: 2 }), mode, marker, ...extra };
 }
 // The outline closes the hairline gaps between bars, which shimmer when there are hundreds.
 const solid = (tint) => ({ color: colour(tint), line: { color: colour(tint), width: 1 } });
@@ -262,6 +263,7 @@ const plain = (text) => text.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
 
 export function drawGenerators(schedule) {
   const ranked = Object.entries(schedule.generators).sort((a, b) => a[1] - b[1]);
+  if (!reveal("generators-chart", ranked.length > 0)) return;
   const unit = powerUnit(largest(ranked.map(([, kw]) => kw)));
   const names = ranked.map(([agent]) => plain(nameOf("generator", agent)));
   const bars = {
