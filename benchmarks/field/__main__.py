@@ -2,9 +2,9 @@
 
     python -m benchmarks.field [--homes 2500] [--intervals 100] [--idle-s 300] [--starve] [--kill ...]
 
-The town has the standard faults, price jumps, 60 ms round trips and 2% far homes. Home 0 is a real
-`hushgrid home`. After the last interval everything stays up for `--idle-s`, to count what staying connected
-costs. It exits 1 if an interval is stale or a promise is broken.
+The town has the standard faults, price jumps, 60 ms round trips, 2% far homes, 1% slow disks and 1% thin
+lines. Home 0 is a real `hushgrid home`. After the last interval everything stays up for `--idle-s`, to count
+what staying connected costs. It exits 1 if an interval is stale or a promise is broken.
 """
 
 import argparse
@@ -21,7 +21,6 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 import psutil
 import pyarrow.compute as pc
@@ -29,8 +28,10 @@ import pyarrow.parquet as pq
 
 from benchmarks.field.broker_counts import BrokerCounts
 from benchmarks.field.kills import VICTIMS, Kills
-from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home, with_the_real_home
+from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
 from benchmarks.field.starving import shares_of_a_core, starved
+from benchmarks.field.town import MARKETS, write_town
+from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
@@ -39,40 +40,19 @@ from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.summary import Summary
 from hushgrid_testbed.field.faults import handicaps
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
-from hushgrid_testbed.scenario.placement import spread
-from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
-from hushgrid_testbed.scenario.scenario import Settings, load_scenario, write_scenario
+from hushgrid_testbed.scenario.recipe import Recipe
+from hushgrid_testbed.scenario.scenario import load_scenario
 
 Figures = dict[str, Any]
 
 _SETTLE_S = 10.0  # between the last record and the idle count
 _FIVE_MINUTES_S = 300.0
+_START_S = 900.0  # for which the first gate waits, since emulators share the handshakes of thousands
 _REAL = "real_home"
 _KILL = (
     "Lost a {victim} {after_gate_s} s after the gate: {status} in {clearing_s} s and {passes} passes."
     " Usual, by passes: {usual_s}. Left out, then and at the next two gates: {left_out}."
 )
-
-
-def write_town(folder: Path, arguments: argparse.Namespace) -> None:
-    """The real home has the last host to itself."""
-    faults = msgspec.structs.replace(
-        STANDARD_FAULTS,
-        delay_ms=30.0,
-        jitter_ms=arguments.jitter_ms,
-        far_homes=arguments.far_homes,
-        slow_hosts=arguments.slow_hosts,
-    )
-    recipe = Recipe(
-        arguments.homes, arguments.generators, arguments.intervals, seed=arguments.seed, price_jumps=True
-    )
-    settings = Settings(
-        name="town", intervals=recipe.intervals, price_floor=PRICE_FLOOR, price_cap=PRICE_CAP, faults=faults
-    )
-    generator = np.arange(recipe.homes + recipe.generators) >= recipe.homes
-    host = spread(generator, arguments.emulators)
-    host[REAL_HOME] = arguments.emulators
-    write_scenario(folder, settings, generator, map(with_the_real_home, sample_bids(recipe)), host)
 
 
 def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
@@ -81,7 +61,8 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         field=True,
         coordinators=max(arguments.sites, 1 + ("leader" in arguments.kill)),
         auditors=arguments.sites,
-        ledger="etcd" if arguments.sites > 1 else "sqlite",
+        ledger="etcd",
+        tuning=Tuning(arguments.consensus, start_s=_START_S),
         sites=arguments.sites,
         brokers=arguments.brokers,
         concentrators=arguments.concentrators,
@@ -166,7 +147,8 @@ def processes(launcher: Launcher) -> Iterator[tuple[str, psutil.Process]]:
     """Each with its role."""
     for program in launcher.programs.values():
         if pid := launcher.nodes.pid(program.name):
-            yield _REAL if program.agents == [REAL_HOME] else program.role, psutil.Process(pid)
+            role, process = _REAL if program.agents == [REAL_HOME] else program.role, psutil.Process(pid)
+            yield from ((role, each) for each in (process, *process.children()))
 
 
 def cpu_s_by_role(launcher: Launcher) -> Counter[str]:
@@ -301,9 +283,14 @@ def main() -> int:
     add("--cell-hosts", type=int, default=Options.cell_hosts)
     add("--period-s", type=float, help="by default intervals are back to back")
     add("--far-homes", type=float, default=0.02)
+    add("--slow-disks", type=float, default=0.01)
+    add("--thin-lines", type=float, default=0.01)
+    add("--churn-over", choices=("clearing", "period"), default="clearing")
+    add("--market", choices=MARKETS, default="usual")
+    add("--consensus", choices=("tree", "gossip"), default="tree")
     add("--slow-hosts", type=int, default=STANDARD_FAULTS.slow_hosts, help="each is 50 homes")
     add("--jitter-ms", type=float, default=0.0)
-    add("--seed", type=int, default=11, help="draws the fleet")
+    add("--seed", type=int, default=11, help="draws the fleet and its faults")
     add("--idle-s", type=float, default=_FIVE_MINUTES_S, help="0 skips the idle count")
     add("--starve", action="store_true", help="give each process of homes a tenth of a core")
     add("--kill", nargs="+", choices=VICTIMS, default=[], help="each takes three of the last intervals")

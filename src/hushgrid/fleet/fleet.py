@@ -210,7 +210,7 @@ class Fleet:
     def size_of(self, host_number: int) -> int:
         """0 for one that is not enrolled here."""
         host = self.own_host.get(host_number, self.hosts) if self.part else host_number
-        return int(self.host_sizes[host]) if host < self.hosts else 0
+        return self.host_sizes.item(host) if host < self.hosts else 0
 
     def sizes_of(self, host_numbers: Sequence[int]) -> Index:
         """Returns `size_of` for each."""
@@ -247,7 +247,7 @@ class Fleet:
         return range(len(self.cell_versions) or 1)
 
     def cell_of(self, host: int) -> int:
-        return 0 if self.host_cell is None else int(self.host_cell[host])
+        return 0 if self.host_cell is None else self.host_cell.item(host)
 
     def cell(self, number: int) -> "Fleet":
         """A fleet of one cell is that cell. Otherwise only the whole has a least number of homes."""

@@ -251,6 +251,8 @@ class ConcentratorMachine:
             self.concentrator.stand_down()
         try:
             match event:
+                case Received(Peer("host"), message) if not isinstance(message, m.NewDirectory):
+                    self.concentrator.step(event)  # first, since it is nearly every event
                 case Received(Peer("coordinator"), m.Time() as time):
                     self._sleep.hear(time)
                 case Tick() | Received(Peer("coordinator"), m.Orders()) if self._sleep.is_waiting:
@@ -263,7 +265,7 @@ class ConcentratorMachine:
                     self.concentrator.hear_auditor(peer, seals)
                 case Received(_, m.NewDirectory()):  # the membership has it already
                     self.concentrator.follow_directory()
-                case Received(Peer("host")) | Connected(Peer("host")) | Disconnected(Peer("host")):
+                case Connected(Peer("host")) | Disconnected(Peer("host")):
                     self.concentrator.step(event)
                 case Connected(Peer("auditor", replica)):
                     self._replicas.add(replica)

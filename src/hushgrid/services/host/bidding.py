@@ -68,8 +68,6 @@ class Bidding:
         self._take_outlook = take_outlook
         self._frozen: Frozen | None = None
         self._on_disk: Frozen | None = None
-        self._noted: list[NotedPass] = []
-        """The passes that it last saved."""
         self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
         """Read by a clock that the market had not confirmed."""
         self._awaiting_pass: tuple[Frozen, float] | None = None
@@ -147,9 +145,8 @@ class Bidding:
         passes = [*(each for each in earlier if each != noted), noted]
         # Bids that were loaded are saved again, since whoever wrote them may have died before the sync.
         bids = None if self._on_disk is frozen else frozen.to_bytes()
-        self._noted = []  # a save that fails may yet have reached the disk
         self._entries.save_now("passes", interval, passes_to_bytes(passes), bids)
-        self._on_disk, self._noted = frozen, passes
+        self._on_disk = frozen
         if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
             self._awaiting_pass = None
         return True
@@ -168,8 +165,6 @@ class Bidding:
         return self._entries.load("bids", interval, partial(Frozen.from_bytes, interval)) or unconfirmed
 
     def passes(self, interval: int) -> list[NotedPass]:
-        if self._noted and self._noted[0].announce.interval == interval:
-            return self._noted
         return self._entries.load("passes", interval, passes_from_bytes) or []
 
     def read_for_holding(self, interval: int, agents: Index, head: Record | None) -> Frozen:

@@ -1,0 +1,54 @@
+"""What only a cell of many hosts does: it spares a queue, and watches its far hosts. Times are virtual."""
+
+import pytest
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import ProveBids
+from hushgrid_testbed.faults.injection import Faults
+from tests.protocol.street import GENERATORS, LEADER, Street
+
+HOMES = 70
+ALL_HOMES = range(GENERATORS, GENERATORS + HOMES)
+FAR = {*ALL_HOMES[:6]}
+GATE_S = 20.0
+
+
+def with_far_homes() -> Street:
+    street = Street(homes=HOMES, first_gate_s=GATE_S, faults=Faults(delay_ms=10))
+    street.delay(FAR, 0.6)
+    return street
+
+
+def silent_between(street: Street, hosts, from_s: float, to_s: float) -> None:
+    network = street.cluster.network
+    street.alter(hosts, object, lambda said: None if from_s <= network.now - GATE_S < to_s else said)
+
+
+def test_a_far_home_that_died_before_the_gate_is_not_waited_for_again():
+    street = with_far_homes()
+    silent_between(street, min(FAR), -3.0, 100.0)
+    assert street.outcome(min(FAR)).left_out == {min(FAR)}
+    assert street.clearing_s[0] < 2.0  # its patience alone is 2.8 s
+
+
+@pytest.mark.parametrize(("from_s", "to_s"), [(-3.0, -1.0), (-1.0, 0.5), (0.0, 1.0)])
+def test_one_whose_line_drops_out_for_a_moment_takes_part(from_s, to_s):
+    street = with_far_homes()
+    silent_between(street, min(FAR), from_s, to_s)
+    assert street.outcome().left_out == set()
+
+
+def test_so_do_all_if_they_were_cut_off_together_until_the_gate():
+    street = with_far_homes()
+    silent_between(street, FAR, -3.0, 0.0)
+    assert street.outcome().left_out == set()
+
+
+def test_a_queue_that_moves_is_not_asked_again(monkeypatch):
+    monkeypatch.setattr("hushgrid.protocol.timeouts.QUEUE_S_A_HOST", 0.02)  # as if the cell were full
+    street, asked_at = Street(homes=HOMES), []
+    for turn, home in enumerate(ALL_HOMES):
+        street.slow_job(home, ProveBids, 0.8 + turn / HOMES)
+    street.alter(LEADER, m.Ask, lambda ask: asked_at.append(street.cluster.network.now) or ask)
+    assert street.outcome().left_out == set()
+    assert min(asked_at) > 3.0 + 0.8
