@@ -13,6 +13,7 @@ from hushgrid.protocol.auditor import auditor
 from hushgrid.protocol.coordinator import unsealing
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
+from hushgrid.protocol.coordinator.term import Term
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from tests.findings.simulated import play_until
 from tests.protocol.lies.support import LIE_KW, adding, claiming, lie, only, trust_every_proof, with_more
@@ -28,13 +29,13 @@ def with_no_equation(monkeypatch):
 @pytest.fixture
 def asked_for(monkeypatch):
     """The records that the leader asks to have countersigned."""
-    records, ask = [], Unsealing.ask_to_countersign
+    records, ask = [], Term.ask_to_countersign
 
-    def watched(own, nonce, record, *more):
+    def watched(own, record, *more):
         records.append(record)
-        return ask(own, nonce, record, *more)
+        return ask(own, record, *more)
 
-    monkeypatch.setattr(Unsealing, "ask_to_countersign", watched)
+    monkeypatch.setattr(Term, "ask_to_countersign", watched)
     return records
 
 
