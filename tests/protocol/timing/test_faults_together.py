@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
@@ -201,3 +202,22 @@ def test_gossip_converges_without_waiting_for_what_will_not_come(host, faults, m
     street = Street("gossip", host=host, faults=faults, first_gate_s=10.0)
     assert (street.outcome(), street.record.consensus) == ((set(), {}), "gossip")
     assert street.record.committed_at - street.record.gate_closed_at < most_s
+
+
+def test_a_host_that_stalls_in_every_round_of_gossip_does_not_hold_up_the_next_leader():
+    street = Street("gossip", homes=6, deadline_s=25.0, faults=Faults(slow_hosts=1, slow_delay_ms=2000))
+    cluster = street.cluster
+    once_at(cluster, "after appending", 1, lambda: cluster.kill(LEADER, 1.5))
+    play_until(cluster, 30.0)
+    acted_at = {act.host: act.setpoints.acted_at[0] for act in cluster.acts if act.setpoints.hash}
+    assert len(acted_at) == street.fleet.hosts
+    assert max(acted_at.values()) < street.record.committed_at + 6.0
+
+
+def test_a_home_that_asks_for_the_ratio_too_soon_is_answered_though_it_is_never_heard_again():
+    street, asks = Street("cells", deadline_s=15.0), []
+    network, home = street.cluster.network, 9  # it is not among those that are given the masses
+    street.alter_by_receiver("host", m.Ratio, lambda to, said: None if to.number == home else said)
+    street.alter(home, m.AskMasses, lambda said: asks.append(said) or asks[:1] * (len(asks) == 1))
+    street.alter(LEADER, m.Orders, lambda said: said if network.now > 6.0 else replace(said, masses=None))
+    assert home in street.that_tell_the_price() and asks

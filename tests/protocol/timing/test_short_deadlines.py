@@ -1,5 +1,6 @@
 """Waits that follow one another make no cell late, and no interval stale. Times are virtual."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
@@ -93,3 +94,24 @@ def test_a_host_whose_answer_was_lost_is_asked_again_at_once():
     street.alter(home, m.HandIn, lambda said: left.pop() if said.bid and left else said)
     assert street.outcome() == (set(), {}) and not left
     assert street.clearing_s[0] < 2.5
+
+
+def test_a_generators_host_that_never_pays_leaves_time_for_a_second_plan():
+    """It is a home's last neighbour, so that home needs new ones. The host is asked in both plans."""
+    host = np.array([0, 1, 0, 0, 0, 0, 0, 0, 2, 3, 4])
+    street = Street(
+        homes=9,
+        host=host,
+        deadline_s=20.0,
+        fleet={"min_share": 0.1},
+        wrap=misbehaving(Peer("host", 0), "stalls"),
+    )
+    plans = set()
+    street.alter(LEADER, m.Begin, lambda said: plans.add(said.plan) or said)
+    street.alter(
+        2,
+        m.Ready,
+        lambda said: said if plans else replace(said, sent={0: said.sent[0]}, heard={0: said.heard[0]}),
+    )
+    assert street.outcome(0).left_out == {0}
+    assert len(plans) == 2 and street.clearing_s[0] < 16.0

@@ -21,7 +21,6 @@ from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 
 _ROUNDS_AT_ONCE = 50
-_SLOW_ROUNDS_S = 0.5  # for so many
 _MOST_FANOUT = 64
 """A host has the fanout of all its agents together, up to this."""
 
@@ -54,7 +53,7 @@ class CellGossip:
         worst_kw, laggards = math.inf, set[int]()
         self._number = self._context.nonce()
         while self._has_hosts_that_can_mix() and self._context.now() < give_up_at:
-            slow_at = self._context.now() + _SLOW_ROUNDS_S
+            slow_at = self._context.now() + timeouts.SLOW_GOSSIP_S
             can_go_on = yield from self._play(give_up_at)
             if can_go_on and not laggards and self._context.now() > slow_at:
                 laggards = self._laggards()

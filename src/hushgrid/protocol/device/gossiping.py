@@ -23,10 +23,11 @@ class Gossiping:
         self._fleet = fleet
         mass = Mass.sum([Mass.of(row, request.columns, WEIGHT_A_HOST), Mass.read(request.extra)])
         self._push_sum = PushSum(mass, [*dict.fromkeys(request.out)], request.into, request.fanout)
-        self._play_by = context.now()
+        self._play_by = self._asked_at = context.now()
 
     def answer(self, request: m.Gossip) -> None:
         self.request = max(self.request, request, key=lambda each: each.rounds)
+        self._asked_at = self._context.now()
         self._report()
 
     def hear(self, host_number: int, share: m.Share) -> bool:
@@ -39,7 +40,7 @@ class Gossiping:
     def tick(self) -> float:
         """Returns the seconds until the next is due."""
         push_sum, request, now = self._push_sum, self.request, self._context.now()
-        if push_sum.round >= request.rounds:
+        if push_sum.round >= request.rounds or now > self._asked_at + timeouts.GOSSIP_UNASKED_S:
             return math.inf
         if now < self._play_by and not push_sum.has_heard_enough:
             return self._play_by - now
