@@ -60,4 +60,6 @@ def _flat(recipe: Recipe) -> Bids:
     loads = [Row(home, "base", 0.8, 0.8, 0.0, 0.0) for home in range(recipe.homes)]
     each_kw = 0.8 * recipe.homes / recipe.generators
     numbers = range(recipe.homes, recipe.homes + recipe.generators)
-    return Bids.from_rows([*loads, *(Row(n, "unit", 0.0, -each_kw, PRICE_FLOOR, PRICE_FLOOR) for n in numbers)])
+    return Bids.from_rows(
+        [*loads, *(Row(n, "unit", 0.0, -each_kw, PRICE_FLOOR, PRICE_FLOOR) for n in numbers)]
+    )
