@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.adapters.port import Command, Port
 from hushgrid.devices.household import GRACE_S, Household
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
@@ -58,7 +58,7 @@ def home():
 def test_a_setpoint_lasts_until_just_after_its_bid_runs_out(home):
     home.now += 4
     home.act(-3.0)
-    assert home.battery.command == (-3.0, False, 1300.0, 1300.0 + GRACE_S)
+    assert home.battery.command == Command(-3.0, False, 1300.0, 1300.0 + GRACE_S)
 
 
 def test_after_a_restart_a_setpoint_is_taken_up_once_its_device_has_reported():
@@ -70,7 +70,7 @@ def test_after_a_restart_a_setpoint_is_taken_up_once_its_device_has_reported():
     home.now += 5
     home.report(50)
     home.household.tick()
-    assert home.battery.command == (-3.0, False, 1180.0, 1180.0 + GRACE_S)
+    assert home.battery.command == Command(-3.0, False, 1180.0, 1180.0 + GRACE_S)
 
 
 def test_a_resumed_setpoint_need_only_be_possible_for_the_rest_of_the_interval():
@@ -101,7 +101,7 @@ def test_a_setpoint_is_renewed_as_stale_if_the_next_gate_brings_no_record_soon(h
     home.limits_kw()
     home.now += 10.1
     home.household.tick()
-    assert home.battery.command == (2.0, True, 1600.0, 1600.0 + GRACE_S)
+    assert home.battery.command == Command(2.0, True, 1600.0, 1600.0 + GRACE_S)
 
 
 def test_a_late_gate_does_not_make_a_setpoint_fresh_again(home):
@@ -113,7 +113,7 @@ def test_a_late_gate_does_not_make_a_setpoint_fresh_again(home):
 
 def test_a_setpoint_from_a_late_gate_is_fresh_only_until_its_own_period_ends(home):
     home.act(2.0, left_s=100)
-    assert home.battery.command == (2.0, False, 1100.0, 1100.0 + GRACE_S)
+    assert home.battery.command == Command(2.0, False, 1100.0, 1100.0 + GRACE_S)
     home.now += 101
     home.household.tick()
     assert home.battery.command[:2] == (2.0, True) and home.household.status().stale_for == 1

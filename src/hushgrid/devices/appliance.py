@@ -18,14 +18,19 @@ from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
+from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.timed_model import TimedCalls
 from hushgrid.devices.trace import Sample
 from hushgrid.market.rewriting import ON_OR_OFF
 
 _MAX_SEGMENTS = 64
 _COMMANDS_KEPT = 256
+
+Switched = SwitchedHeatPump | WaterHeater
+"""It draws `max_kw` or nothing."""
 
 log = logging.getLogger(__name__)
 
@@ -92,7 +97,7 @@ class Appliance:
     @property
     def label(self) -> str:
         """Its name in a bid, which tells the host what an envelope does not count, and what it can't cut."""
-        if isinstance(self.port.model, SwitchedHeatPump):
+        if isinstance(self.port.model, Switched | ModalBattery):
             return self.name + ON_OR_OFF
         return f"base ({self.name})" if self.is_meter and self.name != "base" else self.name
 
@@ -111,7 +116,7 @@ class Appliance:
         model = self.port.model
         if isinstance(model, Car):
             return float(model.min_amps * model.kw_per_amp) * self.response.draws.share
-        if isinstance(model, SwitchedHeatPump):
+        if isinstance(model, Switched):
             return self.response.limits_kw(0.0, float(model.max_kw))[1]
         return 0.0
 
@@ -157,7 +162,7 @@ class Appliance:
     def to_tell_kw(self, power_kw: float) -> float:
         """The command at which it draws that power."""
         model = self.port.model
-        if isinstance(model, SwitchedHeatPump) and 0 < self.least_on_kw <= power_kw + SAME_KW:
+        if isinstance(model, Switched) and 0 < self.least_on_kw <= power_kw + SAME_KW:
             return float(model.max_kw)
         return power_kw / self.response.reach(power_kw).share
 
@@ -171,14 +176,16 @@ class Appliance:
 
     def note_command(self, power_kw: float, is_cut: bool, now: float, lasts_s: float) -> None:
         """Call with each command that its port is given, and the power that should come of it."""
-        self._end_command(now)
         low_kw = high_kw = power_kw
         if SAME_KW < power_kw < self.least_on_kw - SAME_KW:
             low_kw, high_kw = 0.0, self.least_on_kw * isinstance(self.port.model, Car)
         elif isinstance(self.port.model, Solar):
             low_kw = max(power_kw - self.port.spare_kw, self.port.ranges["power_kw"][0])
-        told = Told(now, now + lasts_s, self.to_tell_kw(power_kw), low_kw, high_kw, is_cut)
-        if self.told and self.told[-1].until == now and self.told[-1][2:] == told[2:]:
+        self.note(Told(now, now + lasts_s, self.to_tell_kw(power_kw), low_kw, high_kw, is_cut))
+
+    def note(self, told: Told) -> None:
+        self._end_command(told.at)
+        if self.told and self.told[-1].until == told.at and self.told[-1][2:] == told[2:]:
             told = told._replace(at=self.told.pop().at)
         self.told.append(told)
 

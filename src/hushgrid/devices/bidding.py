@@ -6,6 +6,7 @@ Rules:
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
+- Batteries bid last, since one may be kept to what the rest of its home spares or uses (`own_power`).
 - No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
   their offers: see `generator`.
@@ -20,13 +21,14 @@ from dataclasses import replace
 import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
-from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.appliance import Appliance, Switched
 from hushgrid.devices.limits import SAME_KW, Rank, Room, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
+from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
-from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.own_power import keep_the_sun_for_batteries, with_own_power
 from hushgrid.devices.phases import Fuse, Phases
 from hushgrid.devices.rooms import Limit, Rooms
 from hushgrid.market.bids import Bids
@@ -96,8 +98,9 @@ class Bidder:
             meter.watch()
         self.rooms = self.present_rooms(envelope)
         outlook = outlook._replace(room_kw=0.0)
-        for device in self.devices:
+        for device in sorted(self.devices, key=lambda each: isinstance(each.port.model, Battery)):
             self._rebid_one(device, outlook, is_new_interval)
+        keep_the_sun_for_batteries(self.counted, self.rest_kw())
         if imbalance_kw:
             self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
@@ -160,6 +163,8 @@ class Bidder:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
         if isinstance(device.port.model, Car):
             outlook = outlook._replace(import_kw=self._to_plan_on_kw(device, float(outlook.import_kw)))
+        if isinstance(device.port.model, Battery):
+            outlook = with_own_power(outlook, device, self.counted, self.rest_kw())
         bid = device.model_bid(outlook)
         if isinstance(device.port.model, Generator):
             return bid
@@ -246,7 +251,7 @@ def _halve(device: Appliance) -> None:
     if half_kw < 0:
         device.bid = capped(device.bid, min(half_kw, claim.most_kw), math.inf)
     else:
-        cannot_run = half_kw < claim.least_on_kw or isinstance(device.port.model, SwitchedHeatPump)
+        cannot_run = half_kw < claim.least_on_kw or isinstance(device.port.model, Switched)
         device.bid = capped(device.bid, -math.inf, max(0.0 if cannot_run else half_kw, claim.least_kw))
 
 

@@ -26,6 +26,7 @@ from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Model
+from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.system.kept_file import KeptFile
@@ -63,6 +64,10 @@ _CONTROLS: dict[type, tuple[Control, ...]] = {
     HeatPump: (
         Control("min_c", "Coolest", "number", 5, 35, 0.1, "°C"),
         Control("max_c", "Warmest", "number", 5, 35, 0.1, "°C"),
+    ),
+    WaterHeater: (
+        Control("min_c", "Coolest", "number", 35, 85, 1, "°C"),
+        Control("max_c", "Warmest", "number", 35, 85, 1, "°C"),
     ),
 }
 

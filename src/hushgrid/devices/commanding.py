@@ -5,12 +5,14 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.port import Command
-from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.appliance import Appliance, Told
 from hushgrid.devices.bidding import Bidder
 from hushgrid.devices.guard import Guard, Steering
 from hushgrid.devices.limits import SAME_KW, Room
+from hushgrid.devices.models.modal_battery import ModalBattery, Mode
 from hushgrid.devices.models.model import limits_kw
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.modes import ModeChooser, fitting
 
 GRACE_S = 20.0
 """How long a command outlives its interval."""
@@ -43,6 +45,7 @@ class Commander:
         self.guard = Guard(bidder, period_s)
         self.orders = Orders()
         self._steerings: dict[Appliance, Steering] = {}
+        self._choosers: dict[Appliance, ModeChooser] = {}
 
     def is_cut(self, device: Appliance) -> bool:
         return device in self._steerings and self._steerings[device].is_cut
@@ -63,7 +66,11 @@ class Commander:
         before, self._steerings = self._steerings, self._steered(envelope, now)
         for device in self._bidder.devices:
             steering, last = self._steerings.get(device), before.get(device)
-            if steering and last and steering.is_much_like(last):
+            if steering and last and steering.is_much_like(last) and device in self._choosers:
+                command = device.port.command
+                if not command or command.mode != self._note_mode(device, steering, lapse, now):
+                    self._give(device, lapse, now)
+            elif steering and last and steering.is_much_like(last):
                 self._steerings[device] = last._replace(spare_kw=steering.spare_kw)
                 device.port.spare_kw = steering.spare_kw
                 device.note_command(last.power_kw, last.is_cut, now, lapse.left_s + GRACE_S)
@@ -79,6 +86,7 @@ class Commander:
         """A command that is not the record's setpoint is marked stale."""
         if (steering := self._steerings.get(device)) is None:
             device.let_go(now)
+            self._choosers.pop(device, None)
             return
         orders = self.orders
         is_ours = steering.is_cut or device in orders.cut_when_taken_up
@@ -86,9 +94,36 @@ class Commander:
         command = Command(
             device.to_tell_kw(steering.power_kw), is_stale, lapse.ends_at, lapse.ends_at + GRACE_S
         )
+        if isinstance(device.port.model, ModalBattery):
+            command = command._replace(mode=self._note_mode(device, steering, lapse, now))
+        else:
+            device.note_command(steering.power_kw, steering.is_cut, now, lapse.left_s + GRACE_S)
         device.port.spare_kw = steering.spare_kw
         device.port.give(command, lapse.left_s)
-        device.note_command(steering.power_kw, steering.is_cut, now, lapse.left_s + GRACE_S)
+
+    def _note_mode(self, device: Appliance, steering: Steering, lapse: Lapse, now: float) -> Mode:
+        """Chooses a battery's mode, and notes the powers that would show that it is in it."""
+        battery, port = device.port.model, device.port
+        assert isinstance(battery, ModalBattery)
+        full_kw, setpoint_kw = float(battery.max_kw), steering.power_kw
+        others_kw = [each.port.fixed_kw() for each in self._bidder.counted if each is not device]
+        others_kw.append(self._bidder.rest_kw())
+        rated_kw = battery.powers_kw(sum(others_kw), port.latest("soc_percent") or 0.0)
+        least_kw, most_kw = device.response.limits_kw(-full_kw, full_kw)
+        powers_kw = {mode: min(max(kw, least_kw), most_kw) for mode, kw in rated_kw.items()}
+        allowed_kw = fitting(
+            powers_kw, setpoint_kw - steering.spare_export_kw, setpoint_kw + steering.spare_kw
+        )
+        chooser = self._choosers.setdefault(device, ModeChooser(full_kw, port.powers, now))
+        mode = chooser.choose(allowed_kw, setpoint_kw, now)
+        told = Told(
+            now, now + lapse.left_s + GRACE_S, rated_kw[mode], powers_kw[mode], powers_kw[mode], False
+        )
+        if mode in ("hold", "normal"):  # it then follows the house, faster than any reading shows
+            high_kw = full_kw * (min(others_kw) < 0)
+            told = told._replace(kw=0.0, low_kw=-full_kw * (mode == "normal"), high_kw=high_kw, is_cut=True)
+        device.note(told)
+        return mode
 
     def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
         """The most that the home may come to give as that device's sun grows, within its limits.

@@ -17,6 +17,7 @@ from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, within_room_kw
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.own_power import present_claim
 from hushgrid.devices.rooms import Limit, Rooms
 
 _EASED_AFTER_S = 60.0
@@ -32,6 +33,8 @@ class Steering(NamedTuple):
     """How much further it could go without passing a limit: solar by giving, and any other by drawing."""
     cut_kw: float = 0.0
     """How far that is from its wanted power, to keep a limit or to let an inverter see its sun."""
+    spare_export_kw: float = 0.0
+    """How much more a battery could give without passing a limit."""
 
     @property
     def is_cut(self) -> bool:
@@ -77,7 +80,7 @@ class Guard:
         left = self._lasting(self._measured_rooms(envelope, steered, loose_kw), now)
         for device in loose_kw:
             left = left.less(device, device.port.fixed_kw())
-        claims, powers_kw = [device.claim for device in steered], [wanted_kw[device] for device in steered]
+        claims, powers_kw = self._within_own_power(steered, wanted_kw)
         for limit in left.limits:
             powers_kw = within_room_kw(claims, list(map(limit.share, steered)), powers_kw, limit.room)
         for device, claim, power_kw in zip(steered, claims, powers_kw, strict=True):
@@ -92,8 +95,23 @@ class Guard:
             spare_kw, export_kw = left.left_for(device)
             if isinstance(model := device.port.model, Solar):
                 spare_kw = min(export_kw, sun_room_kw(device, model) + sum(powers_kw)) / panels
-            steerings[device] = Steering(power_kw, max(0.0, spare_kw), abs(power_kw - wanted_kw[device]))
+            cut_kw = abs(power_kw - wanted_kw[device])
+            steerings[device] = Steering(power_kw, max(0.0, spare_kw), cut_kw, max(0.0, export_kw))
         return _with_a_probe_of_the_sun(steerings, left)
+
+    def _within_own_power(
+        self, steered: list[Appliance], wanted_kw: Mapping[Appliance, float]
+    ) -> tuple[list[Claim], list[float]]:
+        """Returns each device's claim and power. Only a battery's can differ from those that it has."""
+        spans_kw = {device: [device.port.fixed_kw()] for device in self._bidder.counted}
+        for device in steered:
+            spans_kw[device].append(wanted_kw[device])
+        claims, powers_kw, rest_kw = [], [], self._bidder.rest_kw()
+        for device in steered:
+            claims.append(claim := present_claim(device, spans_kw, rest_kw))
+            least_kw, most_kw = (-math.inf, math.inf) if claim == device.claim else claim[:2]
+            powers_kw.append(min(max(wanted_kw[device], least_kw), most_kw))
+        return claims, powers_kw
 
     def _measured_rooms(self, envelope: Room, steered: list[Appliance], loose: Container[Appliance]) -> Rooms:
         """Less what steered devices do beyond their commands, and what those do that nothing can limit."""

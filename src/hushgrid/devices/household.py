@@ -39,7 +39,7 @@ from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, po
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.phases import Fuse
 from hushgrid.devices.plans import plan_kw
-from hushgrid.devices.reports import CUT, HouseholdStatus, LateCars, status_of
+from hushgrid.devices.reports import HouseholdStatus, LateCars, status_of, why_cut
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import held_within
@@ -430,7 +430,7 @@ class Household:
 
     def _notes(self, device: Appliance) -> list[str | None]:
         meter = self._bidder.meters.get(device)
-        cut = CUT if self._commander.is_cut(device) else None
+        cut = why_cut(device) if self._commander.is_cut(device) else None
         return [self._late_cars.warnings.get(device), cut, meter.finding if meter else None]
 
 

@@ -8,10 +8,13 @@ import msgspec
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
 from hushgrid.devices.limits import SAME_KW, Rank, Room
+from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.modal_battery import Mode
 from hushgrid.devices.rooms import Rooms
 
 CUT = "it is held back for now, to keep the main fuse or the envelope"
+CUT_TO_OWN_POWER = "it is held back for now, to keep to your home's own power and to its limits"
 _SHORT_KWH = 0.05
 
 log = logging.getLogger(__name__)
@@ -27,6 +30,7 @@ class DeviceStatus(msgspec.Struct, frozen=True):
     """When it last bid."""
     notes: list[str] = []
     """What its owner should know, though nothing is broken."""
+    mode: Mode | None = None
 
 
 class HouseholdStatus(msgspec.Struct, frozen=True):
@@ -41,7 +45,15 @@ def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
     bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
     setpoint_kw = None if (command := device.port.command) is None else command.setpoint_kw
     problem = device.problem or device.response.problem
-    return DeviceStatus(bid, setpoint_kw, problem, device.paused, [note for note in notes if note])
+    mode = command.mode if command else None
+    return DeviceStatus(bid, setpoint_kw, problem, device.paused, [note for note in notes if note], mode)
+
+
+def why_cut(device: Appliance) -> str:
+    model = device.port.model
+    return (
+        CUT_TO_OWN_POWER if isinstance(model, Battery) and not (model.grid_charge and model.export) else CUT
+    )
 
 
 class LateCars:

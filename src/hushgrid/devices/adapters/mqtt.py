@@ -17,13 +17,15 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, Protocol
 
 import aiomqtt
 import msgspec
 
 from hushgrid.devices.adapters.discovery import announcements, command_topic
+from hushgrid.devices.adapters.evcc import EvccModes
 from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, Command, Port, uptime
+from hushgrid.devices.adapters.relay import Relay
 from hushgrid.devices.adapters.settings import Device, MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
 from hushgrid.devices.adapters.sources import Source, Sum
@@ -103,6 +105,20 @@ class _Backlog:
         return now
 
 
+class _Switch(Protocol):
+    """It steers a device through topics that are not ours."""
+
+    told_at: dict[str, float]
+
+    @property
+    def state_topics(self) -> tuple[str, ...]: ...
+
+    def hear(self, topic: str, payload: bytes, now_s: float) -> None: ...
+
+    def messages(self, now_s: float, wall_s: float) -> dict[str, str]:
+        """Returns the payload for each topic. It is sent when it changes, and every ten seconds."""
+
+
 class Bridge:
     def __init__(
         self,
@@ -119,8 +135,8 @@ class Bridge:
         self._controls = {command_topic(config, control): control.key for control in controls}
         self._announcements = announcements(config, [device.name for device in devices], controls)
         self._ports = {device.name: device.port for device in devices if device.wiring.steered_over_mqtt}
-        self._relays = [Relays(wired, device.port) for device in devices if (wired := device.wiring.sg_ready)]
-        self._relay_states = {topic: relays for relays in self._relays for topic in relays.state_topics}
+        self._switches = [switch for device in devices if (switch := _switch_of(device))]
+        self._switch_states = {topic: switch for switch in self._switches for topic in switch.state_topics}
         self._timeless: set[Source] = set()
         self._listeners: dict[str, list[tuple[Port, str, Source, Sum]]] = {}
         for device in devices:
@@ -169,7 +185,7 @@ class Bridge:
     async def _serve(self, client: aiomqtt.Client, stop: asyncio.Event) -> None:
         availability = f"{self._config.prefix}/availability"
         backlog = _Backlog()
-        refused = await subscribe(client, (*self._listeners, *self._controls, *self._relay_states))
+        refused = await subscribe(client, (*self._listeners, *self._controls, *self._switch_states))
         for topic, announcement in self._announcements.items():
             await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
         await client.publish(availability, "online", qos=1, retain=True)
@@ -203,8 +219,8 @@ class Bridge:
                     continue
                 if total := whole.hear(source, Sample(heard.value, uptime() - own_age_s)):
                     report(reading, total.value, uptime() - total.at)
-            if relays := self._relay_states.get(message.topic.value):
-                relays.hear(message.topic.value, message.payload, uptime())
+            if switch := self._switch_states.get(message.topic.value):
+                switch.hear(message.topic.value, message.payload, uptime())
             if not message.retain and (key := self._controls.get(message.topic.value)):
                 await self._choose(client, key, message.payload.decode(errors="replace"))
 
@@ -246,11 +262,20 @@ class Bridge:
                 sent_status = status
 
     async def _switch(self, client: aiomqtt.Client, switched: dict[str, str]) -> None:
-        for relays in self._relays:
-            for topic, payload in relays.messages(now_s := uptime(), time.time()).items():
+        for switch in self._switches:
+            for topic, payload in switch.messages(now_s := uptime(), time.time()).items():
                 if switched.get(topic) != payload:
                     await client.publish(topic, payload, qos=1)
-                    switched[topic], relays.told_at[topic] = payload, now_s
+                    switched[topic], switch.told_at[topic] = payload, now_s
+
+
+def _switch_of(device: Device) -> _Switch | None:
+    wiring = device.wiring
+    if wiring.sg_ready:
+        return Relays(wiring.sg_ready, device.port)
+    if wiring.evcc and wiring.kind == "battery":
+        return EvccModes(wiring.evcc, device.port)
+    return Relay(wiring.relay, device.port) if wiring.relay else None
 
 
 def _own_sources(config: MqttConfig, device: Device) -> list[tuple[str, Source]]:
@@ -272,7 +297,7 @@ def _is_running_out(command: Command | None, left_s: float) -> bool:
 def _is_news(command: Command | None, left_s: float, sent: Command | None) -> bool:
     """The times of one that is running out change only with the clock, and it is about to be replaced."""
     if command and sent and _is_running_out(command, left_s):
-        return (command.setpoint_kw, command.stale) != (sent.setpoint_kw, sent.stale)
+        return (command.setpoint_kw, command.stale, command.mode) != (sent.setpoint_kw, sent.stale, sent.mode)
     return command != sent
 
 
@@ -286,5 +311,6 @@ def _payload(command: Command | None, left_s: float, is_over: bool) -> bytes:
             "stale": command.stale or is_over,
             "valid_until": command.valid_until,
             "valid_for_s": round(max(0.0, left_s + command.valid_until - command.ends_at), 1),
+            **({"mode": command.mode} if command.mode else {}),
         }
     )

@@ -10,6 +10,7 @@ from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Model, Numbers
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.models.water_heater import WaterHeater
 
 _MOST_HOURS_TO_FILL = 200
 _LARGE_KW = 1000
@@ -49,6 +50,13 @@ def doubts(model: Model) -> Iterator[Doubt]:
                     "mass_kwh_per_c", model.mass_kwh_per_c, "is in kWh, and looks like Wh", 0.001, False
                 )
             yield from _of_a_size("max_kw", model.max_kw)
+        case WaterHeater():
+            if model.litres < 5:
+                yield _doubt("litres", model.litres, "looks like cubic metres", 1000)
+            if model.max_kw > model.litres:
+                yield _doubt("max_kw", model.max_kw, _WATTS, 0.001)
+            if model.daily_kwh > max(100, 24 * model.max_kw):
+                yield _doubt("daily_kwh", model.daily_kwh, "is in kWh, and looks like Wh", 0.001)
         case Solar():
             yield from _of_a_size("peak_kw", model.peak_kw)
             yield from _of_a_price("curtail_below_price", model.curtail_below_price)

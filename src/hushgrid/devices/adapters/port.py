@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.sunlight import Sunlight
+from hushgrid.devices.models.modal_battery import Mode
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.trace import Sample, Trace
@@ -73,6 +74,8 @@ class Command(NamedTuple):
     """Unix seconds. The end of the interval that the setpoint is an average over."""
     valid_until: float
     """Unix seconds. Unless renewed by then, the device must go back to its own default."""
+    mode: Mode | None = None
+    """For a battery that has only modes: the one that it is to be in now."""
 
 
 class _Given(NamedTuple):

@@ -14,15 +14,17 @@ import msgspec
 
 from hushgrid.devices.adapters.plausible import Doubt, doubts
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW, Port
-from hushgrid.devices.adapters.sources import PRESETS, Source, check_parts
+from hushgrid.devices.adapters.sources import Source, check_parts, evcc_sources
 from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import HeatPump, SwitchedHeatPump
+from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.system.errors import BadInput
 from hushgrid.system.mqtt_readings import Topic
@@ -34,6 +36,7 @@ KINDS: dict[str, type[Model]] = {
     "generator": Generator,
     "heat_pump": HeatPump,
     "solar": Solar,
+    "water_heater": WaterHeater,
 }
 _NAME = r"^[A-Za-z0-9_-]{1,48}\Z"
 
@@ -112,6 +115,25 @@ class SgReadyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError("the two relays must differ, and so must closed and open")
 
 
+class RelayConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    topic: Topic
+    closed: str = "on"
+    open: str = "off"
+
+    def __post_init__(self) -> None:
+        if self.closed == self.open:
+            raise ValueError("closed and open must differ")
+
+
+class EvccConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    topic: Topic = "evcc"
+    """The root of its topics."""
+
+    @property
+    def mode_topic(self) -> str:
+        return f"{self.topic}/site/batteryMode/set"
+
+
 class Wiring(msgspec.Struct, frozen=True):
     """The keys that every kind of device shares. The rest of its table belongs to its model."""
 
@@ -124,6 +146,8 @@ class Wiring(msgspec.Struct, frozen=True):
     ocpp: ChargerConfig | None = None
     sunspec: SunSpecConfig | None = None
     sg_ready: SgReadyConfig | None = None
+    relay: RelayConfig | None = None
+    evcc: EvccConfig | None = None
     includes: tuple[Name, ...] | None = None
     """Of a meter: the listed devices that it also measures."""
     phases: Annotated[int, msgspec.Meta(ge=1, le=3)] | None = None
@@ -132,6 +156,15 @@ class Wiring(msgspec.Struct, frozen=True):
     @property
     def steered_over_mqtt(self) -> bool:
         return self.ocpp is None and self.sunspec is None
+
+    @property
+    def switched_topics(self) -> tuple[str, ...]:
+        """Returns the topics of its relays, or the one on which evcc takes its mode."""
+        if self.sg_ready:
+            return self.sg_ready.relays
+        if self.evcc and self.kind == "battery":
+            return (self.evcc.mode_topic,)
+        return (self.relay.topic,) if self.relay else ()
 
 
 @dataclass(frozen=True)
@@ -163,7 +196,11 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
         _check_kind(wiring, where)
         if wiring.phases and "phases" in inspect.signature(model_class).parameters:
             settings["phases"] = wiring.phases
-        model: Model = msgspec.convert(settings, SwitchedHeatPump if wiring.sg_ready else model_class)
+        if wiring.sg_ready:
+            model_class = SwitchedHeatPump
+        if model_class is Battery and (wiring.evcc or "modes" in settings):
+            model_class = ModalBattery
+        model: Model = msgspec.convert(settings, model_class)
     except msgspec.ValidationError as error:
         raise BadInput(f"{where}: {error}") from error
     report(doubts(model), where)
@@ -176,6 +213,8 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
         raise BadInput(f'{where}: only kind = "car" can have an ocpp table')
     if "charge_now" in settings:
         raise BadInput(f"{where}: charge_now is chosen on the home's page, or in Home Assistant")
+    if isinstance(model, HeatPump) and model.cooling and not {"min_c", "max_c"} <= settings.keys():
+        raise BadInput(f"{where}: for cooling, give min_c and max_c, such as 23 and 26")
     sources = _sources(wiring, where)
     if name == "base" and not isinstance(model, BaseLoad):
         raise BadInput(f"{where}: give it another name, since `base` is for load that is only metered")
@@ -207,6 +246,10 @@ def _check_kind(wiring: Wiring, where: str) -> None:
         raise BadInput(f"{where}: only a meter's sunspec table can have a sign")
     if wiring.sg_ready is not None and wiring.kind != "heat_pump":
         raise BadInput(f'{where}: only kind = "heat_pump" can have an sg_ready table')
+    if wiring.relay is not None and wiring.kind != "water_heater":
+        raise BadInput(f'{where}: only kind = "water_heater" can have a relay table')
+    if wiring.evcc is not None and not wiring.steered_over_mqtt:
+        raise BadInput(f"{where}: it can't be reached both through evcc and directly, so remove one table")
     if wiring.ocpp is not None and (wiring.topics or wiring.preset):
         raise BadInput(f"{where}: its charger gives all its readings, so remove topics and preset")
 
@@ -220,12 +263,12 @@ def _sources(wiring: Wiring, where: str) -> tuple[tuple[str, Source], ...]:
         except ValueError as error:
             raise BadInput(f"{where}: topics.{reading}: {error}") from error
         sources += [(reading, part) for part in parts]
-    if wiring.preset is not None:
-        if wiring.preset not in PRESETS:
-            raise BadInput(f"{where}: preset must be {' or '.join(PRESETS)}, not {wiring.preset}")
-        kinds = PRESETS[wiring.preset]
+    if wiring.preset not in (None, "evcc"):
+        raise BadInput(f"{where}: preset must be evcc, not {wiring.preset}")
+    if wiring.preset or wiring.evcc:
+        kinds = evcc_sources((wiring.evcc or EvccConfig()).topic)
         if wiring.kind not in kinds:
-            raise BadInput(f"{where}: the preset {wiring.preset} is only for {', '.join(kinds)}")
+            raise BadInput(f"{where}: the preset evcc is only for {', '.join(kinds)}")
         sources += [
             (reading, source) for reading, source in kinds[wiring.kind] if reading not in wiring.topics
         ]

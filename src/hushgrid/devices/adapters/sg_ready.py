@@ -17,6 +17,7 @@ import math
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.adapters.settings import SgReadyConfig
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
+from hushgrid.devices.models.model import runs_at
 
 _BLOCKED, _NORMAL = 1, 2
 _CONTACTS = {1: (True, False), 2: (False, False), 3: (False, True), 4: (True, True)}
@@ -93,7 +94,7 @@ class Relays:
             return _NORMAL
         has_no_room = self._is_on and command.setpoint_kw + self._port.spare_kw < pump.max_kw
         if now_s >= self._free_at or has_no_room:
-            self._switch(pump.runs_at(command.setpoint_kw), now_s, free_at)
+            self._switch(runs_at(command.setpoint_kw, pump.max_kw), now_s, free_at)
         if self._is_on:
             return self._config.on_state
         if self._config.off_state == _BLOCKED and now_s >= self._blocked_at + _BETWEEN_BLOCKS_S:

@@ -71,21 +71,20 @@ class Sum:
         return Sample(sum(values), min(times))
 
 
-PRESETS: dict[str, dict[str, list[tuple[str, Source]]]] = {
-    "evcc": {
-        "base": [("power_kw", Source("evcc/site/homePower", "W"))],
-        "solar": [("power_kw", Source("evcc/site/pvPower", "W", -1))],
+def evcc_sources(root: str) -> dict[str, list[tuple[str, Source]]]:
+    """Returns them by kind of device."""
+    return {
+        "base": [("power_kw", Source(f"{root}/site/homePower", "W"))],
+        "solar": [("power_kw", Source(f"{root}/site/pvPower", "W", -1))],
         "battery": [
-            ("power_kw", Source("evcc/site/battery/power", "W", -1)),
-            ("soc_percent", Source("evcc/site/battery/soc")),
+            ("power_kw", Source(f"{root}/site/battery/power", "W", -1)),
+            ("soc_percent", Source(f"{root}/site/battery/soc")),
             # Older releases:
-            ("power_kw", Source("evcc/site/batteryPower", "W", -1)),
-            ("soc_percent", Source("evcc/site/batterySoc")),
+            ("power_kw", Source(f"{root}/site/batteryPower", "W", -1)),
+            ("soc_percent", Source(f"{root}/site/batterySoc")),
         ],
-        "car": [("power_kw", Source("evcc/loadpoints/1/chargePower", "W"))],
+        "car": [("power_kw", Source(f"{root}/loadpoints/1/chargePower", "W"))],
     }
-}
-"""By preset and kind of device."""
 
 
 def _quantity(reading: str) -> str:

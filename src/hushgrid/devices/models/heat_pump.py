@@ -1,8 +1,10 @@
-"""A heat pump that warms a house within a comfort band.
+"""A heat pump that warms a house, or cools it, within a comfort band.
 
 The house is one thermal mass that leaks to the outside, so under steady power its temperature moves
 exponentially, and one way only: if the interval ends in the band, it never left it. Outside the band, the
 bid is whatever gets back soonest.
+
+Cooling is worked out as heating, with every temperature negated.
 """
 
 from typing import Annotated
@@ -35,9 +37,10 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_c: Celsius = 19.0
     max_c: Celsius = 22.0
     cop: Positive = 3.0
-    """Heat delivered for each unit of electricity."""
+    """Heat moved for each unit of electricity."""
     loss_kw_per_c: Positive = 0.2
     mass_kwh_per_c: Positive = 6.0
+    cooling: bool = False
 
     def __post_init__(self) -> None:
         if np.any(self.max_c - self.min_c < 5 * _MARGIN_C):
@@ -53,12 +56,12 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def _worth(self, reading: Reading, outlook: Outlook) -> Numbers:
         """The weather is taken to stay as it is."""
-        band_c = self.max_c - self.min_c
+        indoor_c, outdoor_c, min_c, max_c = self._as_heating_c(reading)
         if not outlook.forecast:
-            return outlook.worth((self.max_c - reading["indoor_c"]) / band_c)
+            return outlook.worth((max_c - indoor_c) / (max_c - min_c))
         leak_per_h = self.loss_kw_per_c / self.mass_kwh_per_c
-        coldest_c, band_c = self.min_c + _MARGIN_C, band_c - 2 * _MARGIN_C
-        unheated = (reading["outdoor_c"] - coldest_c) / band_c
+        coldest_c, band_c = min_c + _MARGIN_C, max_c - min_c - 2 * _MARGIN_C
+        unheated = (outdoor_c - coldest_c) / band_c
         flat_out = np.minimum(self.max_kw, outlook.import_kw) * self.cop / self.loss_kw_per_c / band_c
 
         def course(worths: Numbers, hour: Hour) -> tuple[Numbers, Numbers]:
@@ -68,17 +71,23 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             kept = np.exp(-np.minimum(leak_per_h * hour.lasts_h, 20))
             return kept, steady * (1 - kept)
 
-        return planned_worth(outlook, (reading["indoor_c"] - coldest_c) / band_c, course)
+        return planned_worth(outlook, (indoor_c - coldest_c) / band_c, course)
 
     def _limits_kw(self, reading: Reading, outlook: Outlook, hours: Numbers) -> tuple[Numbers, Numbers]:
         """Since the room was read, the pump may have been off, or flat out. If in doubt, keep it warm."""
-        indoor_c, outdoor_c = reading["indoor_c"], reading["outdoor_c"]
+        indoor_c, outdoor_c, min_c, max_c = self._as_heating_c(reading)
         moved = self._share_moved(outlook.age_h("indoor_c"))
         coldest_c = indoor_c + (outdoor_c - indoor_c) * moved
         warmest_c = coldest_c + self.max_kw * self.cop / self.loss_kw_per_c * moved
-        least_kw = self._power_to_reach(self.min_c + _MARGIN_C, coldest_c, outdoor_c, hours)
-        most_kw = self._power_to_reach(self.max_c - _MARGIN_C, warmest_c, outdoor_c, hours)
+        least_kw = self._power_to_reach(min_c + _MARGIN_C, coldest_c, outdoor_c, hours)
+        most_kw = self._power_to_reach(max_c - _MARGIN_C, warmest_c, outdoor_c, hours)
         return least_kw, np.maximum(least_kw, most_kw)
+
+    def _as_heating_c(self, reading: Reading) -> tuple[Numbers, Numbers, Numbers, Numbers]:
+        """Returns the temperature indoors and outdoors, and the band's lower and upper ends."""
+        if self.cooling:
+            return -reading["indoor_c"], -reading["outdoor_c"], -self.max_c, -self.min_c
+        return reading["indoor_c"], reading["outdoor_c"], self.min_c, self.max_c
 
     def _share_moved(self, hours: Numbers) -> Numbers:
         """Of the way to the temperature at which the house would settle."""
@@ -112,6 +121,3 @@ class SwitchedHeatPump(HeatPump, frozen=True, forbid_unknown_fields=True):
         return [
             Segment(np.where(may_run, self.max_kw, 0.0), np.where(must_run, self.max_kw, 0.0), worth, worth)
         ]
-
-    def runs_at(self, setpoint_kw: float) -> bool:
-        return bool(setpoint_kw >= 0.999 * self.max_kw)

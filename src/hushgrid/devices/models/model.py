@@ -33,6 +33,8 @@ Ranges = Mapping[str, tuple[Numbers, Numbers]]
 
 METER_SLACK = 1.2
 """A meter may read this many times a device's rating before we call it nonsense."""
+USUAL_USE_KW = 0.7
+"""What a battery's plan counts on its home to use."""
 _RAMP_SHARE = 0.25
 _PRESENT_S = 1.0
 """A reading this young is of the present: its way to us may have taken as long."""
@@ -69,6 +71,9 @@ class Outlook(NamedTuple):
     """The most that the home's devices may draw together."""
     room_kw: Numbers = math.inf
     """The most that this device may insist on beyond its duties, after what the others must draw or give."""
+    surplus_kw: Numbers = 0.0
+    own_use_kw: Numbers = USUAL_USE_KW
+    """For a battery: what its home would otherwise export, and what it would import at any price."""
     shortage_at: float | None = None
     """The price cap, while a shortage lasts."""
     surplus_at: float | None = None
@@ -120,6 +125,11 @@ class Model(Protocol):
 
 def fixed(power_kw: Numbers) -> Segment:
     return Segment(power_kw, power_kw, 0.0, 0.0)
+
+
+def runs_at(setpoint_kw: float, max_kw: Numbers) -> bool:
+    """Returns whether a device that is only on or off runs. One that lands within its step stays off."""
+    return bool(setpoint_kw >= 0.999 * max_kw)
 
 
 def limits_kw(bid: list[Segment]) -> tuple[Numbers, Numbers]:

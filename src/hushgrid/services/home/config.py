@@ -12,7 +12,9 @@ from hushgrid.devices.adapters.plausible import of_a_fuse
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
 from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.phases import Fuse
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
@@ -94,6 +96,7 @@ def load_home(path: Path) -> HomeConfig:
             most_kw = math.inf if is_by_the_fuse else device.port.ranges["power_kw"][1]
             device.port.believe_at_most(min(most_kw, _OVERLOAD * fuse_kw))
     _check_includes(devices, path)
+    _check_steering(devices, path)
     host = load_config(file.host, HostConfig)
     return HomeConfig(path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, file.main_fuse)
 
@@ -114,6 +117,28 @@ def _check_phases(devices: list[Device], file: _HomeFile, path: Path) -> None:
                 raise BadInput(f"{where}: readings by the phase need a fuse, such as {example}")
             if missing := [name for name in names[: fuse.phases] if name not in device.wiring.topics]:
                 raise BadInput(f"{where}: topics lacks {missing[0]}. Give every phase of the fuse, or none")
+
+
+def _check_steering(devices: list[Device], path: Path) -> None:
+    """A battery that follows the house moves with its meter, so nobody could find out what that includes."""
+    meters = [device for device in devices if isinstance(device.port.model, BaseLoad)]
+    meter = min(meters, key=lambda each: each.name != "base", default=None)
+    switched: dict[str, str] = {}
+    for device in devices:
+        where, model = f"{path}: [devices.{device.name}]", device.port.model
+        is_limited = isinstance(model, Battery) and not (model.grid_charge and model.export)
+        if is_limited or isinstance(model, ModalBattery):
+            why = f"{where}: its power depends on the house's, so"
+            if meter is None:
+                raise BadInput(f"{why} add your meter as [devices.base]")
+            if meter.wiring.includes is None:
+                raise BadInput(
+                    f"{why} say under [devices.{meter.name}] which devices that meter also measures, as in "
+                    f'includes = ["{device.name}"], or includes = [] for none'
+                )
+        for topic in device.wiring.switched_topics:
+            if switched.setdefault(topic, device.name) != device.name:
+                raise BadInput(f"{where}: {topic} steers {switched[topic]} too. Describe them as one device")
 
 
 def _check_includes(devices: list[Device], path: Path) -> None:

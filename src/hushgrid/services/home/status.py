@@ -102,6 +102,7 @@ def describe(status: HomeStatus) -> str:
     for name, device in status.household.devices.items():
         setpoint = "own default" if device.setpoint_kw is None else f"{device.setpoint_kw:+.2f} kW"
         lines.append(f"  {name:<12} {setpoint:>12}   bid: {describe_bid(device)}")
+        lines += [f"  {'':<12} mode: {device.mode}"] if device.mode else []
         if device.problem:
             lines.append(f"  {'':<12} PROBLEM: {device.problem}")
         lines += [f"  {'':<12} NOTE: {note}" for note in device.notes]

@@ -10,6 +10,7 @@ from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.reports import DeviceStatus
 from hushgrid.services.web.prices import Tariff
 
@@ -28,7 +29,12 @@ class Verbs(NamedTuple):
 
 _VERBS: dict[type, Verbs] = {
     BaseLoad: Verbs(giving="Exporting", resting="Using nothing"),
-    Battery: Verbs("Charging at", resting="Holding its charge", draws="charges"),
+    Battery: Verbs(
+        "Charging at",
+        resting="Holding its charge",
+        draws="charges",
+        duty="It stores what your home has to spare.",
+    ),
     Car: Verbs(
         "Charging at",
         resting="Waiting to charge",
@@ -37,6 +43,9 @@ _VERBS: dict[type, Verbs] = {
     ),
     HeatPump: Verbs(
         "Running at", resting="Resting", duty="It has to run now, to keep your rooms comfortable."
+    ),
+    WaterHeater: Verbs(
+        "Heating at", resting="Resting", draws="heats", duty="It has to heat now, to keep your water hot."
     ),
     Solar: Verbs(giving="Making", resting="Making nothing"),
     Generator: Verbs(giving="Making", resting="Off"),
@@ -122,6 +131,8 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
 
 def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:
     if isinstance(seen.model, Battery) and (charge := seen.readings.get("soc_percent")) is not None:
+        if charge < 100 - _NEARLY_PERCENT and not (would_buy or would_sell or seen.model.charges_from_grid):
+            return "It charges only from your own spare power, and is waiting for some."
         if charge >= 100 - _NEARLY_PERCENT:
             return "It is full, and is waiting for a higher price."
         if charge <= seen.model.reserve_percent + _NEARLY_PERCENT:

@@ -1,0 +1,1 @@
+"""What members' own devices deliver, and whether they keep their limits. See docs/devices.md."""
