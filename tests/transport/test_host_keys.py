@@ -21,7 +21,7 @@ def believes(parent, signer, number=1, data=b"a branch"):
 def test_a_certificate_is_read_once_and_vouches_only_for_its_own_host(hosts, monkeypatch):
     parent, child, other = hosts
     assert believes(parent, child) and not believes(parent, other) and not believes(parent, child, number=2)
-    monkeypatch.setattr(parent.identity, "vouched_for", lambda *_: pytest.fail("it was read again"))
+    monkeypatch.setattr("hushgrid.fleet.identity.vouched_for", lambda *_: pytest.fail("it was read again"))
     assert believes(parent, child) and not believes(parent, child, data=b"another branch")
 
 
