@@ -72,6 +72,10 @@ class Clients:
         """For the etcd that runs."""
         return self._coordinators is not None and self.revoked != self.shut_out
 
+    @property
+    def coordinators_pem(self) -> str | None:
+        return certificate_pem(self._coordinators).decode() if self._coordinators else None
+
     def learn(self, serials: Iterable[str]) -> None:
         with self._lock:
             self.revoked = self.revoked.union(serials)

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 
 import httpx
 
+from hushgrid.ledger.archive import DAY_RECORDS, lacks_its_lists
 from hushgrid.ledger.audit.etcd import EtcdAuditStore
 from hushgrid.ledger.audit.log import AuditReader
 from hushgrid.ledger.chain import BrokenChain, walk
@@ -21,7 +22,8 @@ Heads = dict[str, tuple[int, str]]
 """For each ledger's prefix, the interval and hash of its newest record."""
 
 _KEY = re.compile(
-    rb"(?P<prefix>.*)(head|records/\d{12}|(?P<audit>audit/newest|audit/pages/\d{12}))", re.DOTALL
+    rb"(?P<prefix>.*)(head|records/\d{12}|(?P<audit>audit/newest|audit/pages/\d{12}|audit/parts/[^/]*))",
+    re.DOTALL,
 )
 
 
@@ -33,6 +35,12 @@ class Replica:
         self._url = url
         self.heads: Heads = {}
         """As far as it has been verified."""
+        self.archived: set[tuple[str, int]] = set()
+        """Likewise, the prefix and the first interval of each day whose lists have left it."""
+
+    def ledgers(self) -> list[str]:
+        """Returns their prefixes. Raises `BrokenChain`."""
+        return sorted({prefix for prefix, is_audit in self._prefixes() if not is_audit})
 
     def walk(self) -> Iterator[Record]:
         """Raises `BrokenChain`."""
@@ -40,7 +48,10 @@ class Replica:
             if is_audit:
                 self._verify_audit_log(prefix)
                 continue
-            for record in walk(self._reader(prefix)):
+            reader = self._reader(prefix)
+            for record in walk(reader, reader.read_headers):
+                if lacks_its_lists(record):
+                    self.archived.add((prefix, record.interval - record.interval % DAY_RECORDS))
                 self.heads[prefix] = (record.interval, record.hash)
                 yield record
 
@@ -48,7 +59,7 @@ class Replica:
         """Raises `BrokenChain` unless it holds these records, and so all that lead up to them."""
         for prefix, (interval, wanted) in sorted({head for heads in known for head in heads.items()}):
             try:
-                found = [record.hash for record in self._reader(prefix).read(interval, 1)]
+                found = [record.hash for record in self._reader(prefix).read_headers(interval, 1)]
             except Damaged as error:
                 raise BrokenChain(str(error)) from error
             if found != [wanted]:
@@ -76,5 +87,5 @@ class Replica:
             start = key + b"\0"
             if match := _KEY.fullmatch(key):
                 yield match["prefix"].decode(errors="replace"), match["audit"] is not None
-                if key[-1:].isdigit():
+                if not key.endswith((b"head", b"newest")):
                     start = key.rpartition(b"/")[0] + b"0"

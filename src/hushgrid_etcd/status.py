@@ -1,4 +1,4 @@
-"""How supervisors hear of each other: each answers `GET /status`, and that is all that it can be asked."""
+"""A supervisor's own port. It answers `GET /status` for the others, and gives its archive to any client."""
 
 import socket
 import socketserver
@@ -12,7 +12,9 @@ import httpx
 import msgspec
 
 from hushgrid.system.errors import BadInput
+from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.day_files import DayFiles
 from hushgrid_etcd.rules import Status
 
 _MAX_CONNECTIONS = 64
@@ -37,10 +39,14 @@ class StatusServer(socketserver.ThreadingTCPServer):
     allow_reuse_address = True
     daemon_threads = True
 
-    def __init__(self, config: MemberConfig, status: Callable[[], Status]) -> None:
+    def __init__(
+        self, config: MemberConfig, status: Callable[[], Status], archive: DayFiles, clients: Clients
+    ) -> None:
         self.status = status
+        self.archive = archive
+        self.clients = clients
         self.address_family = socket.AF_INET6 if ":" in config.bind else socket.AF_INET
-        self._context = _server_context(config)
+        self._context = _server_context(config, clients)
         self._places = threading.Semaphore(_MAX_CONNECTIONS)
         try:
             super().__init__((config.bind, config.address.status_port), _Handler)
@@ -69,22 +75,29 @@ class _Handler(BaseHTTPRequestHandler):
     server: StatusServer
 
     def do_GET(self) -> None:
-        body = msgspec.json.encode(self.server.status())
+        if self._is_revoked():
+            return self.send_error(403)
+        answer = self.server.archive.answer(self.path)
+        body = msgspec.json.encode(self.server.status()) if answer is None else msgspec.msgpack.encode(answer)
         self.send_response(200)
-        self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Type", "application/json" if answer is None else "application/msgpack")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)
+
+    def _is_revoked(self) -> bool:
+        shown: Any = self.request.getpeercert() if isinstance(self.request, ssl.SSLSocket) else None
+        return shown is not None and f"{int(shown['serialNumber'], 16):x}" in self.server.clients.revoked
 
     def log_message(self, format: str, *args: Any) -> None:
         """Polling is not news."""
 
 
-def _server_context(config: MemberConfig) -> ssl.SSLContext | None:
+def _server_context(config: MemberConfig, clients: Clients) -> ssl.SSLContext | None:
     if config.cert_file is None:
         return None
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(config.ca_file)
+    context.load_verify_locations(config.ca_file, cadata=clients.coordinators_pem)
     context.load_cert_chain(config.cert_file, config.key_file)
     return context

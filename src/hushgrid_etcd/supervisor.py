@@ -18,6 +18,7 @@ from hushgrid.ledger.scrub import Scrub
 from hushgrid.protocol.ledger import NeedsUpgrade, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid_etcd import rules
+from hushgrid_etcd.archivist import Archivist
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.database import is_cut_short
@@ -51,6 +52,7 @@ class Supervisor:
         self._disk = Disk(config.data_dir)
         self._lock = self._disk.lock()
         self._clients = Clients(config)
+        self._archivist = Archivist(config, self._client)
         self._status = Status(number=config.number, peer_urls=config.peer_urls, state="starting")
         self._etcd: subprocess.Popen[bytes] | None = None
         self._timeout_s = _PATIENCE_S
@@ -66,7 +68,8 @@ class Supervisor:
         self._reported: str | None = None
 
     def run(self) -> NoReturn:
-        StatusServer(self._config, self._told_status)
+        StatusServer(self._config, self._told_status, self._archivist.files, self._clients)
+        self._archivist.start(lambda: self._status.state == "serving")
         self._clients.watch(self._client, lambda: self._status.client_url)
         while True:
             try:
@@ -268,7 +271,9 @@ class Supervisor:
             self._disk.note_heads(folder, replica.heads)
         self._status = replace(self._status, heads=replica.heads)
         self._disk.keep_only(folder)
-        self._report(self._status.client_url, *self._lack_of_room())
+        if not self._verified:  # so that the next disk is not replaced while this one lacks the archive
+            self._archivist.catch_up(replica.archived)
+        self._report(self._status.client_url, *self._lack_of_room(), *self._archivist.problems())
 
     def _lack_of_room(self) -> list[str]:
         """It must be said early: at the quota etcd takes no report either."""

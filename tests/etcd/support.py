@@ -8,6 +8,8 @@ import httpx
 from hushgrid.cli.etcd_options import LEDGER_ETCD
 from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import encoded
+from hushgrid.system.config import load_table
+from hushgrid_etcd.config import MemberConfig
 from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.ledger.support import ALL
 from tests.support import free_port
@@ -53,3 +55,16 @@ def can_write(client, url):
 def let_in_by(cluster, ledger):
     with connect(ledger) as client:
         return [number for number in ALL if can_write(client, cluster.ledger.endpoints[number])]
+
+
+def archives_open_to(cluster, ledger):
+    def answers(client, config):
+        url = config.url(config.address.host, config.address.status_port)
+        try:
+            return client.get(f"{url}/archive/records/0/0/{64 * '0'}", timeout=60).is_success
+        except (httpx.HTTPError, OSError):
+            return False
+
+    configs = [load_table(file, MemberConfig) for file in cluster.etcd.member_files]
+    with connect(ledger) as client:
+        return [config.number for config in configs if answers(client, config)]

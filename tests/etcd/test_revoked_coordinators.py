@@ -31,7 +31,7 @@ from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.provision import provision
 from hushgrid_etcd.rules import Status
-from tests.etcd.support import HONEST, HOSTS, STOLEN, can_write, deployment, let_in_by, log
+from tests.etcd.support import HONEST, HOSTS, STOLEN, archives_open_to, can_write, deployment, let_in_by, log
 from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.ledger.support import ALL, Cluster, chain, contents, fill
 from tests.support import eventually
@@ -94,6 +94,7 @@ def test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_afte
             cluster.heal()
             eventually(lambda: let_in_by(cluster, honest) == [*ALL])
             assert not let_in_by(cluster, stolen)
+            assert (archives_open_to(cluster, honest), archives_open_to(cluster, stolen)) == ([*ALL], [])
 
 
 def test_a_member_sees_a_revocation_although_a_thief_has_posted_more_than_it_can_list(tmp_path, cluster):
@@ -203,7 +204,7 @@ def test_a_nodes_usual_certificate_does_not_open_the_ledger(tmp_path, cluster):
     eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 60)
     for machine in map(enrolled.machine, (HONEST, AUDITOR, "host-0")):
         ledger = replace(cluster.ledger, cert_file=machine / "node.crt", key_file=machine / "node.key")
-        assert not let_in_by(cluster, ledger)
+        assert not let_in_by(cluster, ledger) and not archives_open_to(cluster, ledger)
 
 
 def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_path, cluster):

@@ -1,5 +1,6 @@
 """The auditor's log, on both stores."""
 
+import os
 import shutil
 import signal
 import sqlite3
@@ -295,3 +296,28 @@ def test_the_log_outlives_a_paused_member_a_wiped_one_and_a_blackout(cluster, op
     restarted = opened(cluster.ledger)
     assert restarted.newest().created_at == created_at
     assert [page.interval for page in restarted.read(0, 9)] == [0, 1, 2]
+
+
+def test_a_large_fleets_sets_are_written_to_etcd_once_and_in_small_requests(cluster, opened, monkeypatch):
+    def measured(gateway, url, body, timeout_s):
+        answer = post(gateway, url, body, 60.0)
+        sizes.append(len(body))
+        return answer
+
+    def kept_parts():
+        keys = {"key": encoded(f"{prefix}audit/parts/"), "range_end": encoded(f"{prefix}audit/parts0")}
+        return int(Gateway(client, cluster.ledger.endpoints).call("kv/range", keys).get("count", 0))
+
+    sizes, post, log, prefix = [], Gateway._post, opened(cluster.ledger), cluster.ledger.prefix
+    monkeypatch.setattr(Gateway, "_post", measured)
+    begun, _, *rest = entries_of(0)
+    entries = [begun, *(SetFixed(0, n, 7, b"", os.urandom(1_200_000), b"", 1) for n in range(2)), *rest]
+    for entry in entries:
+        add(log, [entry])
+    assert max(sizes) < 1_000_000 and sum(sizes) < 3_400_000
+    assert opened(cluster.ledger).newest().log == IntervalLog(tuple(entries))
+    with connect(cluster.ledger) as client:
+        assert prefix not in Replica(client, cluster.ledger.endpoints[0]).ledgers()
+        assert kept_parts() == 6
+        add(log, entries_of(KEPT_INTERVALS))
+        assert kept_parts() == 0

@@ -14,7 +14,7 @@ NEWER = b"from a later release"
 
 def read(written, found, first):
     head = Head(len(written) - 1, hash_of(written[-1]))
-    return read_checked(head, lambda start, end: found[start:end], first, 1)
+    return read_checked(head, lambda start, end: found[start:end], first, 1, stored.parse_stored)
 
 
 @pytest.mark.parametrize("interval", range(3))

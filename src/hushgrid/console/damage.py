@@ -17,7 +17,7 @@ class Damage:
         """Until a whole walk finds nothing."""
         self.reports: list[str] = []
         self._reader = reader
-        self._scrub = Scrub(lambda: walk(reader))
+        self._scrub = Scrub(lambda: walk(reader, reader.read_headers))
 
     def poll(self) -> None:
         with suppress(Unavailable):
@@ -34,6 +34,7 @@ class Damage:
         with suppress(Unavailable):
             self.reports = self._reader.reports()
             try:
-                last(takewhile(lambda _: time.monotonic() < until, walk(self._reader)))
+                records = walk(self._reader, self._reader.read_headers)
+                last(takewhile(lambda _: time.monotonic() < until, records))
             except BrokenChain as error:
                 self.found = str(error)

@@ -4,10 +4,12 @@ A chain that verifies is unaltered *up to its head*. Only a hash known from else
 newest record, shows that its end has not been cut off or rewritten.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from hushgrid.protocol.ledger import Damaged, LedgerReader
 from hushgrid.protocol.record import Record
+
+Read = Callable[[int, int], list[Record]]
 
 _PAGE_RECORDS = 256
 
@@ -16,10 +18,13 @@ class BrokenChain(Exception):
     """The message says at which interval, and how."""
 
 
-def walk(reader: LedgerReader) -> Iterator[Record]:
-    """Every record up to the present head, checked, in bounded memory. Appends may go on meanwhile."""
+def walk(reader: LedgerReader, read: Read | None = None) -> Iterator[Record]:
+    """Every record up to the present head, checked, in bounded memory. Appends may go on meanwhile.
+
+    `read` takes the place of the reader's own.
+    """
     try:
-        yield from linked(_pages(reader))
+        yield from linked(_pages(reader.head(), read or reader.read))
     except Damaged as error:
         raise BrokenChain(str(error)) from error
 
@@ -42,12 +47,11 @@ def last(records: Iterable[Record]) -> Record | None:
     return newest
 
 
-def _pages(reader: LedgerReader) -> Iterator[Record]:
-    head = reader.head()
+def _pages(head: Record | None, read: Read) -> Iterator[Record]:
     end = 0 if head is None else head.interval + 1
     for first in range(0, end, _PAGE_RECORDS):
         wanted = min(_PAGE_RECORDS, end - first)
-        page = reader.read(first, wanted)
+        page = read(first, wanted)
         yield from page
         if len(page) < wanted:
             raise BrokenChain(f"record {first + len(page)} is missing")

@@ -2,7 +2,7 @@
 
 Keys, under the configured prefix:
 
-    records/<interval, 12 digits>   the record's hashed bytes; written once
+    records/<interval, 12 digits>   the record. Once its lists are in the `archive`, only its header
     head                            "<interval> <hash>" of the newest record
     leader                          "<coordinator> <lease>" of the leader; a rival replaces it once that
                                     lease is gone
@@ -27,6 +27,7 @@ from typing import Any, TypeVar
 
 import httpx
 
+from hushgrid.ledger.archive import Archives, parse_as_it_is
 from hushgrid.ledger.etcd_store import EtcdStore, connect, holds, only_value, put, value_of
 from hushgrid.ledger.gateway import encoded
 from hushgrid.ledger.lease import GRACE_S, Lease, exists
@@ -40,16 +41,27 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_FIRST_PAGE_RECORDS = 8
 _PAGE_RECORDS = 64
+_PAGE_BYTES = 1 << 20
 _TRIES_TO_CHANGE = 20
 _END_INTERVAL = 10**12 - 1
 
 
 class EtcdReader(EtcdStore):
     def __init__(
-        self, client: httpx.Client, endpoints: Sequence[str], prefix: str, first_endpoint: int = 0
+        self,
+        client: httpx.Client,
+        endpoints: Sequence[str],
+        prefix: str,
+        first_endpoint: int = 0,
+        *,
+        archives_at: Sequence[str] = (),
+        is_urgent: bool = False,
     ) -> None:
+        """`archives_at` are the endpoints of the members whose archives it reads, if those are others."""
         super().__init__(client, endpoints, prefix, first_endpoint)
+        self._archives = Archives(client, self._gateway, archives_at or endpoints, is_urgent)
         self._newest: Record | None = None
         self._agreed: dict[str, Any] = {}
 
@@ -57,7 +69,19 @@ class EtcdReader(EtcdStore):
         return self._checked(self._read_newest)
 
     def read(self, first: int, limit: int) -> list[Record]:
-        return self._checked(partial(read_checked, first=first, limit=limit))
+        def read_whole(head: Head, fetch: Fetch) -> list[Record]:
+            try:
+                return read_checked(
+                    head, lambda at, end: self._archives.whole(at, fetch(at, end)), first, limit
+                )
+            except Damaged:
+                self._archives.pass_over()
+                raise
+
+        return self._checked(read_whole)
+
+    def read_headers(self, first: int, limit: int) -> list[Record]:
+        return self._checked(partial(read_checked, first=first, limit=limit, parse=parse_as_it_is))
 
     def notice(self, topic: Topic = "notice") -> bytes:
         return value_of(self._find_notice(topic))
@@ -88,15 +112,17 @@ class EtcdReader(EtcdStore):
         return newest
 
     def _fetch(self, revision: str, first: int, end: int) -> list[bytes]:
+        """Each request is for about a megabyte, by the size of the records before."""
         bodies: list[bytes] = []
-        end = min(end, _END_INTERVAL)
-        for start in range(first, end, _PAGE_RECORDS):
-            stop = min(start + _PAGE_RECORDS, end)
-            keys = {"key": self._record_key(start), "range_end": self._record_key(stop)}
+        end, records = min(end, _END_INTERVAL), _FIRST_PAGE_RECORDS
+        while (start := first + len(bodies)) < end:
+            stop = min(start + records, end)
+            keys = {"key": record_key(self._prefix, start), "range_end": record_key(self._prefix, stop)}
             page = self._gateway.call("kv/range", keys | {"revision": revision}).get("kvs", [])
             bodies += map(value_of, page)
             if len(page) < stop - start:
                 break
+            records = min(_PAGE_RECORDS, max(1, _PAGE_BYTES // (1 + len(bodies[-1]))))
         return bodies
 
     def _find_notice(self, topic: Topic) -> Any:
@@ -128,13 +154,12 @@ class EtcdReader(EtcdStore):
             return damaged[0]
         raise Damaged(f"etcd: the members disagree about {base64.b64decode(key)!r}")
 
-    def _record_key(self, interval: int) -> str:
-        return encoded(f"{self._prefix}records/{interval:012d}")
-
 
 class EtcdLedger(EtcdReader):
     def __init__(self, config: LedgerConfig, coordinator: int) -> None:
-        super().__init__(connect(config), config.endpoints, config.prefix, coordinator)
+        super().__init__(
+            connect(config), config.endpoints, config.prefix, coordinator, is_urgent=coordinator >= 0
+        )
         self._coordinator = coordinator
         self._leader_key = encoded(f"{config.prefix}leader")
         self._lease: Lease | None = None
@@ -155,7 +180,7 @@ class EtcdLedger(EtcdReader):
         if self._lease is None:
             raise Conflict("this coordinator does not lead")
         self._lease.still_wanted()
-        key, mark = self._record_key(record.interval), _mark(record.interval, record.hash)
+        key, mark = record_key(self._prefix, record.interval), _mark(record.interval, record.hash)
         previous = b"" if record.follows(None) else _mark(record.interval - 1, record.prev_hash)
         transaction = {
             "compare": [
@@ -231,6 +256,10 @@ class EtcdLedger(EtcdReader):
         if self._lease is not None:
             self._lease.drop()
             self._lease = None
+
+
+def record_key(prefix: str, interval: int) -> str:
+    return encoded(f"{prefix}records/{interval:012d}")
 
 
 def _mark(interval: int, record_hash: str | None) -> bytes:

@@ -50,7 +50,12 @@ class GenuineReader:
         return head
 
     def read(self, first: int, limit: int) -> list[Record]:
-        records = self._reader.read(first, limit)
+        return self._checked(self._reader.read(first, limit))
+
+    def read_headers(self, first: int, limit: int) -> list[Record]:
+        return self._checked(self._reader.read_headers(first, limit))
+
+    def _checked(self, records: list[Record]) -> list[Record]:
         if records:
             check_signatures(records[-1], self._directory())
         return records

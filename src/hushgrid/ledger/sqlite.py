@@ -44,6 +44,14 @@ class SqliteReader:
     def read(self, first: int, limit: int) -> list[Record]:
         return self._checked(partial(read_checked, first=first, limit=limit))
 
+    def read_headers(self, first: int, limit: int) -> list[Record]:
+        return self.read(first, limit)
+
+    def bodies(self, first: int, end: int) -> list[bytes]:
+        """Returns them unchecked, for another reader."""
+        with self._file.snapshot() as database:
+            return _fetch(database, first, end)
+
     def backed_up_posts(self) -> bytes:
         """What was posted beside the ledger when this backup was made. Empty if the file holds none."""
         with self._file.snapshot() as database:

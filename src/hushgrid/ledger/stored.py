@@ -19,6 +19,7 @@ from hushgrid.protocol.record import (
     parse_stored,
 )
 
+Parse = Callable[[bytes], Record]
 Fetch = Callable[[int, int], list[bytes]]
 """The bodies from one interval up to another, as they were when the head was read."""
 
@@ -48,7 +49,7 @@ class Head(NamedTuple):
 EMPTY = Head(-1, None)
 
 
-def parse_whole(body: bytes, parse: Callable[[bytes], Record] = parse_record) -> Record:
+def parse_whole(body: bytes, parse: Parse = parse_record) -> Record:
     """An excerpt has its record's hash but not all of its lists, so no ledger, backup or export holds one."""
     record = parse(body)
     if record.excerpt is not None:
@@ -56,7 +57,9 @@ def parse_whole(body: bytes, parse: Callable[[bytes], Record] = parse_record) ->
     return record
 
 
-def read_checked(head: Head, fetch: Fetch, first: int, limit: int) -> list[Record]:
+def read_checked(
+    head: Head, fetch: Fetch, first: int, limit: int, parse: Parse = parse_stored
+) -> list[Record]:
     """Up to `limit` records from interval `first` on. Raises `Damaged` or `NeedsUpgrade`."""
     first = max(first, 0)
     if limit <= 0 or first > head.interval + 1:
@@ -64,7 +67,7 @@ def read_checked(head: Head, fetch: Fetch, first: int, limit: int) -> list[Recor
     end = min(first + limit, head.interval + 1) + 1  # one more, which vouches for the last
     records: list[Record] = []
     for interval, body in enumerate(fetch(first, end), first):
-        record = _parse(interval, body, head, fetch)
+        record = _parse(interval, body, head, fetch, parse)
         if record.interval != interval:
             raise Damaged(f"record {interval} is missing: record {record.interval} is in its place")
         if records and not record.follows(records[-1]):
@@ -82,9 +85,9 @@ def read_newest(head: Head, fetch: Fetch) -> Record | None:
     return records[0] if records else None
 
 
-def _parse(interval: int, body: bytes, head: Head, fetch: Fetch) -> Record:
+def _parse(interval: int, body: bytes, head: Head, fetch: Fetch, parse: Parse) -> Record:
     try:
-        return parse_whole(body, parse_stored)
+        return parse_whole(body, parse)
     except BadRecord as error:
         if isinstance(error, NewerRecord) and _newest_is_newer(head, fetch):
             raise NeedsUpgrade(f"record {interval} is from a later release: upgrade hushgrid") from error

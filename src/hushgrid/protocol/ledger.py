@@ -10,6 +10,10 @@ Topic = Literal["notice", "sealed_totals", "grid", "acknowledged"]
 Their consoles leave what the operator gives the market, and the alarms that it has acknowledged."""
 
 
+KEPT_WHOLE = 576
+"""At least so many of the newest records are read from the store alone."""
+
+
 class Unavailable(Exception):
     """The ledger did not answer, or can't write. An append may or may not have happened."""
 
@@ -20,6 +24,10 @@ class Damaged(Unavailable):
 
 class NeedsUpgrade(Unavailable):
     """A later release has written to the ledger. Nothing is damaged."""
+
+
+class ArchiveUnavailable(Unavailable):
+    """The lists of these records have left the store, and no archive gave them. The store itself answers."""
 
 
 class Conflict(Exception):
@@ -37,6 +45,9 @@ class LedgerReader(Protocol):
 
 
 class ReportingReader(LedgerReader, Protocol):
+    def read_headers(self, first: int, limit: int) -> list[Record]:
+        """Returns the same records as `read`, but asks no archive, so their lists may be absent."""
+
     def reports(self) -> list[str]:
         """What the store wants an operator to see, such as a damaged copy that it has set aside."""
 

@@ -4,16 +4,22 @@ Keys, under the configured prefix:
 
     audit/newest                        the head
     audit/pages/<interval, 12 digits>   that interval's page
+    audit/parts/<interval>-<SHA-256>    part of a large entry, which the page names in its place
 
 A swap is one transaction, which compares the head's value. No head is ever written twice, so a request that
-arrives late or twice changes nothing.
+arrives late or twice changes nothing. A part is written only once, and if it does not fit in that
+transaction, then before it.
 """
 
 import base64
+import hashlib
+import itertools
 import time
 from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
+
+import msgspec
 
 from hushgrid.ledger.audit.store import Fetch, Page
 from hushgrid.ledger.etcd_store import REPORTS, EtcdStore, holds, only_value, put, value_of
@@ -24,23 +30,44 @@ T = TypeVar("T")
 
 _DIGITS = 12
 _PAGES_AT_ONCE = 32
+_LARGE_ENTRY_BYTES = 1 << 14
+_PART_BYTES = 1 << 19
+_IN_PARTS = b"hushgrid page in parts\0"
+_Outline = list[bytes | tuple[str]]
+"""A page's bytes in order, with the digest of each part in its place."""
 
 
 class EtcdAuditStore(EtcdStore):
     head_name = "audit/newest"
+    _written: tuple[bytes, frozenset[str]] = b"", frozenset()
+    """The last head that it wrote, and the keys of that page's parts."""
 
     def snapshot(self, read: Callable[[bytes, Fetch], T]) -> T:
         return self._from_an_intact_member(lambda head, revision: read(head, partial(self._fetch, revision)))
 
     def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
-        steps = [put(self._head_key, head)]
+        steps, parts = [put(self._head_key, head)], dict[str, bytes]()
         if page:
-            steps.append(put(self._page_key(page.interval), page.data))
-        if first_kept > 0:
-            old = {"key": self._page_key(0), "range_end": self._page_key(first_kept)}
-            steps.append({"request_delete_range": old})
+            value, by_digest = _in_parts(page)
+            parts = {self._part_key(page.interval, digest): part for digest, part in by_digest.items()}
+            steps += [put(self._page_key(page.interval), value), *self._write_ahead(before, parts)]
+        for key_of in (self._page_key, self._part_key) if first_kept > 0 else ():
+            steps.append({"request_delete_range": {"key": key_of(0), "range_end": key_of(first_kept)}})
         transaction = {"compare": [holds(self._head_key, before)], "success": steps}
-        return bool(self._gateway.call("kv/txn", transaction).get("succeeded"))
+        if has_succeeded := bool(self._gateway.call("kv/txn", transaction).get("succeeded")):
+            self._written = head, frozenset(parts)
+        return has_succeeded
+
+    def _write_ahead(self, before: bytes, parts: dict[str, bytes]) -> list[dict[str, object]]:
+        """Writes the new parts that do not fit in one transaction, and returns the steps for the others."""
+        (last_head, written), steps, room = self._written, [], _PART_BYTES
+        for key in sorted(parts.keys() - written if last_head == before else parts):
+            if len(parts[key]) <= room:
+                room -= len(parts[key])
+                steps.append(put(key, parts[key]))
+            else:
+                self._gateway.call("kv/txn", {"success": [put(key, parts[key])]})
+        return steps
 
     def set_aside(self) -> bytes:
         """The pages stay where they are, for members to read."""
@@ -56,10 +83,45 @@ class EtcdAuditStore(EtcdStore):
             "limit": min(limit, _PAGES_AT_ONCE),
             "revision": revision,
         }
-        return [_page(found) for found in self._gateway.call("kv/range", request).get("kvs", [])]
+        pages = map(_page, self._gateway.call("kv/range", request).get("kvs", []))
+        return [self._joined(revision, page) if page.data.startswith(_IN_PARTS) else page for page in pages]
+
+    def _joined(self, revision: str, page: Page) -> Page:
+        """If anything is damaged or missing, the page fails its checksum."""
+        keys = {"key": self._part_key(page.interval), "range_end": self._part_key(page.interval + 1)}
+        found = self._gateway.call("kv/range", keys | {"revision": revision}).get("kvs", [])
+        parts = {each.get("key"): value_of(each) for each in found}
+        try:
+            outline = msgspec.msgpack.decode(page.data.removeprefix(_IN_PARTS), type=_Outline)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return page
+        pieces = (
+            parts.get(self._part_key(page.interval, *each), b"") if isinstance(each, tuple) else each
+            for each in outline
+        )
+        return Page(page.interval, b"".join(pieces))
+
+    def _part_key(self, interval: int, digest: str = "") -> str:
+        return encoded(f"{self._prefix}audit/parts/{interval:0{_DIGITS}d}-{digest}")
 
     def _page_key(self, interval: int) -> str:
         return encoded(f"{self._prefix}audit/pages/{interval:0{_DIGITS}d}")
+
+
+def _in_parts(page: Page) -> tuple[bytes, dict[str, bytes]]:
+    """Returns the value of the page's key, and its parts by their digests."""
+    outline: _Outline = []
+    parts, begun_at = {}, len(page.data) - sum(page.entry_sizes)
+    for start, end in itertools.pairwise([0, *itertools.accumulate(page.entry_sizes, initial=begun_at)]):
+        for at in range(start, end, _PART_BYTES):
+            piece = page.data[at : min(at + _PART_BYTES, end)]
+            if len(piece) < _LARGE_ENTRY_BYTES:
+                outline.append(piece)
+            else:
+                digest = hashlib.sha256(piece).hexdigest()
+                outline.append((digest,))
+                parts[digest] = piece
+    return _IN_PARTS + msgspec.msgpack.encode(outline) if parts else page.data, parts
 
 
 def _page(found: Any) -> Page:

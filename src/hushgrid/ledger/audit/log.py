@@ -115,7 +115,8 @@ class StoredAuditLog(AuditReader):
         before, newest, page = self._head_of(after), after.extended(entries, end or after.end), None
         head = msgspec.structs.replace(_checked(before, _Head, "the log's head"), end=newest.end)
         if entries and newest.log:
-            page = Page(newest.log.interval, _with_checksum(newest.log.entries))
+            encoded = [msgspec.Raw(msgspec.msgpack.encode(entry)) for entry in newest.log.entries]
+            page = Page(newest.log.interval, _with_checksum(encoded), tuple(map(len, encoded)))
             head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end)
         self._replace(before, _State(_with_checksum(head), newest), page)
 

@@ -37,7 +37,7 @@ class SqliteStore:
                 return False
             database.execute("REPLACE INTO head VALUES (0, ?)", (head,))
             if page:
-                database.execute("REPLACE INTO pages VALUES (?, ?)", page)
+                database.execute("REPLACE INTO pages VALUES (?, ?)", (page.interval, page.data))
                 database.execute("DELETE FROM pages WHERE interval < ?", (first_kept,))
         return True
 

@@ -19,6 +19,8 @@ def kept_intervals(period_s: float | None) -> int:
 class Page(NamedTuple):
     interval: int
     data: bytes
+    entry_sizes: tuple[int, ...] = ()
+    """A page that is written ends with its entries. A store need not write an unchanged one again."""
 
 
 Fetch = Callable[[int, int], list[Page]]

@@ -1,5 +1,6 @@
 """A coordinator: its state machine, wired to a ledger."""
 
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -10,12 +11,14 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
 from hushgrid.protocol.coordinator.coordinator import CoordinatorMachine
 from hushgrid.protocol.coordinator.tuning import Tuning
-from hushgrid.protocol.ledger import Conflict, Damaged, Ledger, NoticeStore
+from hushgrid.protocol.ledger import KEPT_WHOLE, ArchiveUnavailable, Conflict, Damaged, Ledger, NoticeStore
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.services.driver import CellsDriver
+
+log = logging.getLogger(__name__)
 
 
 class Coordinator(CellsDriver):
@@ -71,8 +74,16 @@ class Coordinator(CellsDriver):
 
     def _read_page(self, first: int, limit: int) -> tuple[Record | None, list[Record]]:
         head = self._ledger.head()
+        try:
+            return head, self._read_intact(head, first, limit)
+        except ArchiveUnavailable as error:  # a host can do without them, but not without the newest
+            log.warning("%s", error)
+            newer = head.interval + 1 - KEPT_WHOLE if head else 0
+            return head, self._read_intact(head, max(first, newer), limit)
+
+    def _read_intact(self, head: Record | None, first: int, limit: int) -> list[Record]:
         with suppress(Damaged):
-            return head, self._ledger.read(first, limit)
+            return self._ledger.read(first, limit)
         records: list[Record] = []
         for interval in range(first, head.interval + 1 if head else 0):
             try:
@@ -82,7 +93,7 @@ class Coordinator(CellsDriver):
                     break
             if len(records) == limit:
                 break
-        return head, records
+        return records
 
     def _read_controls(self, previous: Record | None) -> AtGate:
         posted = Posted.for_chain(self._notices.notice("grid"), self._timetable)
