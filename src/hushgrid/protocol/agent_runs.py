@@ -21,6 +21,13 @@ def joined(sets: Iterable[Runs]) -> Runs:
     return bounds.compress(times % 2 == 1)
 
 
+def union(sets: Iterable[Runs]) -> Runs:
+    runs = np.concatenate([NOBODY, *sets])
+    starts, ends = np.sort(runs[::2]), np.sort(runs[1::2])
+    is_first = starts > np.append(-1, ends)[:-1]
+    return np.column_stack([starts[is_first], ends[np.roll(is_first, -1)]]).ravel()
+
+
 def where(is_in: Callable[..., Flags], *sets: Runs | Index) -> Runs:
     """Returns the agents for which `is_in` holds. It is told whether they are in each of the sets."""
     bounds = np.sort(np.concatenate([NOBODY, *sets]), kind="stable")

@@ -7,6 +7,7 @@ from hushgrid.market.price_grid import price_grid
 from hushgrid.proof.transcript import proof_bytes
 from hushgrid.protocol.cell.copies import copy_sizes
 from hushgrid.protocol.messages import HELLO_RECORDS_BYTES, widest_row_bytes
+from hushgrid.protocol.receipts import RECEIPT_BYTES
 
 SMALL_FIELDS_BYTES = 1 << 16
 
@@ -32,7 +33,7 @@ def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiv
         largest = widest_row_bytes(fleet.limits)
     else:
         agents = int(fleet.ever_on_host[sender.number])
-        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + 4 * agents
+        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + RECEIPT_BYTES * agents
         largest = max(_hand_in_bytes(fleet, sender.number), hello + copy_sizes(agents)[-1])
     if sender.role == "host" and len(fleet.cells) == 1 and not fleet.part:
         largest = max(largest, _DIRECTORY_GROWTH * directory_bytes)

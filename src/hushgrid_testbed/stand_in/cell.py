@@ -2,14 +2,14 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from hushgrid.consensus.members import members_of
-from hushgrid.fleet.fleet import Fleet, runs_of_ascending
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Flags, Floats
@@ -18,6 +18,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.cell import Cell
 from hushgrid.protocol.cell.proof_book import ProofBook
 from hushgrid.protocol.cell.waiting import Waiting
+from hushgrid.protocol.receipts import codes_of
 from hushgrid.protocol.signing import hello_statement
 from hushgrid.protocol.work import Work, until
 from hushgrid_testbed.stand_in.keys import HomeKeys
@@ -87,6 +88,8 @@ class StandInCell(Cell):
 
     homes: Homes
     _book: MadeProofs | None = None
+    _receipts: Mapping[int, m.Receipts] = {}
+    """By the interval after their record."""
 
     def state(self, with_health: bool) -> m.CellState:
         state, offset_s = super().state(with_health), self._context.wall() - self._context.now()
@@ -101,15 +104,25 @@ class StandInCell(Cell):
 
     def health(self) -> m.HostsHealth:
         cell, next_interval = self._fleets[-1], self.delivery.orders.next_interval
-        acted = runs_of_ascending(cell.agent_numbers[cell.active]).tobytes()
-        return m.HostsHealth(len(cell.carrying), 0, [], None, m.PriceChecks(), next_interval, acted)
+        health = m.HostsHealth(len(cell.carrying), 0, [], None, m.PriceChecks(), next_interval, b"")
+        return replace(health, receipts=self._receipts.get(next_interval, m.Receipts()))
 
     def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:
         if self._book and seals.plan == self._book.plan:
             self._book.hear(replica, seals)
 
     def _tend(self) -> None:
-        self.homes.of(self._fleets[-1])
+        cell, orders = self._fleets[-1], self.delivery.orders
+        self.homes.of(cell)
+        if orders.head_hash and orders.next_interval not in self._receipts and not self.homes.is_busy:
+            self.homes.is_busy, agents = True, cell.agent_numbers[cell.active]
+            keys = (
+                self.homes.keys_of(cell.host_numbers[host]).seal for host in cell.host[cell.active].tolist()
+            )
+            self._receipts = {
+                orders.next_interval: m.Receipts(agents.tobytes(), codes_of(keys, orders.head_hash, agents))
+            }
+            self._is_stirred = True
 
     def _heard_enough(self) -> bool:
         return True

@@ -204,6 +204,9 @@ class Workers(Protocol):
     def ask_for_seals(self, announce: m.Announce, of: SetOfACell) -> bool:
         """Returns whether one of them will add them up."""
 
+    def check_receipts(self, leader: Peer, request: m.CheckReceipts) -> bool:
+        """Returns whether one of them will. Its answer then goes to the leader."""
+
 
 class SealsAreComing(Exception):
     """Workers have been asked for seals that the answer needs."""

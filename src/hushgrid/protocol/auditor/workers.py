@@ -54,6 +54,11 @@ class AddUpSeals(_Said, frozen=True):
     of: SetOfACell
 
 
+class CheckReceipts(_Said, frozen=True):
+    leader: Peer
+    request: m.CheckReceipts
+
+
 class Alive(_Said, frozen=True):
     is_ready: bool
     """It has had time to work out the keys of the cells that it was first given."""
@@ -79,5 +84,10 @@ class SealsAddedUp(_Said, frozen=True):
     commitments: list[bytes]
 
 
-ToAWorker = TakeCells | AddUpSeals
-FromAWorker = Alive | LacksCells | Proved | SealsAddedUp
+class ReceiptsChecked(_Said, frozen=True):
+    leader: Peer
+    answer: m.ReceiptsChecked
+
+
+ToAWorker = TakeCells | AddUpSeals | CheckReceipts
+FromAWorker = Alive | LacksCells | Proved | SealsAddedUp | ReceiptsChecked

@@ -203,6 +203,7 @@ class Cell:
         troubled = [host for host in hosts if host.state != "up" or host.complaint or host.damaged]
         troubled.sort(key=lambda host: host.complaint in (None, *m.TOO_SLOW))
         count = Counter(host.state for host in hosts)
+        acted, receipts = delivery.acted_on_the_newest()
         return m.HostsHealth(
             up=len(self._carrying) - count["slow"] - count["gone"],
             slow=count["slow"],
@@ -210,8 +211,9 @@ class Cell:
             forked=min(delivery.forked, default=None),
             price_checks=delivery.price_checks(),
             next_interval=delivery.orders.next_interval,
-            acted=runs_of_ascending(delivery.acted_on_the_newest()).tobytes(),
+            acted=runs_of_ascending(acted).tobytes(),
             releases=delivery.releases(),
+            receipts=receipts,
         )
 
     def follow_directory(self) -> None:

@@ -18,6 +18,7 @@ from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
+from hushgrid.protocol.receipts import RECEIPT_BYTES
 from hushgrid.protocol.record import Record, parse_record
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
@@ -225,21 +226,28 @@ class Delivery:
     def releases(self) -> m.Releases:
         return count_releases([at.hello for at in self.hosts.values()], self.cell, self.orders.next_interval)
 
-    def acted_on_the_newest(self) -> Index:
-        """The agents that have said that they moved to a fresh setpoint on it."""
+    def acted_on_the_newest(self) -> tuple[Index, m.Receipts]:
+        """Returns the agents that say they moved to a fresh setpoint on it: without receipts, and with."""
         cell, interval = self.cell, self.orders.next_interval
         current = {
-            cell.own_host[host]: said.idle
+            cell.own_host[host]: said
             for host, said in self._last_words.items()
             if said.next_interval == interval and host in cell.own_host
         }
         acted = np.bincount(np.array([*current], np.int32), minlength=cell.hosts)[cell.host] > 0
-        for host, idle in current.items():
-            if idle:
+        for host, said in current.items():
+            if idle := said.idle:
                 agents = cell.ever_agents_of(host)
                 numbers = np.frombuffer(idle, np.int32, min(len(idle) // 4, len(agents)))
                 acted[agents] = ~among(cell.agent_numbers[agents], numbers)
-        return cell.agent_numbers[acted]
+        sizes = (RECEIPT_BYTES * np.bincount(cell.host[acted], minlength=cell.hosts)).tolist()
+        givers = sorted(host for host, said in current.items() if said.receipts)
+        has_receipt = acted & np.isin(cell.host, givers)
+        by_host = cell.agent_numbers[has_receipt][cell.host[has_receipt].argsort(kind="stable")]
+        # A host has none for agents that it has yet to hear of, and those have the highest numbers.
+        codes = (current[host].receipts[: sizes[host]].ljust(sizes[host], b"\0") for host in givers)
+        receipts = m.Receipts(by_host.tobytes(), b"".join(codes))
+        return cell.agent_numbers[acted & ~has_receipt], receipts
 
     def price_checks(self) -> m.PriceChecks:
         """What the hosts last said of the newest record, or of the one before while they are at that."""

@@ -1,39 +1,113 @@
-"""Which agents have said that they acted on the newest record, by their cells' word."""
+"""Which agents have said that they acted on one record.
 
-from collections.abc import Iterable
-from typing import NamedTuple
+The leader hears the hosts of its own cells itself. For the others it believes only `protocol.receipts`, which
+it has the auditor check as they come. So a record waits only for any that have come in its last moment.
+"""
+
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from itertools import islice
 
 import numpy as np
 
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import Fleet, runs_of_ascending
+from hushgrid.fleet.names import Peer
 from hushgrid.protocol import agent_runs
-from hushgrid.protocol.agent_lists import Runs
-from hushgrid.protocol.messages import HostsHealth
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.agent_lists import Runs, are_in
+from hushgrid.protocol.receipts import unpack
+from hushgrid.protocol.record import Record
+from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, until
 
+log = logging.getLogger(__name__)
 
-class _Said(NamedTuple):
-    next_interval: int
-    last_word: bytes
-    acted: Runs
+_CELLS_AT_ONCE = 32
 
 
 class Acts:
     """A cell's words add up, since its new concentrator has yet to hear which hosts have acted."""
 
-    def __init__(self) -> None:
-        self._by_cell: dict[int, _Said] = {}
+    def __init__(self, context: Context, record: Record | None) -> None:
+        self._context = context
+        self.record = record
+        self._replicas: Collection[int] = ()
+        self._quickest: int | None = None
+        self._acted: defaultdict[int, Runs] = defaultdict(lambda: agent_runs.NOBODY)
+        self._heard: dict[int, m.Receipts] = {}
+        self._waiting: dict[int, m.Receipts] = {}
+        self._asked: dict[int, tuple[m.CheckReceipts, Resend]] = {}
+        self._answers: Counter[int] = Counter()
+        """These five are by cell."""
+        self._has_warned = False
 
-    def hear(self, cell: Fleet, health: HostsHealth) -> None:
-        """No cell speaks for the agents of another."""
-        said = self._by_cell.get(cell.cell_number)
-        if said is None or said.next_interval < health.next_interval:
-            said = _Said(health.next_interval, b"", agent_runs.NOBODY)
-        if said.next_interval == health.next_interval and said.last_word != health.acted:
-            named = np.sort(np.frombuffer(health.acted, np.int32, len(health.acted) // 8 * 2))
-            acted = agent_runs.where(lambda old, new, own: old | (new & own), said.acted, named, cell.runs)
-            self._by_cell[cell.cell_number] = _Said(health.next_interval, health.acted, acted)
+    def hear_own(self, cell: int, health: m.HostsHealth) -> None:
+        if self._is_about(health):
+            self._add(cell, np.frombuffer(health.acted, np.int32).astype(np.int64))
 
-    def acted(self, next_interval: int, cells: Iterable[int]) -> Runs:
-        """Returns the agents of those cells that have acted on the record before that interval."""
-        words = filter(None, map(self._by_cell.get, cells))
-        return agent_runs.joined(said.acted for said in words if said.next_interval == next_interval)
+    def hear(self, cell: Fleet, health: m.HostsHealth) -> None:
+        """Takes a concentrator's word."""
+        number = cell.cell_number
+        if not self._is_about(health) or health.receipts == self._heard.get(number):
+            return
+        self._heard[number] = health.receipts
+        said, waiting = unpack(health.receipts), unpack(self._waiting.get(number, m.Receipts()))
+        agents, codes = np.append(said[0], waiting[0]), np.append(said[1], waiting[1])
+        agents, newest = np.unique(agents, return_index=True)
+        is_news = are_in(cell.runs, agents) & ~are_in(self._acted[number], agents) & (codes[newest] != 0)
+        if is_news.any():
+            self._waiting[number] = m.Receipts(agents[is_news].tobytes(), codes[newest[is_news]].tobytes())
+
+    def hear_auditor(self, replica: int, checked: m.ReceiptsChecked) -> None:
+        if checked.cell not in self._asked or self._asked[checked.cell][0].nonce != checked.nonce:
+            return
+        agents, _ = unpack(self._asked.pop(checked.cell)[0].receipts)
+        false = np.frombuffer(checked.false, np.int32, len(checked.false) // 4)
+        self._add(checked.cell, runs_of_ascending(agents[~np.isin(agents, false)]).astype(np.int64))
+        self._answers[checked.cell] += 1
+        self._quickest = replica
+        if len(false) and not self._has_warned:
+            self._has_warned = True
+            fields = {"cell": checked.cell, "agents": false[:10].tolist()}
+            log.warning("a concentrator or its hosts gave false receipts", extra={"fields": fields})
+        self.ask(self._replicas)
+
+    def ask(self, replicas: Collection[int]) -> None:
+        """Sends what is due to the replica that last answered, and a repeat to all that are connected."""
+        self._replicas, now = replicas, self._context.now()
+        if not (replicas and self.record):
+            return
+        for request, again in self._asked.values():
+            if now >= again.due_at:
+                self._send(request, again, replicas)
+        for cell in list(
+            islice(self._waiting.keys() - self._asked.keys(), _CELLS_AT_ONCE - len(self._asked))
+        ):
+            request = m.CheckReceipts(self._context.nonce(), cell, self.record.hash, self._waiting.pop(cell))
+            self._asked[cell] = request, Resend()
+            self._send(*self._asked[cell], [min(replicas, key=lambda each: (each != self._quickest, each))])
+
+    def until_checked(self) -> Work[None]:
+        """Waits for the receipts that have come so far. No later ones can stretch that."""
+        due = self._answers + Counter([*self._asked, *self._waiting])
+        self.ask(self._replicas)
+        yield from until(lambda: self._answers >= due)
+
+    def acted(self, cells: Iterable[int]) -> Runs:
+        """A host that has just changed cells may have told both."""
+        return agent_runs.union([self._acted[cell] for cell in cells])
+
+    def is_being_checked(self, cell: int) -> bool:
+        return cell in self._asked or cell in self._waiting
+
+    def _is_about(self, health: m.HostsHealth) -> bool:
+        return self.record is not None and health.next_interval == self.record.interval + 1
+
+    def _add(self, cell: int, acted: Runs) -> None:
+        self._acted[cell] = agent_runs.where(np.logical_or, self._acted[cell], acted)
+
+    def _send(self, request: m.CheckReceipts, again: Resend, replicas: Iterable[int]) -> None:
+        again.sent(self._context.now())
+        self._context.send([Peer("auditor", replica) for replica in sorted(replicas)], request)

@@ -180,6 +180,7 @@ class Clearing:
         if false_rows(dict(enumerate(unsealing.sealed.committed_rows()))):  # seals are shown only once
             log.error("the sealed totals have changed in memory; test this machine")
             return self._end_pass("unproved")
+        yield from self._cells.acts.until_checked()
         asked_at = self._context.now()
         seals = yield from self._auditor.answer(unsealing.ask_for_the_seals(nonce()), m.SealsShown)
         round_trip_s = min(self._context.now() - asked_at, timeouts.AUDITOR_ANSWERS_WITHIN_S)

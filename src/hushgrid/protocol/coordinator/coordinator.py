@@ -160,6 +160,9 @@ class CoordinatorMachine:
                     self.leader.tell_the_time(peer, message)
             case "auditor", m.Seals():
                 self.concentrator.hear_auditor(peer, message)
+            case "auditor", m.ReceiptsChecked():
+                if self.leader and self.leader.cells:
+                    self.leader.cells.acts.hear_auditor(peer.number, message)
             case "auditor", m.Time():
                 if self.leader:
                     self.leader.hear_auditor(peer.number, message)

@@ -1,6 +1,7 @@
 """A host's devices as a state machine: it joins the passes that it may, and follows the records."""
 
 import math
+from itertools import repeat
 
 from msgspec.structs import replace
 
@@ -30,6 +31,7 @@ from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.passes import Passes
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
+from hushgrid.protocol.receipts import codes_of
 from hushgrid.protocol.releases import SPOKEN
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
 from hushgrid.protocol.step import Connected, Context, Disconnected, Done, Event, Received, Senses, Step, Tick
@@ -66,6 +68,7 @@ class Device:
         self._is_behind = False
         self._joined = recovered.passes
         """The passes of the newest interval."""
+        self._key_of_the_pass: bytes | None = None
         self._checks = PriceChecks(self._context, timeouts.RATIO_SHARE * timetable.deadline_s)
         self._clocks_due_at = -math.inf
         """A pass takes dozens of ticks, and need not look at them in each."""
@@ -201,6 +204,7 @@ class Device:
             return "missed_the_gate"
         if not earlier:
             self._chain.gate_closed()
+        self._key_of_the_pass = self._membership.seal_key
         self._joined = earlier if announce in earlier else [*earlier, announce]
         return NO_DEADLINE if wiring.generator.all() else self._gates.read_by(announce.interval)
 
@@ -258,12 +262,12 @@ class Device:
         copy = self._copy_for(job, account)
         if job.summons is None:
             next_interval = min(job.next_interval, self.next_interval)
-            self._context.send([job.leader], self._standing(next_interval, account, copy))
+            self._context.send([job.leader], self._standing(job.leader, next_interval, account, copy))
             return
         last = max(self._joined, key=lambda each: each.number, default=None)
         hello = m.Hello(
             nonce=job.summons.nonce,
-            standing=self._standing(self.next_interval, account, copy),
+            standing=self._standing(job.leader, self.next_interval, account, copy),
             head_hash=self._chain.head.hash if self._chain.head else None,
             records=account.records,
             release=RELEASE,
@@ -287,8 +291,9 @@ class Device:
         self._copy_to_send = self._context.now() + timeouts.LARGE_COPY_AFTER_S, job.leader
         return b""
 
-    def _standing(self, next_interval: int, account: Account, copy: bytes) -> m.Acted:
+    def _standing(self, cell: Peer, next_interval: int, account: Account, copy: bytes) -> m.Acted:
         agents = self.wiring.ever_agent_numbers
+        has_followed = among(agents, account.followed)
         return m.Acted(
             life=self._life,
             uptime_s=self._context.now(),
@@ -296,11 +301,20 @@ class Device:
             gate_clock=self.clock.own(),
             version=self._passes.fleet.version,
             next_interval=next_interval,
-            idle=agents[~among(agents, account.followed)].tobytes(),
+            idle=agents[~has_followed].tobytes(),
             damaged=account.damaged,
             contradiction=account.contradiction,
             price_check=self._checks.to_tell,
             jump=self.clock.jump,
             is_behind=self._is_behind,
             copy=copy,
+            receipts=self._receipts(next_interval, agents[has_followed])
+            if cell.role == "concentrator"
+            else b"",
         )
+
+    def _receipts(self, next_interval: int, agents: Index) -> bytes:
+        """A host that has left the directory since its pass uses the key that it had then."""
+        head, key = self._chain.head, self._membership.seal_key or self._key_of_the_pass
+        is_about_the_head = next_interval == self.next_interval
+        return codes_of(repeat(key), head.hash, agents) if head and key and is_about_the_head else b""

@@ -11,5 +11,6 @@ from hushgrid.protocol.messages.openings import *  # noqa: F403
 from hushgrid.protocol.messages.orders import *  # noqa: F403
 from hushgrid.protocol.messages.outer import *  # noqa: F403
 from hushgrid.protocol.messages.passes import *  # noqa: F403
+from hushgrid.protocol.messages.receipts import *  # noqa: F403
 from hushgrid.protocol.messages.steps import *  # noqa: F403
 from hushgrid.protocol.messages.totals import *  # noqa: F403

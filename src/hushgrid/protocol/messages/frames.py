@@ -14,6 +14,7 @@ from hushgrid.protocol.messages.openings import AskSeals, Proofs, Seals, Workers
 from hushgrid.protocol.messages.orders import CellStates, Orders
 from hushgrid.protocol.messages.outer import OuterFromHosts, OuterMessage
 from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage
+from hushgrid.protocol.messages.receipts import CheckReceipts, ReceiptsChecked
 from hushgrid.protocol.messages.steps import AskSteps, Steps
 from hushgrid.system.later_additions import Tagged, decode_known
 
@@ -26,6 +27,8 @@ BetweenServers = (
     | EndTerm
     | AuditRequest
     | AuditReply
+    | CheckReceipts
+    | ReceiptsChecked
     | Proofs
     | AskSeals
     | Seals

@@ -20,6 +20,7 @@ from hushgrid.protocol.messages.outer import HelloSummary
 from hushgrid.protocol.messages.passes import (
     Masses,
 )
+from hushgrid.protocol.messages.receipts import Receipts
 from hushgrid.protocol.messages.steps import AskSteps, CellSteps
 from hushgrid.protocol.messages.totals import (
     AwaitHosts,
@@ -186,6 +187,8 @@ class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
     acted: ByAgent
     """int32 runs of the agents that say that they moved to a fresh setpoint on the record before that."""
     releases: Releases = Releases()
+    receipts: Receipts = Receipts()
+    """The agents that gave one are here, and not in `acted`. Only these count from a concentrator."""
 
 
 class Witnesses(msgspec.Struct, frozen=True, array_like=True):

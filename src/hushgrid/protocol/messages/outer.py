@@ -68,6 +68,8 @@ class Acted(BaseMessage, frozen=True, tag="Acted"):
     """Its monotonic clock had not reached the last `Commit.uptime_s`, so one of the two has been slewed."""
     copy: SetpointsCopy = b""
     """Its newest setpoints, which only it can read: see `device.setpoints_copy`."""
+    receipts: ByAgent = b""
+    """To a concentrator, one for each agent that is not idle, in order: see `protocol.receipts`."""
 
 
 class Summon(BaseMessage, frozen=True, tag="Summon"):

@@ -11,7 +11,7 @@ from hushgrid.protocol.auditor.auditor import AuditorKeys, AuditorMachine
 from hushgrid.protocol.auditor.log import AuditLog
 from hushgrid.protocol.auditor.proofs import Workers
 from hushgrid.protocol.auditor.recall import Recall
-from hushgrid.protocol.messages import AuditRefusal, AuditRequest, Message, OfACell
+from hushgrid.protocol.messages import AuditRefusal, AuditRequest, CheckReceipts, Message, OfACell
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
@@ -43,7 +43,7 @@ class Auditor(Driver):
         if peer.role == "coordinator" and isinstance(message, AuditRequest) and self._key_problem():
             # The coordinator answers with its directory, which may be all that is lacking.
             self._world.send([peer], AuditRefusal(message.nonce, "other_directory"))
-        elif not (isinstance(message, OfACell) and self._key_problem()):
+        elif not (isinstance(message, OfACell | CheckReceipts) and self._key_problem()):
             super().receive(peer, message)
 
     def poll(self) -> float:

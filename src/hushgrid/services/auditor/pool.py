@@ -97,17 +97,25 @@ class ReplicaRuntime(Runtime):
         return cell > 0 and bool(addresses_of_workers(self._config, self.membership.directory))
 
     def ask_for_seals(self, announce: m.Announce, of: SetOfACell) -> bool:
-        if (number := w.owner_of(of.cell, self._are_up())) is None:
-            return False
-        worker = self._pool[number]
-        if of.cell not in worker.holds.get(announce.version, ()):
-            self._give_cells(number, announce.version)
-        if of.cell not in worker.holds.get(announce.version, ()):
+        if (worker := self._worker_with(of.cell, announce.version)) is None:
             return False
         if of not in worker.owes:
             worker.owes.add(of)
             worker.link.send(msgspec.msgpack.encode(w.AddUpSeals(announce, of)))
         return True
+
+    def check_receipts(self, leader: Peer, request: m.CheckReceipts) -> bool:
+        if worker := self._worker_with(request.cell, self.membership.fleet.version):
+            worker.link.send(msgspec.msgpack.encode(w.CheckReceipts(leader, request)))
+        return worker is not None
+
+    def _worker_with(self, cell: int, version: int) -> _Worker | None:
+        if (number := w.owner_of(cell, self._are_up())) is None:
+            return None
+        worker = self._pool[number]
+        if cell not in worker.holds.get(version, ()):
+            self._give_cells(number, version)
+        return worker if cell in worker.holds.get(version, ()) else None
 
     # The concentrators' side.
 
@@ -205,6 +213,8 @@ class ReplicaRuntime(Runtime):
                 self._give_cells(number, said.version)
             case w.Proved():
                 self._proofs.note_proved(said.sender, said.asked, said.proved)
+            case w.ReceiptsChecked():
+                self.send([said.leader], said.answer)
             case w.SealsAddedUp():
                 worker.owes.discard(said.of)
                 self._proofs.note_seals(said.of, said.seals, said.commitments)

@@ -34,6 +34,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import workers as w
 from hushgrid.protocol.auditor.auditor import KEYS_AT_ONCE, newest_few
 from hushgrid.protocol.auditor.proofs import Proofs, Secrets
+from hushgrid.protocol.auditor.receipts import check_receipts
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.system.errors import BadInput, Rejected
@@ -88,6 +89,11 @@ class OwnCells:
             self._to_prepare.append(self.proofs.work_ahead(*own[number]))
         self._versions = newest_few(self._versions)
         return opened
+
+    def check_receipts(self, request: m.CheckReceipts) -> m.ReceiptsChecked:
+        return check_receipts(
+            request, (self.cell_in(each, request.cell) for each in sorted(self._versions)[::-1])
+        )
 
     def prepare_a_little(self) -> bool:
         """Returns whether there is more to do."""
@@ -175,6 +181,8 @@ class Worker(BetweenServers):
     # Its work.
 
     def _obey(self, order: w.ToAWorker) -> None:
+        if isinstance(order, w.CheckReceipts):
+            return self._tell(w.ReceiptsChecked(order.leader, self._cells.check_receipts(order.request)))
         if isinstance(order, w.AddUpSeals):
             rows, points = zip(*self._cells.proofs.add_up(order.announce, order.of), strict=True)
             return self._tell(w.SealsAddedUp(order.of, [it.data for it in rows], [it.data for it in points]))
