@@ -9,7 +9,7 @@ const MOST_NAMED = 10;
 const MOST_LISTED = 200;
 const MOST_LABELLED = 100;
 const MANY_MISSING = 0.05; // of a cell's hosts
-const NO_SITE = "No concentrator";
+const NO_SITE = "Run by the leader";
 let cells = [];
 let chosenCell, interval, listedFor;
 
