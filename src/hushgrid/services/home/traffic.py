@@ -34,6 +34,7 @@ NAMES: dict[type, str] = {
     m.Share: "masked share",
     m.Estimate: "estimate of the sealed total",
     m.Ratio: "ratio",
+    m.Steps: "generator's next step",
     m.AskMasses: "request for the ratio",
 }
 """What its owner is told of each kind that a host sends."""

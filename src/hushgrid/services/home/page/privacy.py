@@ -21,6 +21,7 @@ MEANINGS = {
     "estimate of the sealed total": "A scrambled total of all homes.",
     "ratio": "A scrambled total of all homes, passed on so that each can check the price.",
     "request for the ratio": "Asks a neighbour for the total of all homes.",
+    "generator's next step": "Says how far a generator will move, while power is short or in surplus.",
     "proof": "Shows that your home's figures are within its limit, without showing the figures.",
     "keys of absent neighbours": "Lets the total be worked out without a neighbour that dropped out.",
     "evidence of its sum": "Shows that your home added up its neighbours' scrambled figures rightly.",
