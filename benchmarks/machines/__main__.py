@@ -20,7 +20,7 @@ from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
 
-_FIELD_LINES = {"delay_ms": 30.0, "jitter_ms": 10.0}
+_FIELD_LINES = {"delay_ms": 30.0, "jitter_ms": 10.0, "far_homes": 0.02, "slow_disks": 0.01, "thin_lines": 0.01}
 
 
 def provision(given: argparse.Namespace) -> int:
@@ -57,7 +57,7 @@ def provision(given: argparse.Namespace) -> int:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
         victims = random.Random(given.seed).sample(range(hosts), given.kill_hosts)
         kills = Kills(given.kill_in, victims, given.down_s)
-    faults = msgspec.structs.replace(STANDARD_FAULTS, **(_FIELD_LINES if given.field else {}))
+    faults = msgspec.structs.replace(STANDARD_FAULTS, churn_over=given.churn_over, **(_FIELD_LINES if given.field else {}))
     fleet = {
         "seed": given.seed,
         "hosts": None if given.field else hosts,
@@ -164,6 +164,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     add("--ledger-apart", action="store_true", help="etcd on machines 3 to 5, not beside the coordinators")
     add("--field", action="store_true", help="every home on its own line, with 60 ms round trips and jitter")
+    add("--churn-over", choices=("clearing", "period"), default="clearing", help="when homes crash")
     add("--emulators", type=int, default=4, help="in the field: for each machine, best one a core")
     add("--servers-a-site", type=int, help="in the field: three sites, each with so many machines for cells")
     add("--machines-a-cell", type=int, default=4, help="over which its homes are spread")

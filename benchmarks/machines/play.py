@@ -63,7 +63,8 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
     if ready.exists():
         return read_layout(run.setup)
     with tarfile.open(kit) as archive:
-        archive.extract(f"setup/{FILE}", work, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Debian 12's Python has none
+        archive.extract(f"setup/{FILE}", work)
         layout = read_layout(run.setup)
         machine = layout.machines[index]
         own = [
@@ -71,7 +72,7 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
             *(STORE_PORTS if machine.coordinator is not None or machine.ledger is not None else []),
         ]
         wanted = [one for one in archive if one.name.count("/") < 2 or one.name.split("/")[1] in own]
-        archive.extractall(work, [one for one in wanted if one.isfile()], filter="data")
+        archive.extractall(work, [one for one in wanted if one.isfile()])
     disks.mkdir(parents=True, exist_ok=True)
     (work / "nodes").unlink(missing_ok=True)
     (work / "nodes").symlink_to(disks.absolute())

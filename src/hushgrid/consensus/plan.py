@@ -53,6 +53,9 @@ class Plan:
         children = self.roles[root].children
         return [root, *children, *(host for below in children.values() for host in below)]
 
+    def neighbours_of(self, host: int) -> list[int]:
+        return [*role.out, *role.into] if (role := self.roles.get(host)) else []
+
     def root_of(self, host: int) -> int:
         while (parent := self.roles[host].parent) is not None:
             host = parent

@@ -1,5 +1,7 @@
 """What only a cell of many hosts does: it spares a queue, and watches its far hosts. Times are virtual."""
 
+from functools import partial
+
 import pytest
 
 from hushgrid.protocol import messages as m
@@ -52,3 +54,32 @@ def test_a_queue_that_moves_is_not_asked_again(monkeypatch):
     street.alter(LEADER, m.Ask, lambda ask: asked_at.append(street.cluster.network.now) or ask)
     assert street.outcome().left_out == set()
     assert min(asked_at) > 3.0 + 0.8
+
+
+def test_a_chain_of_dead_neighbours_is_timed_together():
+    """Each but the first has handed in, and is found dead only because the one before is."""
+    street, chain = Street(homes=200, faults=Faults(delay_ms=30)), []
+
+    def dies(host, said):
+        if not chain and len(street.begun) == street.fleet.hosts:
+            chain.extend(leaves_in_a_row(street, 6))
+        is_dead = host in chain[:1] or (host in chain and street.cluster.network.now > 3.45)
+        return None if is_dead else said
+
+    for host in range(street.fleet.hosts):
+        street.alter(host, m.Echo | m.HandIn | m.Branch, partial(dies, host))
+    assert street.play().outcome(*chain).left_out == {*chain}
+    assert street.clearing_s[0] < 3.0  # one after another, they would take 4 s
+
+
+def leaves_in_a_row(street: Street, count: int) -> list[int]:
+    leaves = {
+        host: begin.role
+        for host, begin in street.begun.items()
+        if begin.role.parent and not begin.role.children
+    }
+    row = [min(leaves)]
+    while len(row) < count:
+        near = {other for host in row[:-1] for other in (host, *leaves[host].out, *leaves[host].into)}
+        row.append(min(leaves.keys() & {*leaves[row[-1]].out, *leaves[row[-1]].into} - near))
+    return row

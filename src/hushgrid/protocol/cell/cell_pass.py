@@ -143,6 +143,7 @@ class CellPass:
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
                 silent = []
             self._ask(to_ask)
+            self._debtors.sound_out_neighbours(self.setting.plan.neighbours_of, len(self.present))
             lost = sorted({*silent} | (owing & self._gone.keys()))
             for host in lost:
                 self._lose(host, self._gone.get(host, "silent"))

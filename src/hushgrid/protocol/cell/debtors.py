@@ -10,7 +10,7 @@ Otherwise a few hosts could make the whole cell late.
 """
 
 import math
-from collections.abc import Callable, Collection, Set
+from collections.abc import Callable, Collection, Iterable, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -19,13 +19,13 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.echo_clock import FEW_HOSTS, EchoClock
+from hushgrid.protocol.cell.echo_clock import ECHOES, FEW_HOSTS, HOSTS_A_ROUND, EchoClock
 from hushgrid.protocol.step import Context
 
 _ASKS = 3
 _COPIES = 5
 """The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
-_ECHOES = 15
+_SUSPECT_AFTER = 0.4  # of its patience
 _ROUND_TRIPS = 4
 _LAGS = 2
 _SPARED_SHARE = 0.002
@@ -134,6 +134,7 @@ class Debtors:
         self._debts: dict[int, Debt] = {}
         self._silence_s = pace.silence_s
         self._a_crowd_owes = False
+        self._suspects: set[int] = set()
         self._queue_ends_at = 0.0
         """Once a crowd has paid, the rest get as long again as it took."""
         self._queue_moved_at = -math.inf
@@ -147,7 +148,7 @@ class Debtors:
     def hear(self, host: int, has_paid: bool = False) -> None:
         """If it has paid anything, whatever it still owes is a new debt. If not, it is left to work."""
         now = self.clock.now
-        self.clock.unanswered.pop(host, None)
+        self.clock.hear_anything(host)
         if debt := self._debts.get(host):
             if has_paid and self._a_crowd_owes:
                 self._queue_ends_at = max(self._queue_ends_at, 2 * now - debt.since)
@@ -203,6 +204,25 @@ class Debtors:
                 to_ask.append(host)
         return to_ask, absent
 
+    def sound_out_neighbours(self, neighbours_of: Callable[[int], Iterable[int]], present: int) -> None:
+        """A silent host's neighbours will soon owe keys. So they are timed from now, and then theirs.
+
+        In a small cell every host gets every echo anyway.
+        """
+        clock = self.clock
+        if present <= HOSTS_A_ROUND or len(self._debts) > max(timeouts.CROWD, _QUEUE_SHARE * present):
+            return
+        silent_since = {
+            h: debt.heard_at + debt.held_back_s for h, debt in self._debts.items() if debt.asks >= _ASKS
+        }
+        silent_since |= {
+            host: clock.unanswered[host][0] for host in clock.sounded_out & clock.unanswered.keys()
+        }
+        for host in silent_since.keys() - self._suspects:
+            if clock.shows > silent_since[host] + _SUSPECT_AFTER * self._patience(host).silence_s:
+                self._suspects.add(host)
+                clock.sounded_out.update(neighbours_of(host))
+
     def _is_a_moving_queue(self, owing: int, present: int) -> bool:
         if not (1 - _QUEUE_SHARE) * self._long_queue[0] < owing <= self._long_queue[0]:
             self._long_queue = owing, self.clock.now
@@ -216,7 +236,7 @@ class Debtors:
         """
         clock = self.clock
         since, echoes = clock.unanswered.get(host, (0.0, 0))
-        if echoes >= _ECHOES and (debt.asks < _ASKS or since < debt.heard_at + debt.held_back_s):
+        if echoes >= ECHOES and (debt.asks < _ASKS or since < debt.heard_at + debt.held_back_s):
             debt = Debt(min(since, debt.since), since, debt.asked_at, echoes)
         silence_s, work_s, least_s = self._patience(host)
         lags_s = 0.0 if can_be_spared else min(_LAGS * clock.worst_lag_s(debt.since), self._stands_s)

@@ -21,6 +21,9 @@ from hushgrid.protocol.step import Context
 FEW_HOSTS = 2
 """So many may be dead by chance, however small the cell."""
 HOSTS_A_ROUND = 48
+ECHOES = 15
+"""So many that go unanswered count as a debtor's asks."""
+_COPIES = 5
 
 
 @dataclass
@@ -46,6 +49,8 @@ class EchoClock:
         """The same for a quarter of them."""
         self.unanswered: dict[int, tuple[float, int]] = {}
         """By host: when the first echo since its last answer was sent, and how many have been."""
+        self.sounded_out: set[int] = set()
+        """These get every round until they answer, and no round waits for them."""
         self._context = context
         self._fleet = fleet
         self._draw = random.Random(context.nonce())
@@ -70,8 +75,12 @@ class EchoClock:
         if hosts and self.now >= self._sent_at + timeouts.ASK_EVERY_S:
             self._send_a_round(hosts)
 
-    def hear(self, host: int, echo: m.Echo) -> None:
+    def hear_anything(self, host: int) -> None:
         self.unanswered.pop(host, None)
+        self.sounded_out.discard(host)
+
+    def hear(self, host: int, echo: m.Echo) -> None:
+        self.hear_anything(host)
         if (echoed := self._rounds.get(echo.number)) is None or echoed.is_back(5 / 6):
             return
         echoed.missing.discard(host)
@@ -93,6 +102,9 @@ class EchoClock:
         drawn = self._draw.sample(sorted(hosts), min(len(hosts), HOSTS_A_ROUND))
         echo, self._sent_at = m.Echo(self._draw.getrandbits(32)), self.now
         self._rounds[echo.number] = _Round(self.now, len(drawn), {*drawn})
+        self.sounded_out = {host for host in self.sounded_out if host in hosts}
+        for host in sorted(self.sounded_out):
+            drawn += [host] * (_COPIES if 0 < self.unanswered.get(host, (0.0, 0))[1] < ECHOES else 1)
         for host in drawn:
             since, echoes = self.unanswered.get(host, (self.now, 0))
             self.unanswered[host] = since, echoes + 1

@@ -10,11 +10,8 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Pace
-from hushgrid.protocol.cell.echo_clock import HOSTS_A_ROUND, EchoClock
+from hushgrid.protocol.cell.echo_clock import ECHOES, HOSTS_A_ROUND, EchoClock
 from hushgrid.protocol.step import Context
-
-_ECHOES = 7
-"""So many must go unanswered, as a debtor has three asks and four copies."""
 
 
 class FarWatch:
@@ -35,7 +32,7 @@ class FarWatch:
         self._clock.tick(self._trips_s.keys(), timeouts.CLOCK_STANDS_S)
 
     def hear(self, host: int, message: m.Message) -> None:
-        self._clock.unanswered.pop(host, None)
+        self._clock.hear_anything(host)
         if isinstance(message, m.Echo):
             self._clock.hear(host, message)
 
@@ -45,6 +42,6 @@ class FarWatch:
         for host, (since, echoes) in self._clock.unanswered.items():
             trip_s = self._trips_s[host]  # this clock is behind by as much
             silent_s = min(self._clock.now, self._clock.shows + trip_s) - since
-            if echoes >= _ECHOES and silent_s > self._pace.patience(1, 0, probes, trip_s).silence_s:
+            if echoes >= ECHOES and silent_s > self._pace.patience(1, 0, probes, trip_s).silence_s:
                 dead.add(host)
         return dead
