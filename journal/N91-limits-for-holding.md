@@ -1,6 +1,6 @@
 # N91: a stale generator moves though it could hold, and limits for holding were taken on trust
 
-Status: partly fixed
+Status: fixed, but for what is M5 of the fault model
 
 **How it showed.** In an independent review of [N89](N89-price-after-a-shortage.md)'s fix, which lets a bid state limits for holding.
 
@@ -19,7 +19,7 @@ That is [N10](N10-shortage-of-ramp.md), which is worse. An offer beyond its ramp
 
 The host still believes custom equipment that states sound limits wider than one device's rows, as long as the home's sum keeps to its bid, and for `base` in any case.
 
-**Test.** `tests/protocol/simulated/test_lasting_shortage.py`. `the_ledger_says_what_it_was_told` is expected to fail. [Why the record does not state the step](design/record-lists.md#not-built).
+**Test.** `tests/protocol/simulated/test_lasting_shortage.py`. [The record now states the step](design/steps-in-a-shortage.md).
 
 **Cost.** A generator with nothing to hold takes each step when the record comes, a few seconds after the gate. No format has changed.
 

@@ -132,7 +132,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N88](N88-one-host-makes-links-seem-lossy.md) | one host could make its cell's links count as lossy for a day | fixed |
 | [N89](N89-price-after-a-shortage.md) | the price that ends a shortage can be far from that of the whole offers | fixed |
 | [N90](N90-unknown-error-code.md) | a charger that answered with an error code of its own was never steered | fixed |
-| [N91](N91-limits-for-holding.md) | a stale generator moves though it could hold, and limits for holding were taken on trust | partly fixed |
+| [N91](N91-limits-for-holding.md) | a stale generator moves though it could hold, and limits for holding were taken on trust | fixed by [steps in the record](design/steps-in-a-shortage.md) |
 | [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
 | [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
 | [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
@@ -269,7 +269,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thos
 | [N510](N510-a-concentrator-vouches.md) | an altered concentrator vouched for a ledger that had lost records | fixed by [the auditor's commit](design/commit.md) |
 | [N511](N511-a-made-up-lost-record.md) | an altered concentrator put an unsigned record into the ledger | fixed |
 | [N512](N512-a-false-trace.md) | an altered concentrator had a record restored that was given up | fixed |
-| [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | partly fixed |
+| [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | fixed by [receipts](design/receipts.md) |
 | [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | partly fixed |
 | [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
 | [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed by [the auditor's commit](design/commit.md) |

@@ -45,7 +45,15 @@ All that the vote bought was stale records on time while the auditor is away. De
 - If the auditor's key has ended, its log is empty and the ledger is lost before the next record, the leader waits for a backup.
 - A forged record at the end of the store stops the leader until a backup is restored. It reaches no host.
 
-## What an independent attempt to fork it left open
+## The auditor takes no leader's word for the hosts
 
-While its log is in doubt, the auditor trusts the leader to have asked the hosts. So a thief of a coordinator's key who leads just then gets a second record. That is not M1, since the hosts are in reach.
-The cure has two halves, and neither is built. The auditor checks the sample's signed hellos itself, bound to the term. And an override is given at the auditor, since today a coordinator's key can give one.
+An independent attempt to fork it found one way. While its log was in doubt, the auditor trusted the leader to have asked the hosts. So a thief of a coordinator's key who led just then got a second record.
+That was not M1, since the hosts were in reach.
+
+Such a term's first record now needs the sample's signed hellos. The auditor runs the leader's own function on them, so the two can't differ on an honest count. An override is written to the auditor's log, since a coordinator's key could give one.
+
+- **The challenge is random.** A term's number is about the time, so a thief who led earlier could have had hosts sign it in advance. The spell that hosts sign is now the challenge with its low 24 bits drawn afresh, so no host's message changed.
+- **The hellos go with the request for the record.** A request of their own would add a synced write and a round trip to each takeover. If the directory has changed too much in between, the leader starts over.
+- **The leader's own hosts must sign too,** where its word for them used to do.
+
+A thief can still leave out the few hosts that a record had reached, if most never got it. Hosts reach the auditor only through a leader, so to the auditor those are away, which is M1.

@@ -55,18 +55,4 @@ Only version 1 had a fixture. Running the old commits showed that `4af267d` and 
 
 ## Not built
 
-Both were argued from the code, and neither was tried. Each keeps a test that is expected to fail.
-
-**A shortage's record states each generator's step** ([N91](../N91-limits-for-holding.md)). The leader can't know the step. It is the generator's held setpoint, cut to limits that are in no row of the pass.
-The generator's rows give only the ends of its offer. So its host must report the step before the record is signed, and must then hold unless the record lists it.
-That is a new exchange in the pass, with its own wait, and a rule in the host, the auditor and the judge. It is still not whole, since a gateway moves its generator by itself, from `imbalance_kw`, and its host never learns how far.
-The cheap way is to send the step with the generator's own row, once each generator is a member of its own. It needs one more field in the header, so it should come before version 6 is released.
-
-**A MAC on each `Acted`, and one XOR for each cell** ([N513](../N513-a-concentrator-says-who-acted.md)). It closes less than it seems to.
-
-- A concentrator can drop a true answer, and its MAC with it. A home that acted is then named, and the XOR still holds.
-- An XOR that fails does not say whose claim was false. So the whole cell would be named, or be unknown, where the test wants the true list. That takes each host's MAC, of which the auditor checks all only after a failure.
-- A seal key can change between the act and the check. The XOR then fails with nobody at fault, unless each answer names its directory.
-- Answers come until the next record is made. So only working out the expected MACs is off the main path, and a failed check costs that record another round trip.
-
-The promise that could be kept is "no agent is said to have acted unless it did". It belongs with the pass in which concentrators send to the auditor directly.
+Two cures were left for later: [each generator's step in a shortage](steps-in-a-shortage.md), and [a receipt for each act](receipts.md).
