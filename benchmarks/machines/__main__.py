@@ -65,7 +65,7 @@ def provision(given: argparse.Namespace) -> int:
         "faults": faults,
     }
     recipe = Recipe(given.homes, given.generators, given.intervals, **fleet)
-    first_gate_at = float(round(time.time() + given.first_gate_in_s)) if given.period_s else None
+    first_gate_at = float(round(time.time() + given.first_gate_in_s)) if given.period_s else 0.0
     timetable = Timetable(given.period_s, first_gate_at, given.deadline_s, given.intervals)
     layout = Layout(machines, given.port, recipe, timetable, kills, given.machines_a_cell)
     provision(given.folder, given.kits / f"{given.folder.name}.kit", layout, options)

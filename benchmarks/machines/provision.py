@@ -33,7 +33,7 @@ def provision(folder: Path, kit: Path, layout: at.Layout, options: Options) -> N
         scenario, run = load_scenario(folder / "scenario"), RunFolder(folder / "prepared")
         stores = Stores(_store(run, layout, "ledger"), _store(run, layout, "auditor_store"))
         (_prepare_field if layout.field else _prepare_hosts)(run, scenario, layout, stores, options)
-        release(run, layout.timetable.first_gate_at)
+        release(run, layout.timetable.gate_at(0))
         (run.setup / at.FILE).write_bytes(msgspec.json.encode(layout))
         kit.parent.mkdir(parents=True, exist_ok=True)
         with tarfile.open(kit, "w:gz", compresslevel=1, format=tarfile.GNU_FORMAT) as archive:

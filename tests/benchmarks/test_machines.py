@@ -11,7 +11,9 @@ import msgspec
 import pytest
 
 from benchmarks.machines.clocks import ahead_s
+from benchmarks.machines.layout import SITES, place_sites
 from benchmarks.machines.parcel import unpack
+from hushgrid_testbed.cluster.provision import site_of
 
 COMMAND = [sys.executable, "-m", "benchmarks.machines"]
 REPOSITORY = Path(__file__).parents[2]
@@ -70,3 +72,11 @@ def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) 
 def test_a_clock_is_read_by_the_quickest_recent_round_trip() -> None:
     readings = [(0, 0.0, 0.5, 0.001), (0, 999.0, 0.07, 0.1), (0, 1000.0, 0.03, 0.002), (1, 1000.0, 9.0, 0.0)]
     assert ahead_s(readings, 0, 1000.0) == pytest.approx((0.03, 0.001))
+
+
+def test_each_server_is_on_a_machine_at_the_site_that_the_index_gives_it_and_no_home_is() -> None:
+    placed = place_sites([f"node{n}" for n in range(12)], 2, brokers=14, concentrators=30, emulators=4)
+    sites = {name: machine.site for machine in placed for name in machine.names}
+    homes = {f"host-{n}": None for n in range(1 + 3 * 4)}
+    assert len(sites) == 4 * SITES + 14 + 30 + len(homes)
+    assert sites == {name: site_of(name, SITES) for name in sites} | homes
