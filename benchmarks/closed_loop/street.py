@@ -10,6 +10,8 @@ from benchmarks.closed_loop.day import Day
 from benchmarks.closed_loop.plant import Appliances, Batteries, Cars, Houses, Plant, Roofs, Stations
 from hushgrid.devices.models.model import Outlook, Segment, limits_kw, to_bids
 from hushgrid.market.bids import Bids
+from hushgrid.market.event_rules import Events
+from hushgrid.market.events import premiums
 from hushgrid.market.outlook import (
     FIRST_OUTLOOK,
     HOUR,
@@ -43,10 +45,10 @@ class Outlooks:
         self._prices: list[float] = []
         self._usual_day = NO_DAYS
 
-    def note(self, price: float, day_ahead: Callable[[], DayAhead]) -> None:
+    def note(self, price: float, day_ahead: Callable[[], DayAhead], events: Events = ()) -> None:
         """Of each interval, in order."""
         if len(self._prices) % HOUR == 0:
-            self._next = outlook_from(self._prices, len(self._prices) + HOUR, self._usual_day, day_ahead())
+            self._next = outlook_from(self._prices, len(self._prices) + HOUR, self._usual_day, day_ahead(), premiums(events, len(self._prices)))
         self._usual_day = with_price(self._usual_day, len(self._prices), price)
         self._prices.append(price)
         if self._next.first_interval <= len(self._prices):
@@ -71,6 +73,7 @@ class Street:
         self.next_interval = self.earlier_intervals = 0
         self._agents = agents
         self.terms = NO_TERMS
+        self.events: Events = ()
         self.setpoints_kw: dict[str, Floats] = {}
         """That each plant ran on in the last interval."""
 
@@ -87,7 +90,7 @@ class Street:
     def act(self, setpoints: Setpoints) -> None:
         self._run_until(setpoints.interval)
         self._step(setpoints)
-        self._outlooks.note(setpoints.price or 0.0, self.day_ahead)
+        self._outlooks.note(setpoints.price or 0.0, self.day_ahead, self.events)
 
     def day_ahead(self) -> DayAhead:
         return {}

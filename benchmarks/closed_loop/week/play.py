@@ -28,7 +28,7 @@ from hushgrid.market.units import Floats, Index
 from hushgrid_testbed.check.central import Curves, solve
 
 _AMPLE_KW = 80_000.0
-_EXPIRE_AFTER = 12
+EXPIRE_AFTER = 12
 
 
 class Rules(NamedTuple):
@@ -137,13 +137,13 @@ def play(network: Network, rules: Rules) -> Week:
     for interval in range(INTERVALS):
         if interval in (0, EARLIER_DAYS * DAY):
             books, lines, loadings = _Books(homes, rules.fee), [], []
-        bids = under_terms(_bids_at(homes, interval), homes.terms, agents[:0], LIMITS)
+        bids = under_terms(bids_at(homes, interval), homes.terms, agents[:0], LIMITS)
         left_out = agents[draw.random(len(agents)) < LEFT_OUT]
         grid = next_bid(rules.connection(), wholesale[interval], residual_kw, metered_kw, scheduled_kw)
         change_kw, residual_kw = grid.residual_kw - residual_kw, grid.residual_kw
         grid = msgspec.structs.replace(grid, residual_kw=residual_kw + rules.trend * change_kw)
-        schedule = _clear(interval, bids, left_out, grid)
-        last = dispatch(bids, schedule, left_out, last, LIMITS, _EXPIRE_AFTER)
+        schedule = clear(interval, bids, left_out, grid)
+        last = dispatch(bids, schedule, left_out, last, LIMITS, EXPIRE_AFTER)
         homes.act(replace(last, interval=interval % DAY))
         scheduled_kw = float(last.setpoint_kw[last.stale_for == 0].sum())
         drawn_kw = homes.drawn_kw()
@@ -180,19 +180,19 @@ def bills_on_their_own(network: Network, week: Week, fee: float) -> Floats:
     for interval in range(INTERVALS):
         if interval in (0, EARLIER_DAYS * DAY):
             books = _Books(homes, fee)
-        bids = _bids_at(homes, interval)
+        bids = bids_at(homes, interval)
         homes.act(fresh_setpoints(interval % DAY, 0.0, bids, bids.p_min_kw))
         books.note(sum(homes.drawn_kw().values()), prices.get(interval, 0.0))
     return books.bills()
 
 
-def _bids_at(homes: Homes, interval: int) -> Bids:
+def bids_at(homes: Homes, interval: int) -> Bids:
     if homes.next_interval == DAY:
         homes.start_next_day()
     return homes.bids(interval % DAY, homes.plants["base"].agents)
 
 
-def _clear(interval: int, bids: Bids, left_out: Index, grid: GridBid) -> Schedule:
+def clear(interval: int, bids: Bids, left_out: Index, grid: GridBid) -> Schedule:
     connection = Bids.from_rows(Row(*row) for row in grid.rows(LIMITS, unlimited_kw=1e6))
     rows = bids.select(~np.isin(bids.agent, left_out)).joined(connection)
     price = solve(Curves(rows.p_max_kw, rows.p_min_kw, rows.price_lo, rows.price_hi), *LIMITS).middle

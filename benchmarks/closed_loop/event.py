@@ -1,0 +1,136 @@
+"""A peak event from 17:00 to 20:00 on three SimBench grids, with flat and with hourly wholesale prices.
+
+    .venv/bin/pip install -e '.[simbench]'
+    .venv/bin/python -m benchmarks.closed_loop.event [--jobs N] [GRID...]      about an hour of one core
+
+The homes are those of the winter week. The event is an order, as the console posts it, and the product's own
+code turns it into each gate's terms and each hour's forecast. A power flow gives the meter's reading.
+
+The guard is the highest quarter hour with no event. To find a cap that is feasible, the event is first played
+with a day's notice and a cap of 0, which gives the least mean import. The cap asks for 90% of the cut from the
+highest of those hours with no event down to that mean.
+"""
+
+import argparse
+import copy
+import json
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from itertools import product
+from typing import Self
+
+import numpy as np
+
+from benchmarks.closed_loop.day import FIRST_HOUR
+from benchmarks.closed_loop.week.district import wholesale_prices
+from benchmarks.closed_loop.week.homes import LEFT_OUT, LIMITS, Homes
+from benchmarks.closed_loop.week.network import Network
+from benchmarks.closed_loop.week.play import EXPIRE_AFTER, Rules, bids_at, clear
+from hushgrid.market.controls import AtGate, Order, Posted, Reading
+from hushgrid.market.dispatch import dispatch
+from hushgrid.market.event_rules import EventRules
+from hushgrid.market.events import Call, Programme
+from hushgrid.market.outlook import DAY, HOUR, DayAhead
+from hushgrid.market.rewriting import under_terms
+from hushgrid.market.units import Floats
+
+START = 3 * DAY + int(17 - FIRST_HOUR) * HOUR
+END = START + 3 * HOUR
+FIRST, LAST = START - DAY, END + DAY + 3 * HOUR
+"""The intervals that are judged. They go on after the guard has been lifted."""
+_SEEDS = {"semiurb": 1, "rural": 2, "urban": 3}
+_RULES = EventRules(Programme(premium=400.0, events_a_month=4))
+_FLAT_PRICE = 60.0
+_SHARE_OF_THE_DEEPEST_CUT = 0.9
+_QUARTER = HOUR // 4
+
+
+class Market:
+    """The district and its grid connection, played one interval at a time. A copy goes its own way."""
+
+    def __init__(self, network: Network, tariff: str, homes: type[Homes] = Homes) -> None:
+        prices = wholesale_prices(network.seed)
+        self._network = network
+        self._wholesale = np.full_like(prices, _FLAT_PRICE) if tariff == "flat" else prices
+        self._agents = np.arange(network.district().day.homes, dtype=np.int32)
+        self._homes = homes(network.district(), self._agents)
+        self._homes.terms = Rules().home_terms(network, self._homes)
+        self._homes.day_ahead = self._day_ahead
+        self._draw = np.random.default_rng([network.seed, 12])
+        self._posted, self._gate, self._setpoints, self._scheduled_kw = Posted(), AtGate(), None, None
+        self._metered_kw: list[float] = []
+        self.broken: set[str] = set()
+        """The physical limits that any device has gone beyond."""
+
+    def until(self, end: int, call: Call | None = None) -> Self:
+        """Returns a copy that has been played up to that interval, with the event called at its next gate."""
+        market = copy.deepcopy(self, {id(self._network): self._network})
+        if call:
+            market._posted = market._posted.with_order(Order("operator", 0.0, call=call), None)
+        for interval in range(len(self._metered_kw), end):
+            market._play(interval)
+        assert not call or market._gate.controls.events, market._gate.controls
+        return market
+
+    def means_kw(self, first: int, end: int, intervals: int) -> Floats:
+        return np.reshape(self._metered_kw[first:end], (-1, intervals)).mean(axis=1)
+
+    def _day_ahead(self) -> DayAhead:
+        return {first: float(self._wholesale[first]) for first in Homes.day_ahead(self._homes)}
+
+    def _play(self, interval: int) -> None:
+        homes, agents, price = self._homes, self._agents, self._wholesale[interval]
+        bids = under_terms(bids_at(homes, interval), homes.terms, agents[:0], LIMITS)
+        left_out = agents[self._draw.random(len(agents)) < LEFT_OUT]
+        self._gate = self._posted.at_gate(interval, Rules().connection(), price, self._gate, self._scheduled_kw, _RULES)
+        homes.events = self._gate.controls.events if self._gate.controls else ()
+        schedule = clear(interval, bids, left_out, self._gate.bid)
+        self._setpoints = setpoints = dispatch(bids, schedule, left_out, self._setpoints, LIMITS, EXPIRE_AFTER)
+        self._scheduled_kw = float(setpoints.setpoint_kw[setpoints.stale_for == 0].sum())
+        homes.act(replace(setpoints, interval=interval % DAY))
+        self.broken |= {limit for limit, beyond in homes.trace.worst.items() if beyond > 1e-6}
+        is_read = interval >= FIRST - HOUR  # until then no target binds, so the meter changes nothing
+        metered_kw = self._network.flow(interval, sum(homes.drawn_kw().values()))[0] if is_read else np.nan
+        self._metered_kw.append(metered_kw)
+        self._posted = self._posted.with_reading(Reading(interval, metered_kw))
+
+
+def figures(market: Market, call: Call) -> dict[str, object]:
+    before, after = market.means_kw(FIRST, START, _QUARTER), market.means_kw(END, LAST, _QUARTER)
+    hours_kw = market.means_kw(START, END, HOUR)
+    return {
+        "hours over the cap, %": (100 * (hours_kw / call.cap_kw - 1)).round(2).tolist(),
+        "worst quarter before, % over the guard": round(100 * (before.max() / call.guard_kw - 1), 2),
+        "worst quarter after, % over the guard": round(100 * (after.max() / call.guard_kw - 1), 2),
+        "limits broken": sorted(market.broken),
+    }
+
+
+def play(grid: str, tariff: str, notices_h: tuple[int, ...] = (6, 4)) -> None:
+    network = Network(grid, _SEEDS[grid])
+    a_day_before = Market(network, tariff).until(FIRST)
+    morning = a_day_before.until(START - max(notices_h) * HOUR)
+    usual = morning.until(LAST)
+    usual_kw, guard_kw = usual.means_kw(START, END, HOUR), round(usual.means_kw(FIRST, LAST, _QUARTER).max())
+    least_kw = a_day_before.until(END, Call(START, END, 0.0, guard_kw)).means_kw(START, END, HOUR).mean()
+    cap_kw = round(usual_kw.max() - _SHARE_OF_THE_DEEPEST_CUT * (usual_kw.max() - least_kw))
+    call = Call(START, END, cap_kw, guard_kw)
+    case = {"grid": grid, "homes": network.district().day.homes, "prices": tariff}
+    case |= {"hours with no event, kW": usual_kw.round().tolist(), "least mean, kW": round(least_kw)}
+    case |= {"cap, kW": cap_kw, "guard, kW": guard_kw}
+    for notice_h in notices_h:
+        played = morning.until(START - notice_h * HOUR).until(LAST, call)
+        print(json.dumps(case | {"notice, h": notice_h} | figures(played, call)), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("grids", nargs="*", default=list(_SEEDS), metavar="GRID", help=", ".join(_SEEDS))
+    parser.add_argument("--jobs", type=int, default=1)
+    arguments = parser.parse_args()
+    with ProcessPoolExecutor(arguments.jobs) as pool:
+        list(pool.map(play, *zip(*product(arguments.grids, ("flat", "hourly")), strict=True)))
+
+
+if __name__ == "__main__":
+    main()
