@@ -7,8 +7,8 @@ The homes are those of the winter week. The event is an order, as the console po
 code turns it into each gate's terms and each hour's forecast. A power flow gives the meter's reading.
 
 The guard is the highest quarter hour with no event. To find a cap that is feasible, the event is first played
-with a day's notice and a cap of 0, which gives the least mean import. The cap asks for 90% of the cut from the
-highest of those hours with no event down to that mean.
+with a day's notice and a cap of 0, which gives the least mean import. The cap asks for 90% of the cut from
+the highest of those hours with no event down to that mean.
 """
 
 import argparse
@@ -82,10 +82,14 @@ class Market:
         homes, agents, price = self._homes, self._agents, self._wholesale[interval]
         bids = under_terms(bids_at(homes, interval), homes.terms, agents[:0], LIMITS)
         left_out = agents[self._draw.random(len(agents)) < LEFT_OUT]
-        self._gate = self._posted.at_gate(interval, Rules().connection(), price, self._gate, self._scheduled_kw, _RULES)
+        self._gate = self._posted.at_gate(
+            interval, Rules().connection(), price, self._gate, self._scheduled_kw, _RULES
+        )
         homes.events = self._gate.controls.events if self._gate.controls else ()
         schedule = clear(interval, bids, left_out, self._gate.bid)
-        self._setpoints = setpoints = dispatch(bids, schedule, left_out, self._setpoints, LIMITS, EXPIRE_AFTER)
+        self._setpoints = setpoints = dispatch(
+            bids, schedule, left_out, self._setpoints, LIMITS, EXPIRE_AFTER
+        )
         self._scheduled_kw = float(setpoints.setpoint_kw[setpoints.stale_for == 0].sum())
         homes.act(replace(setpoints, interval=interval % DAY))
         self.broken |= {limit for limit, beyond in homes.trace.worst.items() if beyond > 1e-6}

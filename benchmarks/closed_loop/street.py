@@ -48,7 +48,13 @@ class Outlooks:
     def note(self, price: float, day_ahead: Callable[[], DayAhead], events: Events = ()) -> None:
         """Of each interval, in order."""
         if len(self._prices) % HOUR == 0:
-            self._next = outlook_from(self._prices, len(self._prices) + HOUR, self._usual_day, day_ahead(), premiums(events, len(self._prices)))
+            self._next = outlook_from(
+                self._prices,
+                len(self._prices) + HOUR,
+                self._usual_day,
+                day_ahead(),
+                premiums(events, len(self._prices)),
+            )
         self._usual_day = with_price(self._usual_day, len(self._prices), price)
         self._prices.append(price)
         if self._next.first_interval <= len(self._prices):

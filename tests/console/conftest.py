@@ -1,13 +1,26 @@
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from tests.console.support import Site
+from hushgrid.market.events import Programme
+from hushgrid.market.timetable import Timetable
+from tests.console.support import Site, give_directory
 
 
 @pytest.fixture
 def site(tmp_path: Path) -> Iterator[Site]:
     made = Site(tmp_path)
+    yield made
+    made.ledger.close()
+
+
+@pytest.fixture
+def event_site(tmp_path: Path) -> Iterator[Site]:
+    """Its board has signed a programme, and its first gate has just closed."""
+    made = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 3))
+    give_directory(tmp_path, programme=Programme(400.0, events_a_month=3, most_hours=3))
+    made.commit()
     yield made
     made.ledger.close()

@@ -37,6 +37,7 @@ from hushgrid.ledger.location import LedgerConfig, open_ledger
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.connection import GridBid, Terms
 from hushgrid.market.controls import AtGate, Posted
+from hushgrid.market.events import Programme
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth, Health
 from hushgrid.protocol.messages import HostHealth
@@ -92,9 +93,9 @@ def give_keys(folder: Path, coordinator: int = 0) -> None:
         give_directory(folder)
 
 
-def give_directory(folder: Path, *revoked: int) -> None:
+def give_directory(folder: Path, *revoked: int, programme: Programme | None = None) -> None:
     """It revokes the certificates with those serial numbers."""
-    fleet = dataclasses.replace(_NO_FLEET, version=1 + len(revoked))
+    fleet = dataclasses.replace(_NO_FLEET, version=1 + len(revoked), programme=programme)
     keys, auditor = ((RecordKey(_KEY.public_key().public_bytes_raw()),),), AuditorListing().with_key(_KEY)
     directory = FlatDirectory(fleet, (), ("",), keys, frozenset(revoked), auditor)
     replace_file(folder / DIRECTORY_FILE, publish(directory, AUTHORITY.key).announcement, durable=False)
@@ -200,7 +201,8 @@ class Site:
     def at_gate(self, wall_s: float = 0.0) -> AtGate:
         """What its coordinator would clear the next interval with."""
         with mock.patch("hushgrid.services.coordinator.coordinator.CoordinatorMachine"):
-            given = mock.Mock(wall=lambda: wall_s), 0, mock.Mock(), self.timetable, self.ledger, mock.Mock()
+            membership = mock.Mock(fleet=Signer.from_files(self.config).directory().fleet)
+            given = mock.Mock(wall=lambda: wall_s), 0, membership, self.timetable, self.ledger, mock.Mock()
             leader = Coordinator(*given, grid=GRID, notices=self.store())
         return leader._read_controls(self.ledger.head())
 

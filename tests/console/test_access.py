@@ -24,6 +24,7 @@ ALLOWED = {
     "/api/controls": PEOPLE,
     "/api/alarms": PEOPLE,
     "/api/cells/{cell}/missing": {"operator"},
+    "/api/events": PEOPLE,
     "/api/verify": {"operator"},
     "/api/export": {"operator"},
     "/metrics": {"operator", "metrics"},
@@ -47,6 +48,7 @@ def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
     described = client.get("/openapi.json", headers=bearer(site.secrets["viewer"])).json()["paths"]
     assert set(described) - {*ALLOWED, *CHANGES} == {
         "/healthz",
+        "/api/events/{id}",  # test_events tries its roles, with an event to name
         "/openadr3/auth/server",
         "/openadr3/auth/token",
     }

@@ -86,8 +86,8 @@ class Keyring:
         return [grant.access for grant in grants if now < grant.expires_at]
 
 
-def roles_for(path: str) -> tuple[Role, ...]:
-    if path == "/":
+def roles_for(path: str, method: str) -> tuple[Role, ...]:
+    if path == "/" or (path.startswith("/api/events") and method.upper() == "GET"):
         return _PEOPLE
     return next((roles for start, roles in _ROLES_BY_PREFIX.items() if path.startswith(start)), ("operator",))
 
@@ -124,7 +124,7 @@ class Gate:
         token = self._keyring.holder(self._presented(request) if linked is None else linked.strip())
         if token is None:
             return self._refuse(request, 401, "Send a valid token as `Authorization: Bearer TOKEN`.")
-        if token.role not in (roles := roles_for(path)):
+        if token.role not in (roles := roles_for(path, request.method)):
             return self._refuse(request, 403, f"This needs a token with the role {' or '.join(roles)}.")
         if linked is not None:
             return self._sign_in(request, linked.strip())

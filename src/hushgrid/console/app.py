@@ -18,6 +18,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from hushgrid.console import alarm_routes, api, audit, controls, openadr, page, stream
 from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
 from hushgrid.console.board import Board
+from hushgrid.console.events.routes import routes as event_routes
 from hushgrid.console.metrics import ClusterMetrics
 from hushgrid.console.replies import bodies, refusal
 from hushgrid.console.settings import HttpConfig, split_listen
@@ -44,6 +45,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app.include_router(api.routes(board, archive))
     app.include_router(controls.routes(board))
     app.include_router(alarm_routes.routes(board))
+    app.include_router(event_routes(board, archive))
     app.include_router(stream.routes(board, keyring))
     app.include_router(audit.routes(board, keyring))
     feed = openadr.Feed(board.timetable, http.currency, board.records.clock.now)
@@ -106,11 +108,12 @@ def _describe_access(description: dict[str, Any]) -> None:
         description["components"]["schemas"].pop(unused, None)
     content = {"application/json": {"schema": {"$ref": "#/components/schemas/Refusal"}}}
     for path, operations in description["paths"].items():
-        for operation in operations.values():
+        for method, operation in operations.items():
             reasons = {"400": "A parameter is wrong"} if operation["responses"].pop("422", None) else {}
             if path not in OPEN_PATHS:
                 operation["security"] = [{"token": []}]
-                reasons |= {"401": "No valid token", "403": f"Needs the role {' or '.join(roles_for(path))}"}
+                roles = " or ".join(roles_for(path, method))
+                reasons |= {"401": "No valid token", "403": f"Needs the role {roles}"}
             for status, reason in reasons.items():
                 operation["responses"][status] = {"description": reason, "content": content}
 

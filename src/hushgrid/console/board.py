@@ -19,7 +19,7 @@ from hushgrid.console.health_views import ClusterHealth
 from hushgrid.console.layout import Layout, layout_of
 from hushgrid.console.orders import Orders
 from hushgrid.console.problems.ledger import SHARED_KEY, overdue
-from hushgrid.console.problems.market import control_problems, price_problems
+from hushgrid.console.problems.market import control_problems, price_problems, ven_problems
 from hushgrid.console.records import RECENT_RECORDS, Recent, Records
 from hushgrid.console.reissue import Reissue, reissue
 from hushgrid.console.report import Report, if_live
@@ -31,7 +31,9 @@ from hushgrid.ledger.posts import Posts
 from hushgrid.ledger.signed_notices import SignedNotices
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.controls import Posted
+from hushgrid.market.event_rules import EventRules
 from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.system.errors import BadInput
 
@@ -53,6 +55,9 @@ class Board:
         self.names: dict[str, str] = {}
         self.posted = Posted()
         self.orders = Orders()
+        self.ven_failures: list[str] = []
+        """Why the supplier's events have not all been called."""
+        self._directory = signer.directory
         self.records = Records(self.reader)
         self.damage = Damage(self.reader)
         self.clearing_s: dict[int, float] = {}
@@ -85,6 +90,15 @@ class Board:
     @property
     def generators(self) -> list[int]:
         return self._report.generators if self._report else []
+
+    @property
+    def event_rules(self) -> EventRules:
+        return EventRules(self._directory().charter.programme, self.timetable)
+
+    def next_gate(self, head: Record | None) -> int:
+        """Returns the first interval that a post can still reach. One that is being cleared is too late."""
+        present = self.timetable.interval_at(self.records.clock.now())
+        return max(head.interval + 1 if head else 0, 0 if present is None else present + 1)
 
     def start(self) -> None:
         with suppress(BadInput):  # read once here, or every thread would read it at the same time
@@ -124,6 +138,7 @@ class Board:
             recent, self.damage, report, self.timetable, self.layout, self.names, now, self._started_at
         )
         health.problems.extend(control_problems(recent.head, self.posted, self.orders.lost))
+        health.problems.extend(ven_problems(self.ven_failures))
         if self._shares_a_key:
             health.problems.append(SHARED_KEY)
         if self.grid and not self.grid.island:

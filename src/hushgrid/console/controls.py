@@ -10,6 +10,7 @@ only while it is young and its client still waits. That is checked within the st
 import asyncio
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
@@ -101,7 +102,7 @@ class FiledPrices(View):
     last_interval: int
 
 
-class _Writer:
+class Writer:
     def __init__(self, board: Board) -> None:
         self._board = board
         self._slots = Slots(8, "changes")
@@ -116,21 +117,11 @@ class _Writer:
                 message = f"The ledger did not confirm this, so send it again, or to another console: {error}"
                 raise HTTPException(424, message) from error
 
-    async def order(self, request: Request, order: Order) -> ControlsState:
+    async def order(self, request: Request, order: Order) -> Posted:
         """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
-
-        def edit(posted: Posted, head: Record | None) -> Post:
-            recorded, interval = controls_and_next_interval(head)
-            last_interval = _last_to_list(order, interval, self._board.timetable)
-            posted = posted.with_order(order, recorded, interval, last_interval)
-            controls = _controls(self._board, posted, head)
-            if controls and (what := controls.changes[-1].what).startswith(REFUSED):
-                raise HTTPException(400, f"{what}.")
-            return Post(order=posted.orders[-1], last_interval=last_interval)
-
-        posted = await self.post(request, edit)
+        posted = await self.post(request, partial(post_of, self._board, order))
         self._board.orders.accept(posted.orders[-1])
-        return _state(self._board, posted)
+        return posted
 
     def _post(self, wait: Wait, edit: Edit) -> Posted:
         board = self._board
@@ -146,17 +137,17 @@ class _Writer:
 
 def routes(board: Board) -> APIRouter:
     router = APIRouter(prefix="/api")
-    writer = _Writer(board)
+    writer = Writer(board)
     _add_inputs(router, board, writer)
     _add_controls(router, board, writer)
     return router
 
 
-def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
+def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
     @router.post("/meter", responses=refusals(409, 424, 429))
     async def post_reading(body: NewReading, request: Request) -> FiledReading:
         """The grid connection's import. The last reading before a gate counts."""
-        grid = _connection(board)
+        grid = connection(board)
         filed = []
         came_at = board.records.clock.now() if body.interval is None else None
         taken_at = None if body.at is None else time_of(body.at)
@@ -170,7 +161,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
                 raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
             if is_from_before(interval, taken_at, board.timetable):
                 raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
-            terms = terms_in_force(grid.terms, _controls(board, posted, head))
+            terms = terms_in_force(grid.terms, controls_to_come(board, posted, head))
             filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
             return Post(reading=Reading(interval, body.import_kw, came_at=came_at))
 
@@ -180,17 +171,12 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
     @router.post("/prices", responses=refusals(409, 424, 429))
     async def post_prices(body: NewPrices, request: Request) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
-        _connection(board)
+        connection(board)
         spans = _spans(body, board.timetable)
-
-        def next_gate() -> int:
-            """An interval that is being cleared already has its price."""
-            present = board.timetable.interval_at(board.records.clock.now())
-            return 0 if present is None else present + 1
 
         def edit(posted: Posted, head: Record | None) -> Post:
             next_interval = head.interval + 1 if head else 0
-            if spans[-1].end <= (first := max(next_interval, next_gate())):
+            if spans[-1].end <= (first := board.next_gate(head)):
                 raise HTTPException(400, f"These prices all end before the next interval, {first}.")
             present = max(next_interval, board.timetable.interval_at(board.records.clock.now()) or 0)
             period_s = board.timetable.period_s or NOMINAL_PERIOD_S
@@ -202,12 +188,12 @@ def _add_inputs(router: APIRouter, board: Board, writer: _Writer) -> None:
             return Post(prices=tuple(spans), next_interval=next_interval)
 
         await writer.post(request, edit)
-        if (first := max(spans[0].first, next_gate())) >= spans[-1].end:
+        if (first := max(spans[0].first, board.next_gate(None))) >= spans[-1].end:
             raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
         return FiledPrices(first_interval=first, last_interval=spans[-1].end - 1)
 
 
-def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
+def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
     @router.get("/controls")
     async def controls() -> ControlsState:
         """What the next gate will be cleared with, and the latest changes."""
@@ -216,7 +202,7 @@ def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
     @router.post("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def change_terms(body: NewTerms, request: Request) -> ControlsState:
         """From the next gate these are used in place of the config's. Pending until it is `recorded`."""
-        _connection(board)
+        connection(board)
         if not (given := body.model_dump(exclude_none=True)):
             raise HTTPException(400, "Give at least one of the terms.")
         for name in given.keys() & {"peak_price", "export_spread"}:
@@ -224,37 +210,46 @@ def _add_controls(router: APIRouter, board: Board, writer: _Writer) -> None:
                 raise HTTPException(
                     400, f"{name}: must be at most {most:,.0f} per MWh, the cap less the floor."
                 )
-        return await writer.order(
-            request, Order(request.state.token.name, board.records.clock.now(), terms=given)
-        )
+        order = Order(request.state.token.name, board.records.clock.now(), terms=given)
+        return _state(board, await writer.order(request, order))
 
     @router.delete("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def restore_terms(request: Request) -> ControlsState:
         """Goes back to the terms in the leader's config. Pending until it is `recorded`."""
-        _connection(board)
-        return await writer.order(
-            request, Order(request.state.token.name, board.records.clock.now(), restores_terms=True)
-        )
+        connection(board)
+        order = Order(request.state.token.name, board.records.clock.now(), restores_terms=True)
+        return _state(board, await writer.order(request, order))
 
     @router.post("/controls/generators/{agent}", status_code=202, responses=refusals(404, 424, 429))
     async def order_generator(
         agent: Annotated[int, Path(ge=0)], body: GeneratorOrder, request: Request
     ) -> ControlsState:
         """Takes a generator out from the next gate, or brings it back. Pending until it is `recorded`."""
-        controls = _controls(board, board.posted, board.records.recent.head)
+        controls = controls_to_come(board, board.posted, board.records.recent.head)
         if agent not in board.generators and not (controls and agent in controls.generators_out):
             raise HTTPException(404, f"This coordinator knows no generator that is agent {agent}.")
-        return await writer.order(
-            request, Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
-        )
+        order = Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
+        return _state(board, await writer.order(request, order))
 
 
-def _connection(board: Board) -> GridConfig:
+def connection(board: Board) -> GridConfig:
     if board.grid is None or board.grid.island:
         raise HTTPException(
             409, "This market is an island. To connect it, give each coordinator a [grid] table."
         )
     return board.grid
+
+
+def post_of(board: Board, order: Order, posted: Posted, head: Record | None) -> Post:
+    """Returns the post of that order, unless the leader would refuse it at the next gate."""
+    before, terms = controls_to_come(board, posted, head), board.grid.terms if board.grid else None
+    what = order.applied_to(before, terms, board.next_gate(head), board.event_rules).changes[-1].what
+    if what.startswith(REFUSED):
+        raise HTTPException(400, f"{what}.")
+    recorded, interval = controls_and_next_interval(head)
+    last_interval = _last_to_list(order, interval, board.timetable)
+    posted = posted.with_order(order, recorded, interval, last_interval)
+    return Post(order=posted.orders[-1], last_interval=last_interval)
 
 
 def _last_to_list(order: Order, next_interval: int, timetable: Timetable) -> int | None:
@@ -266,9 +261,11 @@ def _last_to_list(order: Order, next_interval: int, timetable: Timetable) -> int
     return None if closed is None else max(closed, next_interval) + 1
 
 
-def _controls(board: Board, posted: Posted, head: Record | None) -> Controls | None:
+def controls_to_come(board: Board, posted: Posted, head: Record | None) -> Controls | None:
     recorded, interval = controls_and_next_interval(head)
-    return posted.controls_after(recorded, board.grid.terms if board.grid else None, interval)
+    return posted.controls_after(
+        recorded, board.grid.terms if board.grid else None, interval, board.event_rules
+    )
 
 
 def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
@@ -300,7 +297,7 @@ def _per_mwh(body: NewPrices) -> list[float]:
 
 def _state(board: Board, posted: Posted) -> ControlsState:
     recent, grid = board.records.recent, board.grid
-    controls = _controls(board, posted, recent.head)
+    controls = controls_to_come(board, posted, recent.head)
     is_connected = grid is not None and not grid.island
     terms = terms_in_force(grid.terms, controls) if grid and is_connected else None
     price, reading = posted.wholesale_price(recent.end), posted.reading

@@ -16,6 +16,7 @@ from hushgrid.console.access import Keyring
 from hushgrid.console.app import build_app
 from hushgrid.console.board import POLL_S, Board
 from hushgrid.console.connections import Server
+from hushgrid.console.events.ven import start_ven
 from hushgrid.console.members.app import Copy, build_members_app
 from hushgrid.console.members.public import PublicPage
 from hushgrid.console.served import load_served_config
@@ -45,6 +46,8 @@ def serve(path: Path) -> None:
     threading.excepthook = _crash
     keyring = Keyring(http.tokens)
     app, board = _start(config, keyring, http)
+    if http.ven:
+        start_ven(board, http.ven, path)
     threading.Thread(target=_follow_config, args=(path, watch, keyring, board), daemon=True).start()
     _log.info("the console is at %s", http.url)
     settings = uvicorn.Config(

@@ -12,9 +12,11 @@ import zlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 
+from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.system.errors import BadInput
 
 Role = Literal["operator", "viewer", "meter", "metrics", "openadr"]
@@ -23,6 +25,9 @@ readings and prices. The others reach one feed each."""
 _NAMED = re.compile(
     r"market|(generator|host|cell|concentrator|auditor|coordinator)-(0|[1-9][0-9]*)|\S+:[0-9]+"
 )
+_LOOPBACK = ("localhost", "127.0.0.1", "::1")
+_Url = Annotated[str, msgspec.Meta(pattern=r"^[!-~]{1,2000}\Z")]
+_Kilowatts = Annotated[float, msgspec.Meta(ge=0, le=MAX_AGENT_KW)]
 
 
 class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -36,6 +41,31 @@ class Token(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     def __post_init__(self) -> None:
         if self.crc32 not in (None, _crc32(self.name, self.role, self.sha256)):
             raise ValueError(f"the token {self.name} is damaged or edited; delete it, and make another")
+
+
+class VenConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The `[http.ven]` table: the supplier's OpenADR 3 server, whose events are called here."""
+
+    url: _Url
+    client_id: str
+    client_secret: str
+    program_id: str
+    guard_kw: _Kilowatts
+    cap_kw: _Kilowatts | None = None
+    """The cap of an event that names none."""
+    token_url: _Url | None = None
+    """Without it, `auth/token` under `url`."""
+    scope: str | None = None
+    ca_file: str | None = None
+    """PEM, relative to the config's folder. Without it, the system's authorities are trusted."""
+    poll_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 30.0
+
+    def __post_init__(self) -> None:
+        for url in filter(None, (self.url, self.token_url)):
+            parts = urlsplit(url)
+            is_private = parts.scheme == "https" or (parts.scheme == "http" and parts.hostname in _LOOPBACK)
+            if not (is_private and parts.hostname and parts.port != 0):
+                raise ValueError(f"{url} must begin with https:// and a host, since a secret is sent there")
 
 
 class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -56,6 +86,7 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     tokens: Annotated[tuple[Token, ...], msgspec.Meta(max_length=1000)] = ()
     names: dict[str, Annotated[str, msgspec.Meta(min_length=1, max_length=80)]] = {}
     """What the page calls things."""
+    ven: VenConfig | None = None
 
     def __post_init__(self) -> None:
         split_listen(self.listen)

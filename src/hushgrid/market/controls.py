@@ -75,6 +75,11 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     cancel: int | None = None
     """The first interval of the event to cancel."""
 
+    @property
+    def event(self) -> int | None:
+        """Returns the first interval of the event that it calls or cancels."""
+        return self.call.first if self.call else self.cancel
+
     def describe(self, before: Terms | None = None) -> str:
         parts = [f"generator {agent} {'out' if out else 'back'}" for agent, out in self.generators.items()]
         for name, value in self.terms.items():

@@ -7,6 +7,7 @@ may hold what the ledger last gave it, so the meter may read anything between th
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.market.units import Flags, Floats, Ints
 from hushgrid_testbed.check.central import Curves
@@ -17,6 +18,8 @@ from hushgrid_testbed.check.records import Entry
 UNLIMITED_KW = 1e9
 """As docs/grid.md has it."""
 _WATT_KW = 0.001
+_DAY, _TWO_HOURS = 288, 24
+"""How long a peak event's guard lasts, as docs/events.md has it."""
 
 
 def grid_curves(terms: Terms, entry: Entry) -> Curves:
@@ -87,6 +90,20 @@ class Connection:
                 blame.say(2, "the record and the scenario differ on whether there is a grid connection")
             return
         limits = entry.controls.terms if entry.controls and entry.controls.terms else grid.terms
+        for first, end, cap_kw, guard_kw, premium, called, cancelled in (
+            entry.controls.events if entry.controls else ()
+        ):
+            stop = end if cancelled is None else cancelled
+            is_guarded = (
+                max(called, first - _DAY) <= entry.interval < stop + (_DAY if stop > first else _TWO_HOURS)
+            )
+            most_kw = cap_kw if first <= entry.interval < stop else guard_kw
+            if is_guarded and most_kw < limits.limit_kw:
+                limits = replace(
+                    limits,
+                    target_kw=min(limits.target_kw, most_kw),
+                    peak_price=max(limits.peak_price, premium),
+                )
         if entry.grid_terms != limits:
             blame.say(2, f"the grid's terms are {entry.grid_terms}, and should be {limits}")
         if entry.wholesale_price != (price := grid.wholesale_price[entry.interval]):

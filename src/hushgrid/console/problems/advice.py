@@ -16,6 +16,7 @@ ProblemCode = Literal[
     "posts_damaged",
     "posts_revoked",
     "control_failed",
+    "ven_failing",
     "participation_low",
     "share_lowered",
     "coordinator_silent",
@@ -113,6 +114,11 @@ ADVICE: dict[ProblemCode, Advice] = {
     ),
     "control_failed": Advice(
         "Change not in force", "The market clears as if it had never been made.", "Make it again."
+    ),
+    "ven_failing": Advice(
+        "Supplier's events not followed",
+        "A peak event that the supplier asks for may not be called, or one that it withdraws may still run.",
+        "Check [http.ven] and the board's programme, and call or cancel the event yourself meanwhile.",
     ),
     "participation_low": Advice(
         "Many homes left out",

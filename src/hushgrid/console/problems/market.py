@@ -9,6 +9,7 @@ from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.controls import REFUSED, Order, Posted
 from hushgrid.protocol.record import Record
 
+_MOST_FAILURES_SHOWN = 5
 _MANY_LEFT_OUT = 0.05  # of the homes
 _SURE_TO_TAKE_PART = 0.9  # of the connected homes
 
@@ -55,6 +56,12 @@ def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> 
     if failed:
         message = f"A change was accepted but is not in force ({'; '.join(failed)})."
         yield problem(code="control_failed", severity="critical", message=message, about=failed)
+
+
+def ven_problems(failures: list[str]) -> Iterator[Problem]:
+    if failures:
+        message = f"The supplier is not being followed: {'; '.join(failures[:_MOST_FAILURES_SHOWN])}."
+        yield problem(code="ven_failing", severity="critical", message=message, about=failures[:_MOST_FAILURES_SHOWN])
 
 
 def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:

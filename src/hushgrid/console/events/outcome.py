@@ -1,0 +1,85 @@
+"""How an event went, from the records around it. No I/O.
+
+A record does not hold the meter's reading. But the next record's residual is that reading less this one's
+schedule, so the two give it back.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from statistics import fmean
+
+from hushgrid.console.views import View
+from hushgrid.market.events import Event
+from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.protocol.record import Record
+
+_QUARTER = HOUR // 4
+
+
+class EventHour(View):
+    """The means of one hour of an event, or of as much of it as has run."""
+
+    starts_at: float
+    cap_kw: float
+    scheduled_kw: float | None
+    """The import. None if every interval was stale."""
+    metered_kw: float | None
+    """The import in the fresh intervals that have a reading. None if none has."""
+    day_before_kw: float | None
+    """The same, a day earlier."""
+    homes: int
+    """How many took part, on average."""
+    stale_intervals: int
+
+
+class EventOutcome(View):
+    id: int
+    hours: list[EventHour]
+    guard_kw: float
+    peak_before_kw: float | None
+    peak_after_kw: float | None
+    """The highest metered quarter hours under the guard, so far."""
+
+
+def outcome_of(event: Event, records: Sequence[Record]) -> EventOutcome:
+    """`records` are consecutive, and cover what there is from a day before the event to a day after."""
+    metered_kw = {
+        record.interval: record.net_kw + following.residual_kw
+        for record, following in pairwise(records)
+        if record.net_kw is not None and following.residual_kw is not None and not following.meter_stale
+    }
+    hours = []
+    for first in event.intervals[::HOUR]:
+        if own := [each for each in records if each.event and first <= each.interval < first + HOUR]:
+            hours.append(_hour(own, metered_kw))
+    return EventOutcome(
+        id=event.first,
+        hours=hours,
+        guard_kw=event.guard_kw,
+        peak_before_kw=_peak_kw(range(event.guarded.start, event.first)[::-1], metered_kw),
+        peak_after_kw=_peak_kw(range(event.intervals.stop, event.guarded.stop), metered_kw),
+    )
+
+
+def _hour(records: list[Record], metered_kw: dict[int, float]) -> EventHour:
+    fresh = [record for record in records if record.status == "fresh"]
+    return EventHour(
+        starts_at=records[0].gate_closed_at,
+        cap_kw=fmean(record.event.cap_kw for record in records if record.event),
+        scheduled_kw=_mean(record.import_kw for record in fresh),
+        metered_kw=_mean(metered_kw.get(record.interval) for record in records),
+        day_before_kw=_mean(metered_kw.get(record.interval - DAY) for record in records),
+        homes=round(sum(record.homes for record in fresh) / len(records)),
+        stale_intervals=len(records) - len(fresh),
+    )
+
+
+def _peak_kw(intervals: range, metered_kw: dict[int, float]) -> float | None:
+    quarters = (intervals[at : at + _QUARTER] for at in range(0, len(intervals), _QUARTER))
+    means_kw = (_mean(map(metered_kw.get, quarter)) for quarter in quarters)
+    return max((each for each in means_kw if each is not None), default=None)
+
+
+def _mean(values: Iterable[float | None]) -> float | None:
+    known = [value for value in values if value is not None]
+    return fmean(known) if known else None

@@ -1,0 +1,163 @@
+"""The routes under /api/events. Calling and cancelling are controls, so only a record confirms them."""
+
+from datetime import UTC, datetime, timedelta
+from typing import Annotated, Literal
+
+import msgspec
+from fastapi import APIRouter, HTTPException, Path, Query, Request
+from pydantic import AwareDatetime, Field
+
+from hushgrid.console.api import Archive
+from hushgrid.console.board import Board
+from hushgrid.console.controls import Body, Number, Writer, connection, controls_to_come
+from hushgrid.console.events.outcome import EventOutcome, outcome_of
+from hushgrid.console.replies import refusals
+from hushgrid.console.views import View
+from hushgrid.market.controls import Order, Posted
+from hushgrid.market.event_rules import Events
+from hushgrid.market.events import Call, Event, to_come
+from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.market.units import MAX_AGENT_KW
+
+Kilowatts = Annotated[Number, Field(ge=0, le=MAX_AGENT_KW)]
+EventId = Annotated[int, Path(ge=0, le=2**40)]
+Month = Annotated[str | None, Query(pattern=r"^2[0-9]{3}-(0[1-9]|1[0-2])$", description="Such as 2027-01.")]
+State = Literal["to_come", "running", "over", "cancelled"]
+
+
+class NewEvent(Body):
+    starts_at: AwareDatetime
+    ends_at: AwareDatetime
+    """Both on the hour: ISO 8601 with a time zone, or Unix seconds."""
+    cap_kw: Kilowatts
+    """The most import in the event."""
+    guard_kw: Kilowatts
+    """The most import in the day before it, and in the day after."""
+
+
+class PeakEvent(View):
+    id: int
+    """Its first interval."""
+    starts_at: float
+    ends_at: float
+    cap_kw: float
+    guard_kw: float
+    premium: float
+    state: State
+    has_run: bool
+    """Some interval of it has a record, so /api/events/{id} has figures."""
+    recorded: bool
+    """False until a record lists it as it is shown here."""
+
+
+class EventProgramme(View):
+    premium: float
+    events_a_month: int
+    most_hours: int
+
+
+class EventList(View):
+    programme: EventProgramme | None
+    """What the board has signed. Without it, no event can be called."""
+    left_this_month: int
+    hour_s: float
+    """An event's hour is 12 periods."""
+    events: list[PeakEvent]
+    """The latest first."""
+
+
+def routes(board: Board, archive: Archive) -> APIRouter:
+    router = APIRouter(prefix="/api/events")
+    writer = Writer(board)
+
+    @router.get("", responses=refusals(424, 429))
+    async def peak_events(month: Month = None) -> EventList:
+        """The events of a month in UTC. Without one: those to come, and at least this month's."""
+        rules, recent, events = board.event_rules, archive.recent(), _listed(board)
+        if month is None:
+            return _list(board, events)
+        next_month = (datetime.strptime(month, "%Y-%m") + timedelta(days=31)).replace(day=1, tzinfo=UTC)
+        end = rules.interval_from(next_month.timestamp())
+        if 0 < end < recent.end:  # only that month's own records are sure to list all of its events
+            known = {(event.first, event.called_in) for event in events}
+            past = (await archive.one(end - 1)).events
+            events += tuple(event for event in past if (event.first, event.called_in) not in known)
+        return _list(board, tuple(event for event in events if rules.month_of(event.first) == month))
+
+    @router.post("", status_code=202, responses=refusals(409, 424, 429))
+    async def call_event(body: NewEvent, request: Request) -> PeakEvent:
+        """Calls an event. For the hours of one that has been called, this sets its cap and its guard."""
+        connection(board)
+        first, end = (
+            board.event_rules.interval_from(at.timestamp()) for at in (body.starts_at, body.ends_at)
+        )
+        call = Call(first, end, body.cap_kw, body.guard_kw)
+        order = Order(request.state.token.name, board.records.clock.now(), call=call)
+        return _view(board, _named(_listed(board, await writer.order(request, order)), first))
+
+    @router.delete("/{id}", status_code=202, responses=refusals(404, 424, 429))
+    async def cancel_event(id: EventId, request: Request) -> EventList:
+        """Cancels an event from the next gate. It still counts, if the forecast may have had it."""
+        _named(_listed(board), id)
+        order = Order(request.state.token.name, board.records.clock.now(), cancel=id)
+        return _list(board, _listed(board, await writer.order(request, order)))
+
+    @router.get("/{id}", responses=refusals(404, 424, 429))
+    async def event_outcome(id: EventId) -> EventOutcome:
+        """How an event went, or has gone so far."""
+        recent = archive.recent()
+        called = _named((await archive.one(id)).events if id < recent.end else _listed(board), id)
+        records = await archive.span(recent, max(0, id - DAY), called.end + DAY + 1)
+        versions = [each for record in records for each in record.events if each.first == id]
+        return outcome_of(versions[-1] if versions else called, records)
+
+    return router
+
+
+def _listed(board: Board, posted: Posted | None = None) -> Events:
+    """Returns the next record's events. One that it will drop on being cancelled is shown as cancelled."""
+    recent = board.records.recent
+    controls = controls_to_come(board, posted or board.posted, recent.head)
+    coming = controls.events if controls else ()
+    firsts = {event.first for event in coming}
+    recorded = to_come(recent.head.events, recent.end) if recent.head else []
+    return (
+        *(each._replace(cancelled_in=recent.end) for each in recorded if each.first not in firsts),
+        *coming,
+    )
+
+
+def _named(events: Events, first: int) -> Event:
+    """If those hours were cancelled and called again, the newer event is meant."""
+    if not (named := [event for event in events if event.first == first]):
+        raise HTTPException(404, f"No event starts with interval {first}.")
+    return named[-1]
+
+
+def _list(board: Board, events: Events) -> EventList:
+    rules = board.event_rules
+    programme = rules.programme
+    used = rules.count_in_month_of(_listed(board), board.records.recent.end)
+    return EventList(
+        programme=EventProgramme(**msgspec.structs.asdict(programme)) if programme else None,
+        left_this_month=max(0, programme.events_a_month - used) if programme else 0,
+        hour_s=HOUR * rules.period_s,
+        events=[_view(board, event) for event in sorted(events, key=lambda event: event.first)[::-1]],
+    )
+
+
+def _view(board: Board, event: Event) -> PeakEvent:
+    rules, head = board.event_rules, board.records.recent.head
+    newest = head.interval if head else -1
+    state: State = "to_come" if newest < event.first else "running" if newest < event.end else "over"
+    return PeakEvent(
+        id=event.first,
+        starts_at=rules.time_of(event.first),
+        ends_at=rules.time_of(event.end),
+        cap_kw=event.cap_kw,
+        guard_kw=event.guard_kw,
+        premium=event.premium,
+        state=state if event.cancelled_in is None else "cancelled",
+        has_run=bool(event.intervals) and event.first <= newest,
+        recorded=head is not None and (event in head.events or event.guarded.stop <= newest),
+    )

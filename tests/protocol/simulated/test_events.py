@@ -1,0 +1,91 @@
+"""A peak event on virtual machines: the leader's terms, the auditor's check and the homes' forecast."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.market.bids import Row
+from hushgrid.market.connection import Terms
+from hushgrid.market.controls import Order, Posted
+from hushgrid.market.event_rules import EventRules
+from hushgrid.market.events import Call, Programme
+from hushgrid.market.outlook import HOUR
+from hushgrid.market.timetable import Timetable
+from hushgrid.services.coordinator import coordinator
+from hushgrid.services.host.host import Host
+from hushgrid_testbed.faults import injection
+from hushgrid_testbed.scenario.grid import Grid
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.cluster import make_fleet
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated import support
+
+PROGRAMME = Programme(400.0, events_a_month=1, most_hours=1)
+CALL = Call(HOUR, 2 * HOUR, cap_kw=15.0, guard_kw=25.0)
+INTERVALS = 2 * HOUR + 2
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    """Each of ten homes draws 3 kW at the wholesale price, and 1 kW from a price of 300."""
+    taken = []
+    monkeypatch.setattr(
+        injection, "Host", partial(Host, take_outlook=lambda outlook, _: taken.append(outlook))
+    )
+    monkeypatch.setattr(support, "make_fleet", partial(make_fleet, programme=PROGRAMME))
+    market = Market(("home",) * 10, [[Row(home, "load", 3, 1, 100, 300) for home in range(10)]] * INTERVALS)
+    grid = Grid(Terms(100.0, 100.0), np.full(INTERVALS, 60.0), np.zeros(INTERVALS))
+    cluster = support.cluster_for(
+        market, grid=grid, coordinators=2, timetable=Timetable(30.0, EPOCH + 30.0, 25.0, INTERVALS)
+    )
+    cluster.taken = taken
+    return cluster
+
+
+def post(cluster, call):
+    posted = Posted.from_bytes(cluster.ledger.notices.get("grid", b""))
+    cluster.ledger.notices["grid"] = posted.with_order(Order("ana", 1.0, call=call), None).to_bytes()
+
+
+def test_an_event_outlasts_its_leader_and_the_loss_of_its_post(cluster):
+    killed = []
+
+    def strike(peer, name):
+        if name == "sending AskSealsShown" and cluster.interval == HOUR + 5 and not killed:
+            killed.append(peer)
+            posted = Posted.from_bytes(cluster.ledger.notices["grid"])
+            cluster.ledger.notices["grid"] = replace(posted, orders=()).to_bytes()
+            cluster.kill(peer, down_s=60)
+
+    post(cluster, CALL)
+    cluster.on_moment = strike
+    cluster.run()
+    records = cluster.ledger.records
+    assert killed and audit(cluster) == []
+    assert [record.import_kw for record in records] == pytest.approx([25] * HOUR + [15] * HOUR + [25] * 2)
+    assert [record.interval for record in records if record.event] == list(range(HOUR, 2 * HOUR))
+    (shared,) = {outlook for outlook in cluster.taken if outlook.first_interval == HOUR}
+    assert shared.forecast == (500, *[100] * 23)
+
+
+def test_a_leader_lists_an_event_outside_the_programme_as_refused_and_clears_without_it(cluster):
+    post(cluster, CALL._replace(end=3 * HOUR))
+    cluster.network.run_until(lambda: cluster.interval > 0, 60)
+    (record,) = cluster.ledger.records
+    assert (record.status, record.events, record.import_kw) == ("fresh", (), pytest.approx(30))
+    assert record.controls.changes[0].what.startswith("refused: event 12")
+
+
+@pytest.mark.parametrize("claimed", [replace(PROGRAMME, premium=900.0), replace(PROGRAMME, most_hours=2)])
+def test_the_auditor_signs_nothing_for_a_leader_that_goes_by_another_programme(cluster, monkeypatch, claimed):
+    post(cluster, CALL._replace(end=HOUR + claimed.most_hours * HOUR))
+    with monkeypatch.context() as altered:
+        altered.setattr(coordinator, "EventRules", lambda _, timetable: EventRules(claimed, timetable))
+        cluster.network.run_until(lambda: False, 100)
+    assert cluster.ledger.records == []
+    cluster.network.run_until(lambda: cluster.interval > 4, 200)
+    assert cluster.ledger.records[4].status == "fresh"
+    assert all((each.premium, each.end) == (400, CALL.end) for each in cluster.ledger.records[4].events)
