@@ -45,6 +45,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: An operator's change was accepted, but lost or refused before a record applied it. The console says which.
+      - alert: HushgridVenFailing
+        expr: max by (job) (hushgrid_problem{code="ven_failing"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The supplier's peak events can't be fetched, or one was refused. The console says why.
       - alert: HushgridClearingNearDeadline
         expr: >-
           max by (job) (hushgrid_clearing_seconds or hushgrid_commit_seconds)

@@ -61,7 +61,9 @@ def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> 
 def ven_problems(failures: list[str]) -> Iterator[Problem]:
     if failures:
         message = f"The supplier is not being followed: {'; '.join(failures[:_MOST_FAILURES_SHOWN])}."
-        yield problem(code="ven_failing", severity="critical", message=message, about=failures[:_MOST_FAILURES_SHOWN])
+        yield problem(
+            code="ven_failing", severity="critical", message=message, about=failures[:_MOST_FAILURES_SHOWN]
+        )
 
 
 def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:
