@@ -57,14 +57,14 @@ class Market:
 
     def __init__(self, day: Day) -> None:
         self.day, self._agents = day, np.arange(day.agents, dtype=np.int32)
-        self._street = Street(day, self._agents)
+        self.street = Street(day, self._agents)
         self.prices = [0.0]
         self.unbalanced = 0
 
     def bids(self) -> Bids:
-        if self._street.next_interval == self.day.intervals:
-            self._street.start_next_day()
-        return self._street.bids(self._street.next_interval, self._agents)
+        if self.street.next_interval == self.day.intervals:
+            self.street.start_next_day()
+        return self.street.bids(self.street.next_interval, self._agents)
 
     def play(self, intervals: int, missing: Index = NOBODY, fixed: Index = NOBODY) -> None:
         for _ in range(intervals):
@@ -74,8 +74,8 @@ class Market:
             bids = replace(bids, p_max_kw=most_kw, p_min_kw=least_kw)
             curves = Curves(most_kw, least_kw, bids.price_lo, bids.price_hi)
             price, follows = self._solve(curves), ~np.isin(bids.agent, missing)
-            interval, row_kw = self._street.next_interval, dispatch_kw(curves, price)
-            self._street.act(fresh_setpoints(interval, price, bids.select(follows), row_kw[follows]))
+            interval, row_kw = self.street.next_interval, dispatch_kw(curves, price)
+            self.street.act(fresh_setpoints(interval, price, bids.select(follows), row_kw[follows]))
             self.prices.append(price)
 
     def _solve(self, curves: Curves) -> float:

@@ -5,6 +5,7 @@ import { showAlarmList, showBanners } from "./alarms.js";
 import { get, givenName, loadNames, nameOf, signOut } from "./api.js";
 import { drawForecast, drawGenerators, hasCharts } from "./charts.js";
 import { showControls } from "./controls.js";
+import { showEvents } from "./events.js";
 import { showHistory } from "./history.js";
 import { showHosts } from "./hosts.js";
 import { showServices } from "./services.js";
@@ -131,7 +132,7 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
-  const parts = [showCharts, showAlarmList, () => showControls(schedule)];
+  const parts = [showCharts, showAlarmList, showEvents, () => showControls(schedule)];
   const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
   const failure = outcomes.find((outcome) => outcome.reason)?.reason;

@@ -24,6 +24,7 @@ from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.config import HomeConfig
 from hushgrid.services.home.costs import Costs, timed_of
+from hushgrid.services.home.events import OPTED_OUT, HomeEvents
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import (
     STATUS_FILE,
@@ -105,14 +106,23 @@ class _Home:
         self._choices = Choices(config.devices, config.host.data_dir / "choices.json")
         self._costs = Costs(config.host.data_dir / "costs.json")
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
-        self._page = Site(config.page, self._choices, ports, lambda: self._status) if config.page else None
+        self._events = HomeEvents(
+            config.host.data_dir, config.host.timetable, lambda: self.host.newest_record[0]
+        )
+        self._opted_out = False
+        """Of the interval of the latest bid."""
+        self._page = (
+            Site(config.page, self._choices, ports, lambda: self._status, self._events)
+            if config.page
+            else None
+        )
         period_s, limits = config.host.timetable.period_s or _USUAL_PERIOD_S, membership.fleet.limits
         self._household = Household(
             ports,
             period_s,
             main_fuse_kw=config.main_fuse_kw,
             limits=limits,
-            objection=lambda bids: rating_problem(bids, membership.fleet.rating_of),
+            objection=self._objection,
             since_gate_s=self._since_gate_s,
             hosts_time=lambda: self.host.device.clock.latest_own(),
             pays_fee=lambda agent: not np.isin(agent, membership.fleet.generator_numbers).any(),
@@ -154,13 +164,14 @@ class _Home:
         self.adapters.catch_up()
         if not self.take_outlook:
             self._household.take_terms(self._membership.fleet.terms_at(interval))
+        self._opted_out = self._events.sits_out(interval)
         bids = self._household.bids(interval, agents)
         no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
         if no_gate_has_closed and not self._has_bid and self._household.has_a_problem and not self._is_paused:
             # A device may have yet to report. For a bid that is refused, the host holds every setpoint.
             return bids.refusing(agents)
         self._has_bid = True
-        return bids
+        return bids.refusing(agents) if self._opted_out else bids
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
@@ -201,6 +212,9 @@ class _Home:
     @property
     def _is_paused(self) -> bool:
         return any(port.paused for port in self._ports.values())
+
+    def _objection(self, bids: Bids) -> str | None:
+        return OPTED_OUT if self._opted_out else rating_problem(bids, self._membership.fleet.rating_of)
 
     def _note_expiry(self, setpoints: Setpoints) -> None:
         last_fresh = setpoints.interval - int(setpoints.stale_for.max(initial=0))
@@ -253,6 +267,7 @@ class _Home:
         clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
         bid_problem = self.host.protocol_problem or self._household.bid_problem or self.host.outlook_problem
         record, fault = self.host.newest_record
+        has_sat_out = record is not None and self._events.has_sat_out_lately(record.interval)
         reach = self._reach()
         if not (reach and reach.hears_the_market and self._is_overdue(record)):
             self._awaits_record_since = None
@@ -265,7 +280,8 @@ class _Home:
             broker_problem=self.adapters.broker_problem,
             bid_problem=bid_problem,
             clock_problem=clock_problem,
-            missed_records=self.host.missed_records,
+            missed_records=0 if has_sat_out else self.host.missed_records,
+            events=self._events.to_come(self.world.wall()),
             reason=self._reason(household, sitting_out(bid_problem, clock_problem)),
             check=reasons.own_check(None if household.stale_for else record, fault, self.host.own_prices),
             link_problem=reach.failure if reach else None,

@@ -11,6 +11,7 @@ from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.auditor.warnings import MANY_MISSED
 from hushgrid.services.home.costs import CostsSoFar
+from hushgrid.services.home.events import HomeEvent
 from hushgrid.services.home.reasons import Check
 from hushgrid.services.home.traffic import Traffic
 from hushgrid.services.web.prices import Tariff
@@ -43,6 +44,8 @@ class HomeStatus(msgspec.Struct, frozen=True):
     """By device, its power in each hour of the forecast."""
     choices: dict[str, Value] = {}
     choices_problem: str | None = None
+    events: list[HomeEvent] = []
+    """The peak events that are not over."""
     link_problem: str | None = None
     """The technical cause, while the cooperative's broker can't be reached."""
     holds_until: float | None = None

@@ -9,6 +9,7 @@
 import logging
 import socket
 import ssl
+import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from urllib.parse import parse_qsl
@@ -18,8 +19,10 @@ import msgspec
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.choices import Choices
 from hushgrid.services.home.config import PageConfig
+from hushgrid.services.home.events import HomeEvents
 from hushgrid.services.home.page import views
 from hushgrid.services.home.page.access import SESSION_S, Sessions, is_at_home, is_own_name
+from hushgrid.services.home.page.events import OPT_OUT, TAKE_PART
 from hushgrid.services.home.page.server import Request, Response, Server
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.web.document import ASSETS, asset
@@ -47,7 +50,9 @@ class Site:
         choices: Choices,
         ports: Mapping[str, Port],
         status: Callable[[], HomeStatus],
+        events: HomeEvents | None = None,
     ) -> None:
+        self._events = events
         self._config = config
         self._choices = choices
         self._ports = ports
@@ -96,7 +101,10 @@ class Site:
             self._sessions.close(token)
             return _to_the_page(self._cookie("", 0))
         try:
-            self._choices.choose(form)
+            if self._events and (starts_at := form.get(OPT_OUT) or form.get(TAKE_PART)):
+                self._events.choose(starts_at, opts_out=OPT_OUT in form)
+            else:
+                self._choices.choose(form)
         except BadInput as error:
             return _html(HTTPStatus.BAD_REQUEST, self._home(f"Nothing was changed: {error}."))
         return _to_the_page({})
@@ -116,7 +124,8 @@ class Site:
         return {"Set-Cookie": f"{_COOKIE}={token}; Max-Age={lasts_s}; HttpOnly; SameSite=Strict{secure}"}
 
     def _home(self, error: str = "") -> str:
-        status = msgspec.structs.replace(self._status(), choices=self._choices.values())
+        events = self._events.to_come(time.time()) if self._events else []
+        status = msgspec.structs.replace(self._status(), choices=self._choices.values(), events=events)
         return views.home(status, list(self._choices.controls.values()), self._ports, error)
 
 

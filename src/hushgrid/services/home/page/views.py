@@ -7,7 +7,9 @@ from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.choices import PAUSE, Control
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.car import Car
+from hushgrid.services.home.events import OPTED_OUT
 from hushgrid.services.home.page.devices import device_card, switch
+from hushgrid.services.home.page.events import events_card
 from hushgrid.services.home.page.privacy import check_line, privacy_card
 from hushgrid.services.home.status import HomeStatus, warnings
 from hushgrid.services.web.document import card, clock, details, document, live, paragraph
@@ -37,7 +39,14 @@ def home(status: HomeStatus, controls: Sequence[Control], ports: Mapping[str, Po
         device_card(status, name, ports[name], [each for each in controls if each.device == name])
         for name in steered_first
     )
-    cards = [_overview(status, ports), _price(status), *devices, _costs(status), privacy_card(status)]
+    cards = [
+        _overview(status, ports),
+        events_card(status),
+        _price(status),
+        *devices,
+        _costs(status),
+        privacy_card(status),
+    ]
     footer = '<footer><form method=post action="/sign-out"><button>Sign out</button></form></footer>'
     return document(_TITLE, live(cards, "The home does not answer.", _REFRESH_S) + footer, error=error)
 
@@ -52,6 +61,9 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
     if is_paused:
         title, style = "Smart control is paused", "unwell"
         parts = [paragraph(status.choices_problem or f"You have paused it, so {alone}")]
+    elif status.bid_problem == OPTED_OUT:
+        title, style = "Smart control is off for this peak event", "well"
+        parts = [paragraph(f"You have opted out, so until it ends {alone}")]
     elif status.has_a_price:
         title, style = "Smart control is on", "well"
         parts = [

@@ -1,0 +1,105 @@
+"""An event is called in the console's page, and an owner opts out on a phone, all on real processes."""
+
+import contextlib
+import shutil
+import time
+from datetime import datetime
+
+import httpx
+from selenium.webdriver.common.by import By
+
+from hushgrid.market.outlook import HOUR
+from tests.console.browser import open_browser
+from tests.console.support import answers, bearer
+from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
+from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
+from tests.services.page.support import PASSWORD, Phone
+from tests.support import eventually, free_port
+
+HOME = "host-2"
+CONFIG = """
+host = "node.toml"
+mqtt.port = {mqtt}
+ocpp.port = {ocpp}
+page = {{ listen = "127.0.0.1:{page}", password = "{password}" }}
+devices.base.preset = "evcc"
+devices.car.ocpp = {{ id = "garage", password = "{password}", energy_kwh = 10, departure = 07:00:00 }}
+"""
+
+
+def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the_event_is_cancelled(tmp_path):
+    ports = {name: free_port() for name in ("mqtt", "ocpp", "page", "console")}
+    url = f"http://127.0.0.1:{ports['console']}"
+    with contextlib.ExitStack() as stack:
+        market = stack.enter_context(
+            Enrolled(tmp_path, 2, "--period-s", 2, "--limit-kw", 100, broker=True, island=False)
+        )
+        market.enroll("host --homes 1")
+        assert "adds 400 per MWh" in market.enroll("programme --premium 400 --events-a-month 2")
+        market.copy("directory.signed", COORDINATOR)
+        config = market.machine(COORDINATOR) / "node.toml"
+        config.write_text(f'{config.read_text()}\n[http]\nlisten = "127.0.0.1:{ports["console"]}"\n')
+        secret = hushgrid("token", config, "ana", "--role", "operator")[1].split()[0]
+        home = shutil.copytree(market.grid / "nodes" / HOME, market.machine(HOME))
+        (home / "home.toml").write_text(CONFIG.format(**ports, password=PASSWORD))
+        stack.enter_context(mosquitto(tmp_path, ports["mqtt"]))
+        stack.enter_context(MqttPeer(ports["mqtt"], {"evcc/site/homePower": 420}))
+        charger = stack.enter_context(Wallbox(ports["ocpp"], "garage", PASSWORD))
+        market.run(HOME, "home", "home.toml")
+        market.start(*(each.name for each in home.parent.iterdir() if each != home))
+        desk, browser = stack.enter_context(open_browser()), stack.enter_context(open_browser())
+        timetable = market.config(HOME).timetable
+
+        def await_record(homes: int) -> None:
+            after = timetable.interval_at(time.time())
+
+            def has_come() -> bool:
+                newest = httpx.get(f"{url}/api/schedule", headers=bearer(secret), timeout=60).json()
+                return newest["status"] == "fresh" and newest["interval"] > after and newest["homes"] == homes
+
+            eventually(has_come)
+
+        def press_at_the_desk(label: str) -> None:
+            eventually(lambda: desk.find_elements(By.XPATH, f"//button[text()='{label}']"))[0].click()
+            desk.switch_to.alert.accept()
+
+        def await_at_the_desk(text: str) -> None:
+            eventually(lambda: text in desk.find_element(By.ID, "events").text)
+
+        eventually(lambda: answers(url) and listening(ports["page"]))
+        await_record(homes=11)
+        eventually(lambda: charger.limit_amps(time.time()) is not None)
+        desk.get(f"{url}/?token={secret}")
+        await_at_the_desk("2 of 2 left this month")
+        phone = Phone(browser, ports["page"])
+        phone.type("password", PASSWORD)
+        first = HOUR * ((timetable.interval_at(time.time()) + 5) // HOUR + 1)
+        starts_at = datetime.fromtimestamp(timetable.gate_at(first)).isoformat()
+        for name, value in {"starts_at": starts_at, "hours": 4, "cap_kw": 5, "guard_kw": 50}.items():
+            desk.execute_script(
+                "document.getElementsByName(arguments[0])[0].value = arguments[1]", name, value
+            )
+        press_at_the_desk("Call event")
+
+        phone.await_text("Opt out", "#events")
+        phone.press("Opt out")
+        phone.await_text("off for this peak event")
+        assert phone.fits()
+        await_record(homes=10)
+        eventually(lambda: charger.limit_amps(time.time()) is None)
+        await_at_the_desk("cap kept")
+        market.stop(HOME)
+        market.run(HOME, "home", "home.toml")
+        phone.await_text("Sign in")
+        phone.type("password", PASSWORD)
+        phone.await_text("off for this peak event")
+        await_record(homes=10)
+        assert charger.limit_amps(time.time()) is None
+
+        press_at_the_desk("Cancel")
+        await_at_the_desk("cancelled")
+        await_record(homes=11)
+        eventually(lambda: charger.limit_amps(time.time()) is not None)
+        phone.await_text("Smart control is on")
+        assert "tell the board" not in phone.text() and not phone.text("#events")
+        assert desk.get_log("browser") == []
