@@ -37,6 +37,7 @@ _HOMES, _GENERATORS = 60, 2
 _LIMITS = PRICE_FLOOR, PRICE_CAP
 _FORECAST = tuple(range(60, 108, 2))
 _OTHER_FORECAST = tuple(price + 900 for price in _FORECAST)
+_WITH_AN_EVENT = tuple(price + 400 * (1 <= hour < 5) for hour, price in enumerate(_FORECAST))
 
 
 def _unchecked():
@@ -55,6 +56,8 @@ def _unsigned():
 CONTROLS = {
     "older forecast": _unchecked,
     "forged forecast": _unsigned,
+    "event withheld": _unchecked,
+    "event forged": _unsigned,
     "fee": _unchecked,
     "envelope": _unchecked,
 }
@@ -77,7 +80,7 @@ class _Planning:
 class _Game(Game):
     def __init__(self, trick: str, seed: int) -> None:
         agents = np.arange(_HOMES + _GENERATORS, dtype=np.int32)
-        self.outlook, older = _signed(_FORECAST), _signed(_OTHER_FORECAST)
+        self.outlook = _signed(_WITH_AN_EVENT if trick == "event withheld" else _FORECAST)
         bids = _bids(seed, Outlook.of(self.outlook, 0, 1 / 12))
         flexible = (bids.p_max_kw - bids.p_min_kw > 3) & (bids.device == bids.names.index("battery"))
         self.victim = int(np.random.default_rng(seed).choice(bids.agent[flexible]))
@@ -86,8 +89,12 @@ class _Game(Game):
             terms = terms.with_envelopes(*np.where(agents < _HOMES, np.zeros((2, 1)), np.inf))
         self._before = make_fleet(agents >= _HOMES, agents, *_LIMITS, seed, min_share=0.75)
         fleet = replace(self._before, version=2, terms=(terms,))
-        forged = self.outlook._replace(forecast=_OTHER_FORECAST)
-        self._shown = {"older forecast": older, "forged forecast": forged}.get(trick, self.outlook)
+        self._shown = {
+            "older forecast": _signed(_OTHER_FORECAST),
+            "forged forecast": self.outlook._replace(forecast=_OTHER_FORECAST),
+            "event withheld": _signed(_FORECAST),
+            "event forged": self.outlook._replace(forecast=_WITH_AN_EVENT),
+        }.get(trick, self.outlook)
         self._withholds_directory = trick in ("fee", "envelope")
         super().__init__(fleet, bids, agents < 0, seed, period_s=300.0)
         self._memberships[Peer("host", self.victim)].fleet = fleet

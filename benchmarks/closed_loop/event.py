@@ -1,7 +1,7 @@
 """A peak event from 17:00 to 20:00 on three SimBench grids, with flat and with hourly wholesale prices.
 
     .venv/bin/pip install -e '.[simbench]'
-    .venv/bin/python -m benchmarks.closed_loop.event [--jobs N] [GRID...]      about an hour of one core
+    .venv/bin/python -m benchmarks.closed_loop.event [--jobs N] [GRID...]      90 minutes of one core
 
 The homes are those of the winter week. The event is an order, as the console posts it, and the product's own
 code turns it into each gate's terms and each hour's forecast. A power flow gives the meter's reading.
@@ -30,14 +30,14 @@ from hushgrid.market.controls import AtGate, Order, Posted, Reading
 from hushgrid.market.dispatch import dispatch
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Programme
-from hushgrid.market.outlook import DAY, HOUR, DayAhead
+from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.units import Floats
 
 START = 3 * DAY + int(17 - FIRST_HOUR) * HOUR
 END = START + 3 * HOUR
-FIRST, LAST = START - DAY, END + DAY + 3 * HOUR
-"""The intervals that are judged. They go on after the guard has been lifted."""
+FIRST, LAST = START - DAY, END + 2 * DAY
+"""The intervals that are judged. They go on for a day after the guard has been lifted."""
 _SEEDS = {"semiurb": 1, "rural": 2, "urban": 3}
 _RULES = EventRules(Programme(premium=400.0, events_a_month=4))
 _FLAT_PRICE = 60.0
@@ -55,7 +55,8 @@ class Market:
         self._agents = np.arange(network.district().day.homes, dtype=np.int32)
         self._homes = homes(network.district(), self._agents)
         self._homes.terms = Rules().home_terms(network, self._homes)
-        self._homes.day_ahead = self._day_ahead
+        if tariff == "flat":  # its auditor has no day-ahead prices, so it forecasts from past days
+            self._homes.day_ahead = dict
         self._draw = np.random.default_rng([network.seed, 12])
         self._posted, self._gate, self._setpoints, self._scheduled_kw = Posted(), AtGate(), None, None
         self._metered_kw: list[float] = []
@@ -75,9 +76,6 @@ class Market:
     def means_kw(self, first: int, end: int, intervals: int) -> Floats:
         return np.reshape(self._metered_kw[first:end], (-1, intervals)).mean(axis=1)
 
-    def _day_ahead(self) -> DayAhead:
-        return {first: float(self._wholesale[first]) for first in Homes.day_ahead(self._homes)}
-
     def _play(self, interval: int) -> None:
         homes, agents, price = self._homes, self._agents, self._wholesale[interval]
         bids = under_terms(bids_at(homes, interval), homes.terms, agents[:0], LIMITS)
@@ -91,6 +89,7 @@ class Market:
             bids, schedule, left_out, self._setpoints, LIMITS, EXPIRE_AFTER
         )
         self._scheduled_kw = float(setpoints.setpoint_kw[setpoints.stale_for == 0].sum())
+        homes.import_kw = self._gate.bid.import_kw(*schedule.prices, schedule.fill, LIMITS)
         homes.act(replace(setpoints, interval=interval % DAY))
         self.broken |= {limit for limit, beyond in homes.trace.worst.items() if beyond > 1e-6}
         is_read = interval >= FIRST - HOUR  # until then no target binds, so the meter changes nothing
@@ -110,7 +109,7 @@ def figures(market: Market, call: Call) -> dict[str, object]:
     }
 
 
-def play(grid: str, tariff: str, notices_h: tuple[int, ...] = (6, 4)) -> None:
+def play(grid: str, tariff: str, notices_h: tuple[int, ...] = (6, 5, 4)) -> None:
     network = Network(grid, _SEEDS[grid])
     a_day_before = Market(network, tariff).until(FIRST)
     morning = a_day_before.until(START - max(notices_h) * HOUR)

@@ -11,7 +11,7 @@ from benchmarks.closed_loop.plant import Appliances, Batteries, Cars, Houses, Pl
 from hushgrid.devices.models.model import Outlook, Segment, limits_kw, to_bids
 from hushgrid.market.bids import Bids
 from hushgrid.market.event_rules import Events
-from hushgrid.market.events import premiums
+from hushgrid.market.events import premiums, sets_the_price
 from hushgrid.market.outlook import (
     FIRST_OUTLOOK,
     HOUR,
@@ -45,7 +45,13 @@ class Outlooks:
         self._prices: list[float] = []
         self._usual_day = NO_DAYS
 
-    def note(self, price: float, day_ahead: Callable[[], DayAhead], events: Events = ()) -> None:
+    def note(
+        self,
+        price: float,
+        day_ahead: Callable[[], DayAhead],
+        events: Events = (),
+        import_kw: float | None = None,
+    ) -> None:
         """Of each interval, in order."""
         if len(self._prices) % HOUR == 0:
             self._next = outlook_from(
@@ -55,7 +61,8 @@ class Outlooks:
                 day_ahead(),
                 premiums(events, len(self._prices)),
             )
-        self._usual_day = with_price(self._usual_day, len(self._prices), price)
+        if not sets_the_price(events, len(self._prices), import_kw):
+            self._usual_day = with_price(self._usual_day, len(self._prices), price)
         self._prices.append(price)
         if self._next.first_interval <= len(self._prices):
             self.current = self._next
@@ -80,6 +87,8 @@ class Street:
         self._agents = agents
         self.terms = NO_TERMS
         self.events: Events = ()
+        self.import_kw: float | None = None
+        """These two are of the next record, where a peak event is played."""
         self.setpoints_kw: dict[str, Floats] = {}
         """That each plant ran on in the last interval."""
 
@@ -96,7 +105,7 @@ class Street:
     def act(self, setpoints: Setpoints) -> None:
         self._run_until(setpoints.interval)
         self._step(setpoints)
-        self._outlooks.note(setpoints.price or 0.0, self.day_ahead, self.events)
+        self._outlooks.note(setpoints.price or 0.0, self.day_ahead, self.events, self.import_kw)
 
     def day_ahead(self) -> DayAhead:
         return {}

@@ -7,6 +7,7 @@ That would set a new peak, so a second limit, the guard, holds for a day before 
 An hour is 12 intervals here, as in the outlook.
 """
 
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from hushgrid.market.units import MAX_PRICE
 
 MOST_HOURS = 4
 MOST_A_MONTH = 31
+_WATT_KW = 0.001
 _OUTLOOK_LAG = 2 * HOUR
 """An outlook applies at most this long after the start of the hour in which it is signed."""
 
@@ -72,6 +74,12 @@ class Event(NamedTuple):
         after = DAY if self.intervals else _OUTLOOK_LAG
         return range(max(self.called_in, self.first - DAY), self.intervals.stop + after)
 
+    def most_kw(self, interval: int) -> float:
+        """Returns the cap or the guard, whichever holds in that interval. It is infinite if neither does."""
+        if interval in self.intervals:
+            return self.cap_kw
+        return self.guard_kw if interval in self.guarded else math.inf
+
     def is_announced_by(self, interval: int) -> bool:
         """Returns whether an outlook that is signed with that interval's record may have its premium."""
         hour_began = interval - interval % HOUR
@@ -91,11 +99,19 @@ def to_come(events: Iterable[Event], interval: int) -> list[Event]:
 def terms_under(terms: Terms, events: Iterable[Event], interval: int) -> Terms:
     """Returns the terms with the cap or guard as their target, and at least the premium above it."""
     for event in events:
-        most_kw = event.cap_kw if interval in event.intervals else event.guard_kw
-        if interval in event.guarded and most_kw < terms.limit_kw:
+        if (most_kw := event.most_kw(interval)) < terms.limit_kw:
             target_kw, peak_price = min(terms.target_kw, most_kw), max(terms.peak_price, event.premium)
             terms = msgspec.structs.replace(terms, target_kw=target_kw, peak_price=peak_price)
     return terms
+
+
+def sets_the_price(events: Iterable[Event], interval: int, import_kw: float | None) -> bool:
+    """Returns whether the import has reached a cap or a guard.
+
+    Such a price is kept out of the usual day. Otherwise the event would come back in the forecasts of the
+    next days, and homes would charge ahead of it with no guard.
+    """
+    return import_kw is not None and any(import_kw > event.most_kw(interval) - _WATT_KW for event in events)
 
 
 def premiums(events: Iterable[Event], signed_in: int) -> dict[int, float]:

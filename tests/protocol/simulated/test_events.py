@@ -11,8 +11,9 @@ from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Order, Posted
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Programme
-from hushgrid.market.outlook import HOUR
+from hushgrid.market.outlook import HOUR, NO_DAYS
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.auditor.log import Begun
 from hushgrid.services.coordinator import coordinator
 from hushgrid.services.host.host import Host
 from hushgrid_testbed.faults import injection
@@ -69,6 +70,8 @@ def test_an_event_outlasts_its_leader_and_the_loss_of_its_post(cluster):
     assert [record.interval for record in records if record.event] == list(range(HOUR, 2 * HOUR))
     (shared,) = {outlook for outlook in cluster.taken if outlook.first_interval == HOUR}
     assert shared.forecast == (500, *[100] * 23)
+    assert cluster.audit_log.entries[-1].interval == INTERVALS - 1
+    assert [each for each in cluster.audit_log.entries if isinstance(each, Begun)][-1].usual_day == NO_DAYS
 
 
 def test_a_leader_lists_an_event_outside_the_programme_as_refused_and_clears_without_it(cluster):
