@@ -41,6 +41,8 @@ class Score(NamedTuple):
     """That were countersigned."""
     unrecorded: int
     """Homes that were missing from an opened set, although the countersigned record counts them in."""
+    events: int
+    """Peak events in countersigned records. No game's board has signed a programme."""
 
 
 @dataclass(frozen=True)
@@ -116,6 +118,7 @@ def _score(game: Game) -> Score:
         generator_prices=len({ask.announce.probes[column] for ask in generators for column in ask.columns}),
         records=len(records),
         unrecorded=sum(_unrecorded(game, parse_record(each), openings) for each in records),
+        events=sum(len(parse_record(each).events) for each in records),
     )
 
 

@@ -11,6 +11,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.wiring import Wiring
+from hushgrid.market.controls import Change, Controls
+from hushgrid.market.events import Event
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
@@ -427,6 +429,14 @@ def unrecorded_blurred_absence(operator: Operator, victim: int) -> None:
     operator.blur(without)
     played = _total(operator)
     operator.have_countersigned(played, operator.record(played, played.present))
+
+
+def event_of_its_own(operator: Operator, victim: int) -> None:
+    """The record lists a peak event that no programme allows, to put any price in the forecast."""
+    played = _total(operator)
+    event = Event(first=18, end=90, cap_kw=0.0, guard_kw=0.0, premium=5000.0, called_in=0)
+    controls = Controls((Change(1, "operator", 0.0, ""),), (), None, (event,))
+    operator.have_countersigned(played, replace(operator.record(played, played.present), controls=controls))
 
 
 def after_the_record(operator: Operator, victim: int) -> None:

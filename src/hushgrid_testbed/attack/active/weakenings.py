@@ -134,6 +134,7 @@ WEAKENINGS = {
     ),
     "check_not_countersigned": Weakening(strategies.after_the_record, "openings"),
     "check_record": Weakening(strategies.unrecorded_absence, "unrecorded"),
+    "check_events": Weakening(strategies.event_of_its_own, "events"),
     "no blur": Weakening(strategies.blurred_difference, "read", _instead(rules, "blur", lambda *_: 0)),
     "a blur in whole kW": Weakening(
         strategies.blurred_difference, "last_digits", _instead(rules, "blur", _in_whole_kw)
