@@ -106,7 +106,13 @@ def test_a_home_that_is_kept_from_its_setpoints_never_stands_out(shares_alone):
     assert max(shares_alone[1]) < 0.02
 
 
-@pytest.mark.parametrize("trick", other_terms.CONTROLS)
+def test_no_home_from_which_an_event_is_withheld_is_read_but_some_would_be():
+    """A premium moves a bid less than the other tricks do, so most victims keep some cover anyway."""
+    assert {other_terms.play("event withheld", seed) for seed in range(10)} == {(False, False)}
+    assert (True, True) in (other_terms.play("event withheld", seed, control=True) for seed in range(10))
+
+
+@pytest.mark.parametrize("trick", [each for each in other_terms.CONTROLS if each != "event withheld"])
 def test_a_home_that_is_shown_another_forecast_fee_or_envelope_is_not_read_but_would_be(trick):
     assert other_terms.play(trick, seed=0) == (False, False)
     assert other_terms.play(trick, seed=0, control=True) == (True, True)

@@ -4,10 +4,12 @@ from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from random import Random
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor import commit
 from hushgrid.protocol.record import Record, parse_record, unpack_flags
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.game import Game
@@ -74,6 +76,7 @@ class Match:
 
     def play(self, seed: int) -> Score:
         with ExitStack() as patches:
+            patches.enter_context(patch.object(commit, "check_witnessed"))  # hosts would vouch for any leader
             for defence in self.switched_off:
                 patches.enter_context(without(defence))
             game = self._game(seed)
