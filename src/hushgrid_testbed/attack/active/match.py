@@ -4,10 +4,12 @@ from contextlib import ExitStack
 from dataclasses import dataclass, replace
 from random import Random
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor import commit
 from hushgrid.protocol.record import Record, parse_record, unpack_flags
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.game import Game
@@ -41,6 +43,8 @@ class Score(NamedTuple):
     """That were countersigned."""
     unrecorded: int
     """Homes that were missing from an opened set, although the countersigned record counts them in."""
+    events: int
+    """Peak events in countersigned records. No game's board has signed a programme."""
 
 
 @dataclass(frozen=True)
@@ -72,6 +76,7 @@ class Match:
 
     def play(self, seed: int) -> Score:
         with ExitStack() as patches:
+            patches.enter_context(patch.object(commit, "check_witnessed"))  # hosts would vouch for any leader
             for defence in self.switched_off:
                 patches.enter_context(without(defence))
             game = self._game(seed)
@@ -116,6 +121,7 @@ def _score(game: Game) -> Score:
         generator_prices=len({ask.announce.probes[column] for ask in generators for column in ask.columns}),
         records=len(records),
         unrecorded=sum(_unrecorded(game, parse_record(each), openings) for each in records),
+        events=sum(len(parse_record(each).events) for each in records),
     )
 
 
