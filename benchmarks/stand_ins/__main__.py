@@ -40,8 +40,8 @@ from hushgrid_testbed.check.verdict import ClearingTimes, Findings
 from hushgrid_testbed.stand_in.judge import judge, judge_price
 from hushgrid_testbed.stand_in.market import Market
 
-PASS_S_A_HOME = 120e-6  # of CPU, at its stand-in and at the auditor together
-START_S_A_HOME = 300e-6
+PASS_S_A_HOME = 100e-6  # of CPU, at its stand-in and at the auditor together
+START_S_A_HOME = 250e-6
 POLL_S = 0.5
 
 
@@ -135,7 +135,7 @@ async def lose_workers(servers: Servers, timetable: Timetable, intervals: range)
         await asyncio.sleep(timetable.gate_at(interval) - time.time())
         worker = min(servers.processes["auditor-0"].children(), key=psutil.Process.create_time)
         worker.suspend()
-        await asyncio.sleep(POLL_S if interval % 2 else timetable.deadline_s)
+        await asyncio.sleep(POLL_S if interval % 2 else timetable.period_s * 0.8)
         with contextlib.suppress(psutil.NoSuchProcess):
             worker.send_signal(signal.SIGKILL if interval % 2 else signal.SIGCONT)
 
@@ -248,6 +248,9 @@ def main() -> None:
     add("--stand-ins", type=int, help="processes of concentrators (default: half of those cores)")
     add("--workers", type=int, help="of the auditor (default: as many as it starts by itself)")
     add("--lose-workers", action="store_true", help="kill or pause one in each interval after the first")
+    # Gains: a pass costs under half as much. Off because the auditor's workers are then not wholly real. Turn
+    # it on for a long run that is about the leader or etcd. See journal/design/stand-in-cells.md.
+    add("--trust-proofs", action="store_true", help="make no proofs, and run workers that check none")
     add("--seed", type=int, default=0)
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments, cores = parser.parse_args(), len(os.sched_getaffinity(0))
@@ -256,14 +259,15 @@ def main() -> None:
         parser.error("so few homes are one cell, which the leader runs itself; lower --cell-hosts")
     if folder.exists():
         parser.error(f"{folder} is there already")
-    period_s = arguments.period_s or round(4 + 2.5 * PASS_S_A_HOME * homes / cores)
+    if (trusts := arguments.trust_proofs) and arguments.lose_workers:
+        parser.error("--lose-workers needs the auditor's own workers, so it can't go with --trust-proofs")
+    period_s = arguments.period_s or round(4 + 2 * PASS_S_A_HOME * homes / cores / (1 + trusts))
     start_s = arguments.start_s or 25 + homes * (2e-5 + START_S_A_HOME / cores)
     stand_ins = arguments.stand_ins or max(1, cores // 2)
+    workers = arguments.workers or stand_ins if trusts else arguments.workers
     allow_open_files()
     began = time.monotonic()
-    servers = Servers(
-        folder, homes, arguments.cell_hosts, arguments.coordinators, stand_ins, arguments.workers
-    )
+    servers = Servers(folder, homes, arguments.cell_hosts, arguments.coordinators, stand_ins, workers, trusts)
     servers.enrol()
     figures = {"homes": homes, "intervals": intervals, "cores": cores, "period_s": period_s}
     figures |= {"concentrators": servers.concentrators, "enrol_s": round(time.monotonic() - began)}

@@ -57,6 +57,7 @@ class Servers:
     """Processes of concentrators."""
     workers: int | None
     """The auditor's. None leaves that to it."""
+    trusts_proofs: bool
     processes: dict[str, psutil.Popen] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
@@ -66,6 +67,7 @@ class Servers:
         self._ports = Ports()
         data = [self.folder / f"etcd/data-{member}" for member in range(MEMBERS)]
         self.etcd = provision_etcd(self.folder / "etcd", data, self._ports.reserve)
+        self._trusting = [self._address() for _ in range(self.workers if self.trusts_proofs else 0)]
         self.consoles: dict[str, tuple[str, str]] = {}
         """By coordinator: an address and a token."""
 
@@ -105,7 +107,7 @@ class Servers:
             deployment.register.save(deployment.authority_folder)
 
     def set_the_timetable(self, period_s: float, start_in_s: float) -> Timetable:
-        timetable = timetable_of(period_s, math.ceil(time.time() + start_in_s), None)
+        timetable = timetable_of(period_s, math.ceil(time.time() + start_in_s), period_s)
         coordinators = [f"coordinator-{number}" for number in range(self.coordinators)]
         with opened(self.grid) as deployment:
             chain = deployment.register.servers.charter.chain
@@ -119,7 +121,7 @@ class Servers:
             if name in coordinators:
                 config["http"] = {"listen": self._address()}
             elif self.workers is not None:
-                config["workers"] = self.workers
+                config["workers"] = self._trusting or self.workers
             self.config(name).write_text(tomli_w.dumps(config))
             if name in coordinators:
                 command = [*COMMAND, "token", self.config(name), "benchmark"]
@@ -134,11 +136,17 @@ class Servers:
             self.start(f"etcd-{member}", *words)
         for name in ("broker-0", f"broker-{self.last_broker}"):
             self.start(name, *COMMAND, "broker", self.config(name).with_name(SERVER_CONFIG_FILE))
+        for number, address in enumerate(self._trusting):
+            words = "-m", "hushgrid_testbed.stand_in.trusting_worker", "auditor", self.config("auditor-0")
+            self.start(f"trusting-worker-{number}", sys.executable, *words, "--worker", address)
+        while not all(self.log(name).stat().st_size for name in self.processes if "worker" in name):
+            time.sleep(0.1)
         self.start("auditor-0", *COMMAND, "auditor", self.config("auditor-0"))
         self.start("enrolment", *COMMAND, "enroll", self.grid, "serve")
 
     def start_stand_ins(self, seed: int) -> list[str]:
-        shared = "-m", "hushgrid_testbed.stand_in", seed, self.folder / "homes", self.grid / "authority"
+        mode = "trusted" if self.trusts_proofs else "proved"
+        shared = "-m", "hushgrid_testbed.stand_in", mode, seed, self.folder / "homes", self.grid / "authority"
         for first in range(self.stand_ins):
             own = (self.config(f"concentrator-{n}") for n in range(first, self.concentrators, self.stand_ins))
             self.start(f"stand-ins-{first}", sys.executable, *shared, *own)

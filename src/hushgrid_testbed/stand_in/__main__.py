@@ -1,6 +1,6 @@
 """One process of concentrators whose cells are stood in for.
 
-    python -m hushgrid_testbed.stand_in SEED KEYS AUTHORITY CONFIG...
+    python -m hushgrid_testbed.stand_in proved|trusted SEED KEYS AUTHORITY CONFIG...
 
 Each has its own certificate, links and state machine. To save memory they share the first one's directory, so
 the leader sends a change's parts once to each process.
@@ -108,13 +108,14 @@ def _homes(seed: int, keys: KeyFolder, authority_folder: Path, membership: FileM
     return Homes(Market(seed), lambda host: keys.of(host, membership.directory), sign)
 
 
-def main(seed: int, keys: Path, authority_folder: Path, *paths: Path) -> None:
+def main(are_trusted: bool, seed: int, keys: Path, authority_folder: Path, *paths: Path) -> None:
     gc.set_threshold(200_000)  # it makes a few objects for each proof, and hardly a cycle
     configs = [load_config(path, ConcentratorConfig) for path in paths]
     with _Runtime(configs[0]) as first, contextlib.ExitStack() as stack:
         membership, numbers = first.membership, {config.number for config in configs}
         make_proof_tables(membership.fleet.limits)
         homes = _homes(seed, KeyFolder(keys), authority_folder, membership)
+        homes.are_trusted = are_trusted
         for cell in membership.fleet.cells:
             if (cell - 1) % len(membership.concentrators) in numbers:  # as the leader will deal them
                 homes.of(membership.fleet.cell(cell))
@@ -124,4 +125,4 @@ def main(seed: int, keys: Path, authority_folder: Path, *paths: Path) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]), *map(Path, sys.argv[2:]))
+    main(sys.argv[1] == "trusted", int(sys.argv[2]), *map(Path, sys.argv[3:]))

@@ -35,6 +35,8 @@ class Homes:
     market: Market
     keys_of: Callable[[int], HomeKeys]
     sign: Callable[[int, bytes], m.HostSignature]
+    are_trusted: bool = False
+    """They make no proofs, since the auditor has only workers of `trusting_worker`."""
     is_busy: bool = False
     """A cell has made a batch of proofs since the links were last served, so the others wait."""
     _kinds: WeakKeyDictionary[Fleet, list[Alike]] = field(default_factory=WeakKeyDictionary)
@@ -56,13 +58,15 @@ class MadeProofs(ProofBook):
     """The proofs of one pass. They go to the auditor in a real cell's batches, but unchecked."""
 
     def make(
-        self, kinds: list[Alike], bid_kw: Callable[[int], Floats], present: Flags
+        self, kinds: list[Alike], bid_kw: Callable[[int], Floats], present: Flags, are_trusted: bool = False
     ) -> Iterator[m.CellTotal | None]:
         """Yields None after each batch that it has sent, and then the total."""
         hosts, rows, inputs = {*self._fleet.host[present].tolist()}, [], []
         for alike in kinds:
             if homes := [home for home in alike.homes if home.host in hosts]:
-                given = hand_in(self.context, self._fleet, alike._replace(homes=homes), bid_kw(alike.kind))
+                given = hand_in(
+                    self.context, self._fleet, alike._replace(homes=homes), bid_kw(alike.kind), are_trusted
+                )
                 rows.append(given.row)
                 inputs.append(given.inputs)
                 for home, proof in zip(homes, given.proofs, strict=True):
@@ -143,6 +147,8 @@ class StandInCell(Cell):
         return m.Begun(0, None)
 
     def _deliver(self, waiting: Waiting) -> Work[m.Delivered]:
+        while len(self._fleets) > 1:  # a process has too many cells to keep their older members
+            self._fleets.popleft()
         yield from ()
         return m.Delivered(self.delivery.time())
 
@@ -159,6 +165,7 @@ class StandInCell(Cell):
             homes.of(cell),
             lambda kind: bids.select(bids.agent == kind).net_kw(announce.ladder, cell.limits),
             cell.active & ~homes.market.absent(announce.interval, cell.agent_numbers),
+            homes.are_trusted,
         )
         total = None
         while total is None:

@@ -35,7 +35,7 @@ class Alike(NamedTuple):
     kind: int
     homes: Sequence[Home]
     exchange_key: bytes
-    """Any one's. It fixes how the bid is rounded."""
+    """Any one's, for the proof that the others follow."""
 
 
 class HandedIn(NamedTuple):
@@ -45,21 +45,29 @@ class HandedIn(NamedTuple):
     inputs: Commitment
 
 
-def hand_in(context: Context, cell: Fleet, alike: Alike, bid_kw: Floats) -> HandedIn:
+def hand_in(
+    context: Context, cell: Fleet, alike: Alike, bid_kw: Floats, is_trusted: bool = False
+) -> HandedIn:
+    """If it `is_trusted`, each home gives only its commitment in place of a proof."""
     homes, first = alike.homes, alike.homes[0].member
     model = prove_openly(context, first, alike.exchange_key, bid_kw, b"")
-    roots = dithered_roots(context, first, bid_kw, 0)
-    shape = context.probes, first.roots_per_probe
-    witness = curve.shape(*shape), roots, fixed_parts(*shape)[-1]
-    c, t1, t0 = model.proof[:T1_AT], model.proof[T1_AT:T0_AT], model.proof[T0_AT:S_AT]
-    states = [transcript.after_t1(transcript.after_commitment(context, each.member, c), t1) for each in homes]
-    proofs = [
-        c + t1 + t0 + sums + native.answers(witness, transcript.e_and_f(state, t0 + sums), home.proving_key)
-        for home, state, sums in zip(homes, states, _sums(roots, states), strict=True)
-    ]
+    c = model.proof[:T1_AT]
+    proofs = [c] * len(homes) if is_trusted else _proofs_like(model.proof, context, homes, bid_kw)
     seals = [seal_of(context, cell, each.member, each.seal_key) for each in homes]
     row = Row.sum(context.probes, [model.input] * len(homes) + seals)
     return HandedIn(proofs, row, Commitment(curve.public_sum(c, [first.scale * len(homes)])))
+
+
+def _proofs_like(model: bytes, context: Context, homes: Sequence[Home], bid_kw: Floats) -> list[bytes]:
+    roots = dithered_roots(context, homes[0].member, bid_kw, 0)
+    shape = context.probes, homes[0].member.roots_per_probe
+    witness = curve.shape(*shape), roots, fixed_parts(*shape)[-1]
+    c, t1, t0 = model[:T1_AT], model[T1_AT:T0_AT], model[T0_AT:S_AT]
+    states = [transcript.after_t1(transcript.after_commitment(context, each.member, c), t1) for each in homes]
+    return [
+        c + t1 + t0 + sums + native.answers(witness, transcript.e_and_f(state, t0 + sums), home.proving_key)
+        for home, state, sums in zip(homes, states, _sums(roots, states), strict=True)
+    ]
 
 
 def _sums(roots: bytes, states: list[bytes]) -> list[bytes]:

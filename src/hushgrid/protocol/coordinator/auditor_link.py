@@ -187,7 +187,7 @@ class AuditorLink:
 
     def _waited_s(self) -> float:
         """Beyond what adding up the hosts' seals may take."""
-        work_s = timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts
+        work_s = min(timeouts.SEALS_S_A_HOST * self._membership.fleet.hosts, timeouts.MOST_FOR_SEALS_S)
         return self._context.now() - self._asked_at - work_s
 
     def _check(self, request: m.AuditRequest, reply: m.AuditReply) -> None:
