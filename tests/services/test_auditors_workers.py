@@ -2,10 +2,13 @@
 
 import dataclasses
 import itertools
+import multiprocessing
+import signal
 import socket
 import sys
 import time
 from contextlib import ExitStack, suppress
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import psutil
@@ -27,8 +30,10 @@ from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput
+from hushgrid.transport import worker_links
 from hushgrid.transport.config import load_config
 from hushgrid.transport.handed_callers import first_byte_for
+from hushgrid.transport.worker_links import ConcentratorRuntime
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import host_key, provision
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -185,6 +190,45 @@ def test_a_worker_answers_no_coordinator_and_no_revoked_concentrator(deployed):
         worker.frame()
     with pytest.raises(ConnectionError):
         deployed.call(CONCENTRATOR, 0)
+
+
+def ask_as_a_cell(deployed, can_reach_workers: bool) -> dict[str, int]:
+    """Runs a concentrator until the replica or its worker has answered. Returns what it has counted."""
+    runtime = ConcentratorRuntime(load_config(deployed.made.config_path(CONCENTRATOR), ConcentratorConfig))
+    announce = m.Announce(0, 1, 1, deployed.fleet.version, 0.0, price_grid(deployed.fleet.limits).tolist())
+    if not can_reach_workers:
+        worker_links.connect = AsyncMock(side_effect=ConnectionRefusedError)
+
+    def poll() -> float:
+        runtime.send([*runtime._listed], m.AskSeals(announce, 1, 0, 1, b""))
+        return 0.1
+
+    with runtime:
+        runtime.run(Mock(poll=poll, receive=lambda *_: signal.raise_signal(signal.SIGTERM)))
+    return dict(runtime.dropped)
+
+
+@pytest.mark.parametrize("deployed", ["remote"], indirect=True)
+@pytest.mark.parametrize("can_reach_workers", [True, False])
+def test_the_replica_stands_in_only_for_a_worker_that_a_concentrator_cannot_reach(
+    deployed, can_reach_workers
+):
+    patiently(
+        lambda: all(deployed.call(CONCENTRATOR).hear(m.Workers).addresses) and deployed.call(CONCENTRATOR, 0)
+    )
+    forks = multiprocessing.get_context("fork")
+    counts = forks.Queue()
+    forks.Process(target=lambda: counts.put(ask_as_a_cell(deployed, can_reach_workers)), daemon=True).start()
+    assert ("worker_out_of_reach" in counts.get(timeout=PATIENCE_S)) != can_reach_workers
+
+
+@pytest.mark.parametrize(
+    ("hosts", "cores", "workers"), [(9999, 8, 0), (10_000, 8, 2), (10**6, 8, 8), (10**6, 1, 0)]
+)
+def test_by_default_only_a_large_fleet_has_workers_and_no_more_than_cores(monkeypatch, hosts, cores, workers):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(cores))
+    directory = Mock(cells=range(hosts // 2500), fleet=Mock(hosts=hosts))
+    assert addresses_of_workers(Mock(workers=None), directory) == [""] * workers
 
 
 def test_only_the_cells_of_a_worker_that_is_down_move_and_they_spread_evenly():
