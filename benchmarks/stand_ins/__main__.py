@@ -18,22 +18,20 @@ import signal
 import statistics
 import sys
 import time
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 
-import httpx
 import psutil
 from msgspec.structs import replace
 
+from benchmarks.stand_ins import etcd_size
 from benchmarks.stand_ins.churn import Churn
 from benchmarks.stand_ins.deployment import Servers
+from benchmarks.stand_ins.watch import POLL_S, Watch, logged
 from hushgrid.authority.cells import LARGEST_CELL
 from hushgrid.authority.register import Register
 from hushgrid.fleet.directory import CELL_HOSTS
-from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.location import open_reader
-from hushgrid.market.outlook import DAY
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.process import allow_open_files
 from hushgrid_testbed.check.verdict import ClearingTimes, Findings
@@ -42,91 +40,6 @@ from hushgrid_testbed.stand_in.market import Market
 
 PASS_S_A_HOME = 100e-6  # of CPU, at its stand-in and at the auditor together
 START_S_A_HOME = 250e-6
-POLL_S = 0.5
-
-
-def logged(servers: Servers, role: str, message: str) -> Iterator[dict]:
-    """Yields the lines with that message, from the logs of the processes whose names begin with `role`."""
-    for name in servers.processes:
-        if name.startswith(role):
-            lines = servers.log(name).read_text().split("\n")[:-1]
-            yield from (json.loads(line) for line in lines if f'"{message}"' in line)
-
-
-def with_children(process: psutil.Process) -> list[psutil.Process]:
-    with contextlib.suppress(psutil.Error):
-        return [process, *process.children(recursive=True)]
-    return []
-
-
-def added_up(processes: Iterable[psutil.Process], figure) -> float:
-    total = 0.0
-    for process in processes:
-        with contextlib.suppress(psutil.Error):
-            total += figure(process)
-    return total
-
-
-def cpu_s(processes: Iterable[psutil.Process]) -> float:
-    return added_up(processes, lambda process: sum(process.cpu_times()[:2]))
-
-
-class Watch:
-    """It follows the consoles as a browser would. The leader is idle from a delivery until the next gate."""
-
-    def __init__(self, servers: Servers, timetable: Timetable, intervals: int) -> None:
-        self._servers, self._timetable, self._intervals = servers, timetable, intervals
-        self.delivery_s: dict[int, float] = {}
-        self.idle: list[tuple[float, float]] = []
-        """The leader's CPU seconds, and the seconds in which it spent them."""
-        self.memory_gb: dict[str, float] = defaultdict(float)
-        self.cpu_s: dict[str, float] = defaultdict(float)
-
-    async def run(self) -> None:
-        timetable, last = self._timetable, None
-        await asyncio.sleep(timetable.first_gate_at - time.time())
-        self._count_cpu(-1)
-        async with httpx.AsyncClient(trust_env=False) as client:
-            while time.time() < timetable.gate_at(self._intervals) - POLL_S:
-                leader = await self._poll(client)
-                interval = timetable.interval_at(time.time())
-                now = leader and (leader, interval, cpu_s([self._servers.processes[leader]]), time.time())
-                if now and last and now[:2] == last[:2]:
-                    self.idle.append((now[2] - last[2], now[3] - last[3]))
-                last = now if interval in self.delivery_s else None
-                await asyncio.sleep(POLL_S)
-        self._count_cpu(1)
-
-    async def _poll(self, client: httpx.AsyncClient) -> str | None:
-        """Returns the coordinator that has delivered the newest record."""
-        for name, (address, token) in self._servers.consoles.items():
-            with contextlib.suppress(httpx.HTTPError):
-                headers = {"Authorization": f"Bearer {token}"}
-                answer = await client.get(f"http://{address}/api/health", headers=headers)
-                if (newest := answer.raise_for_status().json()["newest"]) and newest["clearing_s"]:
-                    if newest["interval"] not in self.delivery_s:
-                        self._note(newest)
-                    return name
-        return None
-
-    def _note(self, newest: dict) -> None:
-        self.delivery_s[newest["interval"]] = newest["clearing_s"]
-        print(
-            "interval {interval}: {status} at {price}, {clearing_s:.2f} s".format(**newest), file=sys.stderr
-        )
-        for role, processes in self._by_role().items():
-            used_gb = added_up(processes, lambda process: process.memory_info().rss) / 1e9
-            self.memory_gb[role] = round(max(self.memory_gb[role], used_gb), 2)
-
-    def _count_cpu(self, sign: int) -> None:
-        for role, processes in self._by_role().items():
-            self.cpu_s[role] += sign * cpu_s(processes)
-
-    def _by_role(self) -> dict[str, list[psutil.Process]]:
-        roles = defaultdict(list)
-        for name, process in self._servers.processes.items():
-            roles[name.rstrip("-0123456789")] += with_children(process)
-        return roles
 
 
 async def lose_workers(servers: Servers, timetable: Timetable, intervals: range) -> None:
@@ -143,18 +56,6 @@ async def lose_workers(servers: Servers, timetable: Timetable, intervals: range)
 def spread(times_s: Iterable[float]) -> dict[str, float] | None:
     times = ClearingTimes.of([*times_s])
     return times and {name: round(getattr(times, f"{name}_s"), 2) for name in ("median", "p99", "worst")}
-
-
-def etcd_bytes(servers: Servers) -> int:
-    """Returns how much of one member's database is in use, once its old revisions are gone."""
-    with contextlib.closing(connect(servers.etcd.ledger)) as client:
-
-        def call(method: str, **request) -> dict:
-            return client.post(f"{servers.etcd.ledger.endpoints[0]}/v3/{method}", json=request).json()
-
-        call("kv/compaction", revision=call("maintenance/status")["header"]["revision"], physical=True)
-        call("maintenance/defragment")
-        return int(call("maintenance/status")["dbSizeInUse"])
 
 
 def judged(servers: Servers, market: Market, intervals: int) -> dict:
@@ -201,7 +102,7 @@ def play(servers: Servers, timetable: Timetable, intervals: int, seed: int, faul
         ended = [name for name, process in servers.processes.items() if process.poll() is not None]
         assert not ended, f"see {servers.log(ended[0])}"
         time.sleep(POLL_S)
-    empty_bytes = etcd_bytes(servers)
+    empty_bytes = etcd_size.bytes_in_use(servers.etcd.ledger)
     servers.start_coordinators()
     print(f"The first gate is in {timetable.first_gate_at - time.time():.0f} s.", file=sys.stderr)
 
@@ -214,7 +115,7 @@ def play(servers: Servers, timetable: Timetable, intervals: int, seed: int, faul
             servers.processes[name].terminate()
             servers.processes[name].wait()
     records = len([*logged(servers, "coordinator", "committed")])
-    grown_bytes = (etcd_bytes(servers) - empty_bytes) / max(1, records)
+    grown_bytes = (etcd_size.bytes_in_use(servers.etcd.ledger) - empty_bytes) / max(1, records)
     idle = watch.idle or [(0.0, 1.0)]
     return times(servers, timetable, intervals) | {
         "gate_to_delivery_s": spread(watch.delivery_s.values()),
@@ -223,8 +124,8 @@ def play(servers: Servers, timetable: Timetable, intervals: int, seed: int, faul
             "mean": round(sum(each[0] for each in idle) / sum(each[1] for each in idle), 3),
             "samples": len(watch.idle),
         },
-        "etcd_kb_an_interval": round(grown_bytes / 1e3, 1),
-        "etcd_gb_a_year": round(365 * DAY * grown_bytes / 1e9, 2),
+        "etcd_kb_an_interval_with_lists": round(grown_bytes / 1e3, 1),
+        "etcd_gb_a_year_of_headers": etcd_size.gb_a_year(servers.etcd.ledger) if records else None,
         "workers_lost": len([*logged(servers, "auditor", "a worker is down, so the others have its cells")]),
         "joins": len(churn.joins_s),
         "join_s": spread(churn.joins_s),
@@ -270,7 +171,11 @@ def main() -> None:
     servers = Servers(folder, homes, arguments.cell_hosts, arguments.coordinators, stand_ins, workers, trusts)
     servers.enrol()
     figures = {"homes": homes, "intervals": intervals, "cores": cores, "period_s": period_s}
-    figures |= {"concentrators": servers.concentrators, "enrol_s": round(time.monotonic() - began)}
+    figures |= {
+        "trusts_proofs": trusts,
+        "concentrators": servers.concentrators,
+        "enrol_s": round(time.monotonic() - began),
+    }
     with contextlib.closing(servers):
         timetable = servers.set_the_timetable(period_s, start_s)
         faulty = range(1, intervals * arguments.lose_workers)

@@ -27,6 +27,7 @@ from hushgrid.protocol.opened import digest_of_inputs, to_kw
 from hushgrid.protocol.record import pack_flags
 from hushgrid.protocol.step import Context
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.pool import addresses_of_workers
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput

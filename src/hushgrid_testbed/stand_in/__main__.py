@@ -116,8 +116,8 @@ def main(are_trusted: bool, seed: int, keys: Path, authority_folder: Path, *path
         make_proof_tables(membership.fleet.limits)
         homes = _homes(seed, KeyFolder(keys), authority_folder, membership)
         homes.are_trusted = are_trusted
-        for cell in membership.fleet.cells:
-            if (cell - 1) % len(membership.concentrators) in numbers:  # as the leader will deal them
+        for cell, named in enumerate(membership.fleet.cell_concentrators):
+            if numbers.intersection(named[:1]):
                 homes.of(membership.fleet.cell(cell))
         for config in configs[1:]:
             _Runtime(config).run_beside(first, homes, stack)
