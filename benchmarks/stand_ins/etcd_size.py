@@ -7,7 +7,7 @@ from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.ledger.location import LedgerConfig, open_reader
 from hushgrid.market.outlook import DAY
 
-_HEADERS_WRITTEN = 1000
+_HEADERS_WRITTEN = 500
 
 
 def bytes_in_use(ledger: LedgerConfig) -> int:
@@ -28,5 +28,5 @@ def gb_a_year(ledger: LedgerConfig) -> float:
     with closing(open_reader(ledger)) as reader, closing(connect(ledger)) as client:
         header, gateway = encoded(reader.head().header), Gateway(client, ledger.endpoints)
         for interval in range(_HEADERS_WRITTEN):
-            gateway.call("kv/put", {"key": encoded(f"/weighed/records/{interval:012d}"), "value": header})
+            gateway.call("kv/put", {"key": encoded(f"/weighed/headers/{interval:012d}"), "value": header})
     return round(365 * DAY * (bytes_in_use(ledger) - before) / _HEADERS_WRITTEN / 1e9, 2)
