@@ -6,6 +6,7 @@ Each has its own certificate, links and state machine. To save memory they share
 the leader sends a change's parts once to each process.
 """
 
+import asyncio
 import contextlib
 import gc
 import sys
@@ -59,9 +60,13 @@ class _Node(ConcentratorNode):
             super().receive(peer, message)
 
     def poll(self) -> float:
-        self._homes.is_busy = False
+        """The whole process makes one batch in a turn of its loop, or its concentrators would seem dead."""
+        homes, was_busy = self._homes, self._homes.is_busy
         wake_in_s = super().poll()
-        return 0.0 if self._homes.is_busy else wake_in_s
+        if homes.is_busy and not was_busy:
+            asyncio.get_running_loop().call_soon(setattr, homes, "is_busy", False)
+            return 0.0
+        return wake_in_s
 
 
 class _SharedMembership:

@@ -48,6 +48,7 @@ class Homes:
             for host, kind in zip(cell.host[cell.active].tolist(), kinds, strict=True):
                 keys = self.keys_of(cell.host_numbers[host])
                 (member,) = members_of(cell, host, keys.exchange_public).all
+                assert member.entry  # it is kept from here on
                 homes[kind].append(Home(host, member, keys.proving, keys.seal))
                 exchange_keys[kind] = keys.exchange
             self._kinds[cell] = [Alike(kind, homes[kind], exchange_keys[kind]) for kind in homes]
