@@ -20,7 +20,13 @@ from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
 
-_FIELD_LINES = {"delay_ms": 30.0, "jitter_ms": 10.0, "far_homes": 0.02, "slow_disks": 0.01, "thin_lines": 0.01}
+_FIELD_LINES = {
+    "delay_ms": 30.0,
+    "jitter_ms": 10.0,
+    "far_homes": 0.02,
+    "slow_disks": 0.01,
+    "thin_lines": 0.01,
+}
 
 
 def provision(given: argparse.Namespace) -> int:
@@ -57,7 +63,9 @@ def provision(given: argparse.Namespace) -> int:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
         victims = random.Random(given.seed).sample(range(hosts), given.kill_hosts)
         kills = Kills(given.kill_in, victims, given.down_s)
-    faults = msgspec.structs.replace(STANDARD_FAULTS, churn_over=given.churn_over, **(_FIELD_LINES if given.field else {}))
+    faults = msgspec.structs.replace(
+        STANDARD_FAULTS, churn_over=given.churn_over, **(_FIELD_LINES if given.field else {})
+    )
     fleet = {
         "seed": given.seed,
         "hosts": None if given.field else hosts,

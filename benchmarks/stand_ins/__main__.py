@@ -96,12 +96,9 @@ def times(servers: Servers, timetable: Timetable, intervals: int) -> dict:
 
 def play(servers: Servers, timetable: Timetable, intervals: int, seed: int, faulty: range) -> dict:
     churn, watch = Churn(servers, intervals), Watch(servers, timetable, intervals)
-    servers.start_all()
+    servers.start_the_boards_servers()
     names = servers.start_stand_ins(seed)
-    while len([*logged(servers, "stand-ins", "started")]) < len(names) or len(servers.etcd.serving()) < 3:
-        ended = [name for name, process in servers.processes.items() if process.poll() is not None]
-        assert not ended, f"see {servers.log(ended[0])}"
-        time.sleep(POLL_S)
+    servers.wait_until(lambda: len([*logged(servers, "stand-ins", "started")]) == len(names))
     empty_bytes = etcd_size.bytes_in_use(servers.etcd.ledger)
     servers.start_coordinators()
     print(f"The first gate is in {timetable.first_gate_at - time.time():.0f} s.", file=sys.stderr)
@@ -163,7 +160,7 @@ def main() -> None:
     if (trusts := arguments.trust_proofs) and arguments.lose_workers:
         parser.error("--lose-workers needs the auditor's own workers, so it can't go with --trust-proofs")
     period_s = arguments.period_s or round(4 + 2 * PASS_S_A_HOME * homes / cores / (1 + trusts))
-    start_s = arguments.start_s or 25 + homes * (2e-5 + START_S_A_HOME / cores)
+    start_s = arguments.start_s or 15 + homes * (2e-5 + START_S_A_HOME / cores)
     stand_ins = arguments.stand_ins or max(1, cores // 2)
     workers = arguments.workers or stand_ins if trusts else arguments.workers
     allow_open_files()
@@ -177,6 +174,7 @@ def main() -> None:
         "enrol_s": round(time.monotonic() - began),
     }
     with contextlib.closing(servers):
+        servers.start_what_needs_no_timetable()
         timetable = servers.set_the_timetable(period_s, start_s)
         faulty = range(1, intervals * arguments.lose_workers)
         figures |= play(servers, timetable, intervals, arguments.seed, faulty)

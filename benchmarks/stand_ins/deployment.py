@@ -14,6 +14,7 @@ import subprocess
 import sys
 import time
 import tomllib
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -96,6 +97,10 @@ class Servers:
             deployment.save()
             auditors_key = deployment.register.directory.auditor.exchange_key
         (self.grid / "nodes").rename(self.folder / "servers")
+        for number in range(self.coordinators):
+            self._give_a_console(f"coordinator-{number}")
+        if self.workers is not None:
+            self._configure("auditor-0", workers=self._trusting or self.workers)
         self.keys = KeyFolder.make(self.folder / "homes", self.homes, auditors_key)
         self.expire_at = float(int(time.time() + _LIFE_LEFT * CERTIFICATE_DAYS * 86_400))
         newcomers = [
@@ -108,28 +113,27 @@ class Servers:
 
     def set_the_timetable(self, period_s: float, start_in_s: float) -> Timetable:
         timetable = timetable_of(period_s, math.ceil(time.time() + start_in_s), period_s)
-        coordinators = [f"coordinator-{number}" for number in range(self.coordinators)]
         with opened(self.grid) as deployment:
             chain = deployment.register.servers.charter.chain
             deployment.register.servers.change_charter(chain=chain._replace(timetable=timetable))
             deployment.register.save(deployment.authority_folder)
-            for name in ("auditor-0", *coordinators, *map("concentrator-{}".format, range(self.stand_ins))):
+            for name in ("auditor-0", *self.consoles, *map("concentrator-{}".format, range(self.stand_ins))):
                 deployment.folders.write_whole_directory(self.config(name).parent)
-        for name in ("auditor-0", *coordinators):
-            config = tomllib.loads(self.config(name).read_text())
-            config["timetable"] = {key: value for key, value in asdict(timetable).items() if value}
-            if name in coordinators:
-                config["http"] = {"listen": self._address()}
-            elif self.workers is not None:
-                config["workers"] = self._trusting or self.workers
-            self.config(name).write_text(tomli_w.dumps(config))
-            if name in coordinators:
-                command = [*COMMAND, "token", self.config(name), "benchmark"]
-                token = subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
-                self.consoles[name] = config["http"]["listen"], token
+        table = {key: value for key, value in asdict(timetable).items() if value}
+        for name in ("auditor-0", *self.consoles):
+            self._configure(name, timetable=table)
         return timetable
 
-    def start_all(self) -> None:
+    def _configure(self, name: str, **keys: object) -> None:
+        self.config(name).write_text(tomli_w.dumps(tomllib.loads(self.config(name).read_text()) | keys))
+
+    def _give_a_console(self, name: str) -> None:
+        self._configure(name, http={"listen": (address := self._address())})
+        command = [*COMMAND, "token", self.config(name), "benchmark"]
+        token = subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
+        self.consoles[name] = address, token
+
+    def start_what_needs_no_timetable(self) -> None:
         """Two brokers run: the first for the directory's hand-over, and the last for joins and renewals."""
         (self.folder / "logs").mkdir()
         for member, words in enumerate(self.etcd.argv):
@@ -139,8 +143,16 @@ class Servers:
         for number, address in enumerate(self._trusting):
             words = "-m", "hushgrid_testbed.stand_in.trusting_worker", "auditor", self.config("auditor-0")
             self.start(f"trusting-worker-{number}", sys.executable, *words, "--worker", address)
-        while not all(self.log(name).stat().st_size for name in self.processes if "worker" in name):
-            time.sleep(0.1)
+        self.wait_until(lambda: all(self.log(it).stat().st_size for it in self.processes if "worker" in it))
+        self.wait_until(lambda: len(self.etcd.serving()) == MEMBERS)
+
+    def wait_until(self, is_so: Callable[[], bool]) -> None:
+        while not is_so():
+            ended = [name for name, process in self.processes.items() if process.poll() is not None]
+            assert not ended, f"see {self.log(ended[0])}"
+            time.sleep(0.2)
+
+    def start_the_boards_servers(self) -> None:
         self.start("auditor-0", *COMMAND, "auditor", self.config("auditor-0"))
         self.start("enrolment", *COMMAND, "enroll", self.grid, "serve")
 

@@ -10,7 +10,7 @@ Even the cheap prover alone, at 0.2 ms, is 400. And the auditor opens no set who
 | One host for each cell | 0.2 core-seconds | The auditor would see 800 keys and seals, and the directory 800 hosts. That tests little |
 | The cheap prover for every home | 400, and 70 at the auditor | 15 s a pass on 32 cores |
 | **Homes that bid alike share the proof's points** | about 70, and 70 at the auditor | The default. The auditor is unaltered |
-| **No proofs, and workers of the testbed's that take commitments on trust** | TRUSTED | `--trust-proofs`. The replica is unaltered, and is given these workers by address |
+| **No proofs, and workers of the testbed's that take commitments on trust** | about 30, and 25 at the workers | `--trust-proofs`. The replica is unaltered, and is given these workers by address |
 
 With all blindings fixed, the cheap proof's three points depend only on the bid. Each further home then costs three hashes, one stream, a table look-up for the trials' sums, its answers and its seal: 20 µs in all.
 The verifier can't tell, and gains nothing from the repeats: `benchmarks.auditor` gave 33.7 µs a home on real proofs and 32.5 on these, before the auditor was made faster.

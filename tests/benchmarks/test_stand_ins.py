@@ -6,7 +6,7 @@ import sys
 
 
 def test_stand_ins_are_cleared_while_homes_join_and_renew_and_workers_are_killed_and_paused(tmp_path):
-    options = "--homes 360 --cell-hosts 30 --intervals 3 --period-s 15 --start-s 35 --stand-ins 1"
+    options = "--homes 360 --cell-hosts 30 --intervals 3 --period-s 10 --start-s 18 --stand-ins 1"
     options += " --workers 2 --lose-workers"
     command = [sys.executable, "-m", "benchmarks.stand_ins", "--out", tmp_path / "run", *options.split()]
     done = subprocess.run(command, capture_output=True, text=True, check=False)

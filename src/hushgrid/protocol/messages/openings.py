@@ -13,6 +13,7 @@ from hushgrid.protocol.messages.passes import Announce, Bid
 
 MOST_WORKERS = 128
 
+Address = Annotated[str, msgspec.Meta(max_length=260)]
 Points = Annotated[list[Short], msgspec.Meta(min_length=1, max_length=1 << 16)]
 
 
@@ -54,7 +55,7 @@ class Seals(BaseMessage, frozen=True, tag="Seals"):
 class Workers(BaseMessage, frozen=True, tag="Workers"):
     """Tells a concentrator where this replica's workers are. `auditor.workers` says which has a cell."""
 
-    addresses: Annotated[list[str | None], msgspec.Meta(max_length=MOST_WORKERS)]
+    addresses: Annotated[list[Address | None], msgspec.Meta(max_length=MOST_WORKERS)]
     """By number. It is empty for one at the replica's own address, and None for one that is down."""
 
 
