@@ -31,6 +31,7 @@ LEAF_AGENTS = MAX_AGENTS // MAX_LEAVES
 _MOST_RUNS_OF_CELLS = 1024
 _Steps = list[Annotated[int, msgspec.Meta(ge=0, le=MAX_AGENTS)]]
 _LEAF = msgspec.msgpack.Decoder(tuple[_Steps, _Steps, _Steps, _Steps | None])
+_NUMBERS_OF_A_LEAF = msgspec.msgpack.Decoder(tuple[_Steps, msgspec.Raw, msgspec.Raw, msgspec.Raw])
 
 
 def runs_of(flags: Flags) -> Runs:
@@ -98,6 +99,12 @@ class Division:
         return cls(starts, ends, leaf[order], leaves)
 
     @classmethod
+    def from_leaves(cls, leaves: Sequence[bytes]) -> Self:
+        """Reads only each leaf's own numbers."""
+        bounds, leaf = _bounds([_NUMBERS_OF_A_LEAF.decode(each)[0] for each in leaves])
+        return cls.from_runs(bounds, leaf[::2], len(leaves))
+
+    @classmethod
     def from_pairs(cls, pairs_by_leaf: Sequence[Pairs]) -> Self:
         runs = runs_of_pairs([pair for pairs in pairs_by_leaf for pair in pairs])
         leaf = np.repeat(np.arange(len(pairs_by_leaf)), [len(pairs) for pairs in pairs_by_leaf])
@@ -159,9 +166,8 @@ class AgentLists:
     @classmethod
     def from_leaves(cls, leaves: Sequence[bytes]) -> Self:
         """Raises `ValueError` unless they are exactly as `leaves` would write them."""
-        own, enrolled, left_out, not_acted = zip(*map(_LEAF.decode, leaves), strict=True)
-        bounds, leaf = _bounds(own)
-        division = Division.from_runs(bounds, leaf[::2], len(leaves))
+        _, enrolled, left_out, not_acted = zip(*map(_LEAF.decode, leaves), strict=True)
+        division = Division.from_leaves(leaves)
         lists = cls(
             division, _joined(enrolled), _joined(left_out), None if None in not_acted else _joined(not_acted)
         )

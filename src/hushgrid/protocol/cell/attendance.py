@@ -16,6 +16,8 @@ from hushgrid.protocol.cell.copies import Copies
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
+_NEARLY_ALL = 0.95  # of the hosts of a cell that has moved. The fleet does not wait for the rest to dial
+
 
 class _Summons(NamedTuple):
     message: m.Summon
@@ -114,7 +116,8 @@ class Attendance:
         if heard >= hosts:
             return True
         if self._context.now() < self.listening_since + timeouts.REDIAL_S:
-            return False
+            has_moved = self._orders.is_serving and len(heard) >= _NEARLY_ALL * len(hosts)
+            return has_moved and self._context.now() - self._newcomer_at >= self._settings.silence_s
         most = 2 * len(heard) > len(hosts)
         if most and len(heard) >= len(self.connected):
             return True  # we have long been listening, so the rest are down, and not just slow to dial

@@ -19,7 +19,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
 from hushgrid.protocol.receipts import RECEIPT_BYTES
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record, parse_stored
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
@@ -323,10 +323,10 @@ class Delivery:
         return min(at.acted for at in due.values() if at.acted > anchor - BATCH // 2)
 
     def catch_up(self, deliver: m.Deliver) -> None:
+        if not (due := {h: at for h, at in self._due_for_records().items() if at.greeted <= deliver.greeted}):
+            return
         records = _Records(deliver.records, self._membership.fleet, self.cell)
-        for host, standing in self._due_for_records().items():
-            if standing.greeted > deliver.greeted:
-                continue
+        for host, standing in due.items():
             if deliver.damaged_from is not None and deliver.damaged_from <= standing.acted < records.first:
                 self._send_records(host, records, records.first, deliver.newest, after_damage=True)
             elif records.first <= standing.acted <= records.last:
@@ -393,7 +393,7 @@ class _Records:
     def __init__(self, bodies: list[bytes], fleet: Fleet, cell: Fleet) -> None:
         self._fleet = fleet
         self._keepers = {cell.host_numbers[host] for host in np.flatnonzero(cell.host_sizes)[:_KEEPERS]}
-        self.parsed: list[Record] = [parse_record(body) for body in bodies]
+        self.parsed: list[Record] = [parse_stored(body) for body in bodies]
         self.first, self.last = self.parsed[0].interval, self.parsed[-1].interval
         self._bodies: dict[tuple[int, int | None], bytes] = {(at, None): it for at, it in enumerate(bodies)}
         """By a record's place, and the leaf of its excerpt."""
