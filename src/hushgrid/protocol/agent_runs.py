@@ -15,7 +15,7 @@ NOBODY: Runs = np.empty(0, np.int64)
 _enrolled: WeakKeyDictionary[Fleet, Runs] = WeakKeyDictionary()
 
 
-def joined(sets: Iterable[Runs]) -> Runs:
+def joined(sets: Iterable[Runs | Index]) -> Runs:
     """Returns the agents that are in an odd number of the sets. For sets that are apart, that is all."""
     bounds, times = np.unique(np.concatenate([NOBODY, *sets]), return_counts=True)
     return bounds.compress(times % 2 == 1)
@@ -34,7 +34,7 @@ def where(is_in: Callable[..., Flags], *sets: Runs | Index) -> Runs:
     return bounds[np.diff(is_in(*(are_in(each, bounds) for each in sets)), prepend=False)]
 
 
-def without(runs: Runs, others: Runs) -> Runs:
+def without(runs: Runs, others: Runs | Index) -> Runs:
     return where(lambda is_in, is_out: is_in & ~is_out, runs, others)
 
 

@@ -2,6 +2,9 @@
 
 It is a MAC under the key that the host shares with the auditor. So no concentrator can make one up, and
 checking one takes a hash and no signature. Hosts that speak to the leader itself need none.
+
+A cell's receipts travel as one *bundle*: runs of agents, and the XOR of their codes. That takes every code to
+make, and the leader gets nothing by agent. Only if a bundle fails is the cell asked for them one by one.
 """
 
 from collections.abc import Iterable
@@ -9,7 +12,9 @@ from hashlib import blake2s
 
 import numpy as np
 
+from hushgrid.fleet.fleet import runs_of_ascending
 from hushgrid.market.units import Index, Ints
+from hushgrid.protocol.agent_lists import Runs
 from hushgrid.protocol.messages import Receipts
 
 RECEIPT_BYTES = 8
@@ -28,3 +33,14 @@ def unpack(receipts: Receipts) -> tuple[Index, Ints]:
     """Returns the agents and their codes, as far as there are both."""
     count = min(len(receipts.agents) // 4, len(receipts.codes) // RECEIPT_BYTES)
     return np.frombuffer(receipts.agents, np.int32, count), np.frombuffer(receipts.codes, np.int64, count)
+
+
+def bundle(receipts: Receipts) -> Receipts:
+    """A code of zero stands for none."""
+    agents, codes = unpack(receipts)
+    runs = runs_of_ascending(np.sort(agents[codes != 0]))
+    return Receipts(bundled=runs.tobytes(), xor=int(np.bitwise_xor.reduce(codes)))
+
+
+def bundled_in(receipts: Receipts) -> Runs:
+    return np.sort(np.frombuffer(receipts.bundled, np.int32, len(receipts.bundled) // 8 * 2)).astype(np.int64)

@@ -29,6 +29,16 @@ def test_between_gates_a_concentrator_sends_one_small_message_a_second():
     assert max(len(m.encode(message)) for _, message in sent) < 60
 
 
+@pytest.mark.parametrize("liars", [set(), {A_HOME}])
+def test_receipts_reach_the_leader_one_by_one_only_from_a_cell_that_has_a_false_one(liars):
+    street = Street("cells", intervals=2)
+    street.alter(liars, m.Acted, lambda said: replace(said, receipts=b"nonsense"))
+    reports = noting(street, "concentrator", m.CellStates)
+    assert {*street.record.not_acted.tolist()} == liars
+    healths = [(cell, at.health) for _, said in reports for cell, at in said.cells.items() if at.health]
+    assert {cell for cell, health in healths if health.receipts.agents} == {*map(street.fleet.cell_of, liars)}
+
+
 def test_a_change_reaches_the_leader_although_its_report_is_lost():
     street = Street("cells", intervals=2)
     play_until(street.cluster, 15)

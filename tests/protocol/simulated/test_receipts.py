@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from hushgrid.protocol import agent_runs
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.receipts import codes_of
+from hushgrid.protocol.receipts import bundle, bundled_in, codes_of
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.findings.simulated import once_at
 from tests.protocol.simulated.stories import Story, lie_about_cells
@@ -33,7 +33,8 @@ def test_a_concentrator_cannot_say_that_agents_have_acted(host, is_nonsense):
 @pytest.mark.parametrize(
     ("key_of", "interval"), [(5, 0), (6, 1), (5, 1)], ids=["replayed", "another's", "true"]
 )
-def test_only_the_hosts_own_receipt_for_that_record_counts(key_of, interval):
+@pytest.mark.parametrize("spoils_the_bundle", [False, True])
+def test_only_the_hosts_own_receipt_for_that_record_counts(key_of, interval, spoils_the_bundle):
     story = Story("concentrators")
     agents, records = story.cluster.setup.fleet.agents_of(5), story.ledger.records
 
@@ -43,6 +44,10 @@ def test_only_the_hosts_own_receipt_for_that_record_counts(key_of, interval):
         true = state.health.receipts
         codes = codes_of([FixedAuditorKeys().seal_key(key_of)] * len(agents), records[interval].hash, agents)
         receipts = m.Receipts(agents.tobytes() + true.agents + b"odd", codes + true.codes)
+        if true.bundled:
+            more = bundle(m.Receipts(agents.tobytes(), codes))
+            runs = agent_runs.joined([bundled_in(true), bundled_in(more)]).astype(np.int32)
+            receipts = m.Receipts(bundled=runs.tobytes(), xor=true.xor ^ more.xor ^ spoils_the_bundle)
         return replace(state, health=replace(state.health, receipts=receipts))
 
     lie_about_cells(story, lie)

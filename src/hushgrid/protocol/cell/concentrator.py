@@ -18,6 +18,7 @@ from hushgrid.protocol.cell.head_relay import HeadRelay
 from hushgrid.protocol.cell.reports import COPIES, Reports
 from hushgrid.protocol.cell.shelf import Shelf
 from hushgrid.protocol.clocks import SleepCheck
+from hushgrid.protocol.receipts import bundle
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -128,19 +129,18 @@ class Concentrator:
             uptime_s=self._context.now(),
             version=self._fleet.version,
             greeted=self.greeted,
-            cells={
-                number: self._state_of(cell, with_health)
-                for number, cell in self.cells.items()
-                if self._orders
-            },
+            cells={number: self._state_of(number, with_health) for number in self.cells if self._orders},
             moves=self._moves,
             is_behind=self._is_behind,
             has_an_auditor=has_an_auditor,
         )
 
-    def _state_of(self, cell: Cell, with_health: bool) -> m.CellState:
+    def _state_of(self, number: int, with_health: bool) -> m.CellState:
         """The leader is asked only for the records that are not on the shelf."""
+        cell = self.cells[number]
         state = cell.state(with_health)
+        if self._orders and state.health and number not in self._orders.one_by_one:
+            state = replace(state, health=replace(state.health, receipts=bundle(state.health.receipts)))
         first = state.wants_records_from
         if self._orders and first is not None and (batch := self._shelf.batch_from(first, self._orders)):
             cell.delivery.catch_up(batch)

@@ -118,6 +118,8 @@ class Orders(BaseMessage, frozen=True, tag="Orders"):
     """By cell: the checksums of the state that the leader holds. See `cell.reports`."""
     confirmed: int = 0
     """As `Deliver.greeted`, for the records that the concentrator has kept."""
+    one_by_one: Hosts = []
+    """The cells whose receipts it must not bundle."""
 
 
 Complaint = Literal[
