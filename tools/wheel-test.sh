@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Builds the wheel, installs it outside the clone with no extras on the system's own Python, and has it run a home.
+# Then it runs every role from a wheel, from a git URL and from the images' commands.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 bin=$1
@@ -14,3 +15,4 @@ rm -rf "$outside/source"
 # The native modules are optional to setuptools, so a wheel that lacks the proof's would build without a word.
 "$outside/venv/bin/python" -c 'from hushgrid import proof; assert proof.key_of(bytes([9]) + bytes(31))'
 HUSHGRID_AT_HOME="$outside/venv/bin/hushgrid" "$bin/pytest" -q tests/cli/test_joined_home.py -k from_an_invitation
+"$bin/pytest" -q -n 3 --basetemp "$outside/roles" tests/deploy/every_role.py

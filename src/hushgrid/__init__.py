@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from hushgrid.system.release import RELEASE
+from hushgrid.system.release import RELEASE, needs_extra
 
 __version__ = RELEASE
 
@@ -19,6 +19,5 @@ else:
         try:
             from hushgrid_testbed import clearing
         except ModuleNotFoundError as error:
-            how = "in hushgrid's folder, run pip install '.[testbed]'"
-            raise ImportError(f"hushgrid.{name} needs the testbed extra: {how}") from error
+            raise ImportError(f"hushgrid.{name} {needs_extra('testbed')}") from error
         return getattr(clearing, name)

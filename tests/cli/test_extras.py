@@ -51,7 +51,7 @@ def test_a_home_runs_its_own_commands_and_is_told_what_the_others_need(command):
         assert done.returncode == 0, done.stderr
     else:
         assert done.returncode == 2
-        assert f"pip install '.[{COMMANDS[command].extra}]'" in done.stderr
+        assert f"pip install 'hushgrid[{COMMANDS[command].extra}]==" in done.stderr
 
 
 @pytest.mark.parametrize("command", ["init", "coordinator", "ledger", "status", "token"])

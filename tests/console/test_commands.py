@@ -30,6 +30,7 @@ def test_tokens_are_added_and_revoked_and_only_their_hashes_are_kept(site: Site,
     assert (holder(ana), holder(wall)) == (("ana", "operator"), ("wall", "viewer"))
     before = path.read_text()
     assert ana not in before and "own note" in before
+    assert "[http]\n" in before or "http = {" in before
     for wrong in (["ana"], ["no spaces"], ["nobody", "--revoke"]):
         assert command("token", path, *wrong) == 2
     assert path.read_text() == before

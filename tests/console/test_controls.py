@@ -72,6 +72,10 @@ def test_an_interval_takes_the_price_that_covers_its_gate(tmp_path: Path) -> Non
     ):
         assert meter.post("/api/prices", json={"prices": [1]} | wrong).status_code == 400, wrong
     assert [at_gate(site, n).bid.wholesale_price for n in range(1, 9)] == [100, 45, 45, 45, -8, 0, -8, 100]
+    posted = meter.get("/api/prices").json()
+    spans = [(each["first_interval"], each["last_interval"], each["price"]) for each in posted]
+    assert spans == [(2, 4, 45), (5, 5, -8), (6, 6, 0), (7, 7, -8)]
+    assert datetime.fromisoformat(posted[0]["starts_at"]).timestamp() == first_gate_at + 600
 
 
 def test_a_change_names_its_maker_and_waits_for_a_record(site: Site) -> None:

@@ -20,6 +20,8 @@ def test_releases_are_counted_by_cell_and_in_all_and_rare_ones_together(site):
     assert (counted["0.4.0"], counted["0.3.0"], counted["other"], len(counted)) == (3980, 20, 2, 9)
     cell = health["coordinator"]["cells"][1]
     assert (cell["protocol"], cell["releases"]["speakers"]) == (11, {"10": 2000, "11": 1980})
+    in_all = health["coordinator"]["releases"]
+    assert (in_all["cells"], in_all["ready"]) == ({"10": [0], "11": [1, 2]}, {"10": [1, 2]})
     board = site.board()
     site.refresh(board)
     (message,) = [problem.message for problem in board.health.problems if problem.code == "other_protocol"]

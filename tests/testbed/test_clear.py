@@ -91,4 +91,4 @@ def test_without_the_testbed_it_says_what_to_install():
     script = f"import sys; sys.modules.update(dict.fromkeys({modules_beyond(HOME)}))\n"
     script += "import hushgrid; hushgrid.clear"
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
-    assert "pip install '.[testbed]'" in done.stderr.splitlines()[-1]
+    assert "pip install 'hushgrid[testbed]==" in done.stderr.splitlines()[-1]

@@ -15,6 +15,7 @@ from pathlib import Path
 from hushgrid.system.errors import BadInput
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import allow_open_files
+from hushgrid.system.release import needs_extra
 from hushgrid.transport.guard import Guard
 
 _PROGRAM = "nats-server"
@@ -32,9 +33,7 @@ def find_server() -> str:
     """The one that was installed beside hushgrid comes first."""
     program = shutil.which(_PROGRAM, path=sysconfig.get_path("scripts")) or shutil.which(_PROGRAM)
     if program is None:
-        raise BadInput(
-            f"can't find {_PROGRAM}: in hushgrid's folder, run pip install -r requirements-broker.txt"
-        )
+        raise BadInput(f"can't find {_PROGRAM}, so this {needs_extra('broker')}")
     return str(Path(program).absolute())
 
 

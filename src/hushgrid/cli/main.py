@@ -14,11 +14,12 @@ from typing import Literal, NamedTuple
 
 import hushgrid
 from hushgrid.system.errors import BadInput
+from hushgrid.system.release import needs_extra
 
 
 class Command(NamedTuple):
     summary: str
-    extra: Literal["operator", "testbed", "network"] | None
+    extra: Literal["operator", "broker", "testbed", "network"] | None
     """What must be installed beyond what a home needs."""
 
 
@@ -37,7 +38,7 @@ COMMANDS = {
     "coordinator": Command("run a coordinator", "operator"),
     "concentrator": Command("run cells of a large fleet for the leader", "operator"),
     "auditor": Command("run the auditor, or one of its replicas", "operator"),
-    "broker": Command("run one of the NATS servers that hosts dial", "operator"),
+    "broker": Command("run one of the NATS servers that hosts dial", "broker"),
     "host": Command("run a host", None),
     "bids": Command("seal a gateway's file of bids", None),
     "home": Command("run one home's agent", None),
@@ -48,14 +49,15 @@ COMMANDS = {
     "auditor-log": Command("show what the auditor has opened, and its warnings", "operator"),
     "token": Command("make or revoke a token for a console", "operator"),
 }
-_SIGN_OF_EXTRA = {"operator": "httpx", "testbed": "scipy", "network": "pandapower"}
-"""Of its extra, a ledger member needs only httpx, and benchmarks/machines ships it no more."""
+_SIGN_OF_EXTRA = {"operator": "httpx", "broker": "httpx", "testbed": "scipy", "network": "pandapower"}
+"""Of its extra, a ledger member needs only httpx, and benchmarks/machines ships it no more.
+A broker may use a NATS server that was installed in another way."""
 
 
 def module_of(name: str) -> ModuleType:
     extra = COMMANDS[name].extra
     if extra and importlib.util.find_spec(_SIGN_OF_EXTRA[extra]) is None:
-        raise BadInput(f"this needs the {extra} extra: in hushgrid's folder, run pip install '.[{extra}]'")
+        raise BadInput(f"this {needs_extra(extra)}")
     package = "hushgrid_testbed" if extra == "testbed" else "hushgrid"
     return importlib.import_module(f"{package}.cli.{name.replace('-', '_')}")
 

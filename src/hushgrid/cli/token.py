@@ -76,7 +76,7 @@ def _change(path: Path, arguments: argparse.Namespace) -> int:
 def _write_tokens(path: Path, entries: list[dict[str, Any]]) -> None:
     try:
         document = tomlkit.parse(path.read_text("utf-8-sig"))
-        http = document.setdefault("http", tomlkit.table())
+        http = document.setdefault("http", tomlkit.table(is_super_table=False))
         http.pop("tokens", None)
         http["tokens"] = entries
         replace_file(path, tomlkit.dumps(document).encode(), like=path.stat())

@@ -10,6 +10,7 @@ only while it is young and its client still waits. That is checked within the st
 import asyncio
 import math
 from collections.abc import Callable
+from datetime import UTC, datetime
 from functools import partial
 from typing import Annotated, Literal
 
@@ -102,6 +103,13 @@ class FiledPrices(View):
     last_interval: int
 
 
+class PostedPrice(FiledPrices):
+    starts_at: AwareDatetime | None
+    """The gate of its first interval, if there is a period."""
+    price: float
+    """Per MWh."""
+
+
 class Writer:
     def __init__(self, board: Board) -> None:
         self._board = board
@@ -168,6 +176,22 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         await writer.post(request, edit)
         return filed[-1]
 
+    @router.get("/prices", responses=refusals(409))
+    async def posted_prices() -> list[PostedPrice]:
+        """The wholesale prices that no record has used up, soonest first."""
+        connection(board)
+        head = board.records.recent.head
+        return [
+            PostedPrice(
+                first_interval=span.first,
+                last_interval=span.end - 1,
+                starts_at=_date_of_gate(span.first, board.timetable),
+                price=span.price,
+            )
+            for span in sorted(board.posted.wholesale, key=lambda span: span.first)
+            if head is None or span.end > head.interval + 1
+        ]
+
     @router.post("/prices", responses=refusals(409, 424, 429))
     async def post_prices(body: NewPrices, request: Request) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
@@ -191,6 +215,11 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         if (first := max(spans[0].first, board.next_gate(None))) >= spans[-1].end:
             raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
         return FiledPrices(first_interval=first, last_interval=spans[-1].end - 1)
+
+
+def _date_of_gate(interval: int, timetable: Timetable) -> datetime | None:
+    gate_at = timetable.gate_at(interval)
+    return None if gate_at is None else datetime.fromtimestamp(gate_at, UTC)
 
 
 def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
