@@ -20,8 +20,6 @@ def test_releases_are_counted_by_cell_and_in_all_and_rare_ones_together(site):
     assert (counted["0.4.0"], counted["0.3.0"], counted["other"], len(counted)) == (3980, 20, 2, 9)
     cell = health["coordinator"]["cells"][1]
     assert (cell["protocol"], cell["releases"]["speakers"]) == (11, {"10": 2000, "11": 1980})
-    in_all = health["coordinator"]["releases"]
-    assert (in_all["cells"], in_all["ready"]) == ({"10": [0], "11": [1, 2]}, {"10": [1, 2]})
     board = site.board()
     site.refresh(board)
     (message,) = [problem.message for problem in board.health.problems if problem.code == "other_protocol"]
@@ -43,3 +41,13 @@ def test_a_later_releases_complaint_and_contradiction_are_shown_by_name(site):
     messages = {problem.code: problem.message for problem in board.health.problems}
     assert "no_carbon" in messages["hosts_misbehaving"] and "no_carbon" in messages["stale"]
     assert "wrong_fee" in messages["record_refused"]
+
+
+def test_a_cell_is_ready_once_its_server_and_nearly_all_its_hosts_speak_the_protocol(site):
+    def cell(number, speakers, served):
+        said = Releases({"0.4.0": 100}, {10: 100, 11: speakers}, 10, served=served)
+        return CellHealth(number, 0, 100, 100, 0, said)
+
+    site.report_cells(cells=[cell(0, 98, (10, 11)), cell(1, 99, (10, 11)), cell(2, 100, (10,))])
+    releases = site.client(site.board(), "viewer").get("/api/health").json()["coordinator"]["releases"]
+    assert (releases["cells"], releases["ready"]) == ({"10": [0, 1, 2]}, {"11": [1]})

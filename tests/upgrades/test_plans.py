@@ -157,7 +157,8 @@ def test_a_box_takes_only_wheels_of_its_own_kind(board, tmp_path):
     own = next(wheels.glob("library-*")).rename(tmp_path / "library-1.0-py3-none-any.whl")
     board.releases.give(write_wheel(wheels, "library", "1.0", {"library.py": "?"}, "cp27-cp27m-win32"))
     refuses(board, "no wheel of library for this box")
-    board.releases.do("add", wheels, own)
+    rebuilt = write_wheel(tmp_path / "rebuilt", "library", "1.0", {"library.py": "?"})
+    board.releases.do("add", wheels, own, rebuilt)
     assert follow(board) == "1.0"
 
 

@@ -103,7 +103,7 @@ def main(arguments: argparse.Namespace) -> int:
         print(f"Does the meter also measure a car or another listed device? {_SAY_INCLUDES}")
     if arguments.page and not had_file:
         print(f"The page's password is in {folder / HOME_FILE}.")
-    print(f"Start: hushgrid home {folder / HOME_FILE}")
+    print(f"Start: hushgrid box home {folder / HOME_FILE}")
     return 0
 
 

@@ -35,7 +35,7 @@ class Releases(View):
     cells: dict[int, list[int]]
     """By protocol: the cells that speak it."""
     ready: dict[int, list[int]]
-    """By protocol: the other cells in which at least 99% of the connected hosts could speak it."""
+    """By protocol: the other cells whose server and 99% of whose connected hosts could speak it."""
 
 
 class Cell(View):

@@ -38,7 +38,8 @@ def releases_in(cells: list[CellHealth]) -> Releases | None:
 def _is_ready(cell: CellHealth, protocol: int) -> bool:
     said = cell.releases
     speakers = said.speakers.get(protocol, 0)
-    return protocol != said.protocol and speakers >= max(1, _READY_SHARE * sum(said.hosts.values()))
+    are_enough = speakers >= max(1, _READY_SHARE * sum(said.hosts.values()))
+    return are_enough and protocol in said.served and protocol != said.protocol
 
 
 def protocol_problems(cells: list[CellHealth]) -> Iterator[Problem]:

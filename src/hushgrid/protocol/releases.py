@@ -55,6 +55,7 @@ def count_releases(hellos: Collection[Hello], cell: Fleet, interval: int) -> Rel
         speakers=dict(speakers.most_common(_MOST_COUNTED)),
         protocol=protocol,
         sitting_out=len(hellos) - (speakers[protocol] if protocol in SPOKEN else 0),
+        served=SPOKEN,
     )
 
 

@@ -137,7 +137,8 @@ class Box:
         if self._stopping:  # the same signal may have stopped the child
             return
         wanted, problem = self._checked
-        saved, installation = decide(self._saved, self._run, None if problem else wanted, moment)
+        is_ready = wanted and not problem and self._disk.installations.has(wanted.installation)
+        saved, installation = decide(self._saved, self._run, wanted if is_ready else None, moment)
         has_to_restart = (
             moment.exit_code is not None and time.monotonic() > self._started_at + _RESTART_AFTER_S
         )

@@ -115,13 +115,17 @@ class Repository:
         return paths
 
     def add(self, wheels: Sequence[Path]) -> str:
-        """Adds hushgrid's wheel and those that it needs. Returns the release's version."""
+        """Adds hushgrid's wheel and those that it needs. Returns the release's version.
+
+        Two machines may build a library's wheel with different bytes. The first is kept.
+        """
         release = _release_among(wheels)
         for wheel in wheels:
             name, data = target_of(release, wheel.name), wheel.read_bytes()
-            if self.targets.targets.get(name) not in (None, TargetFile.from_data(name, data)):
+            if (listed := self.targets.targets.get(name)) is None:
+                self._store(name, data)
+            elif wheel.name.startswith("hushgrid-") and listed != TargetFile.from_data(name, data):
                 raise BadInput(f"release {release} has another {wheel.name} already. Raise the version")
-            self._store(name, data)
         names = sorted({*self.plan.wheels.get(release, ()), *(wheel.name for wheel in wheels)})
         self.plan = msgspec.structs.replace(self.plan, wheels=self.plan.wheels | {release: names})
         return release

@@ -174,6 +174,8 @@ class Releases(msgspec.Struct, frozen=True):
     """That of the cell's next pass."""
     sitting_out: Count = 0
     """They don't speak it, or the server that runs the cell doesn't."""
+    served: Annotated[tuple[Count, ...], msgspec.Meta(max_length=8)] = ()
+    """The protocols that this server speaks."""
 
 
 class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
