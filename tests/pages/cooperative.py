@@ -68,11 +68,25 @@ class Cooperative:
     def await_servers(self) -> None:
         eventually(lambda: answers(self.console_url) and answers(self._auditor_url))
 
+    def call_an_event(self) -> None:
+        """It is so far ahead that no device plans for it yet."""
+        timetable = self.market.config(COORDINATOR).timetable
+        first = (timetable.interval_at(time.time()) // 12 + 100) * 12
+        times = {"starts_at": timetable.gate_at(first), "ends_at": timetable.gate_at(first + 36)}
+        event = times | {"cap_kw": 50, "guard_kw": 150}
+        reply = httpx.post(
+            f"{self.console_url}/api/events", json=event, headers=bearer(self.token), timeout=PATIENCE_S
+        )
+        assert reply.is_success, reply.text
+
     def reasons_given(self) -> list[str]:
         """Returns all that the home has ever said of why it has no price."""
         return [json.loads(status)["reason"] or "" for status in self.mqtt.heard[f"{_TOPIC}/status"]]
 
     def _set_up_servers(self, ports: dict[str, int]) -> None:
+        self.market.enroll("programme --premium 300 --events-a-month 4")
+        for name in (COORDINATOR, AUDITOR):
+            self.market.copy("directory.signed", name)
         console, auditor = (self.market.machine(name) / "node.toml" for name in (COORDINATOR, AUDITOR))
         _change(console, http={"listen": f"127.0.0.1:{ports['console']}", "names": _NAMES})
         printed = hushgrid("token", console, "ana", "--role", "operator")[1]

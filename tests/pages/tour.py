@@ -78,6 +78,13 @@ class Tour:
         self.market.start(GENERATORS_HOST)
         self._await_calm()
 
+    def an_event_is_called(self) -> None:
+        self.members.shows("#events", "None is announced")
+        self.cooperative.call_an_event()
+        self.members.shows("#events", "€0.300 more per kWh")
+        self.home.shows("#events", "Opt out")
+        self._look("event")
+
     def the_servers_stop_and_start(self) -> None:
         for name in SERVERS:
             self.market.stop(name)
@@ -120,6 +127,7 @@ class Tour:
         self.all_is_well()
         self.the_owner_makes_choices()
         self.a_generators_host_dies()
+        self.an_event_is_called()
         self.the_servers_stop_and_start()
         self.the_charger_and_then_the_home_go_silent()
         self.sign_out()
