@@ -41,7 +41,7 @@ const axis = (extra) => ({
   gridcolor: colour("line"), zerolinecolor: colour("line"), fixedrange: true, automargin: true, ...extra,
 });
 const timeAxis = (extra) => axis({
-  type: "date", showgrid: false, nticks: 6, tickangle: 0, tickformatstops: DATE_FORMATS, hoverformat: "%a %-d %b %Y, %H:%M:%S", ...extra,
+  type: "date", showgrid: false, nticks: 4, tickangle: 0, tickformatstops: DATE_FORMATS, hoverformat: "%a %-d %b %Y, %H:%M:%S", ...extra,
 });
 
 function draw(id, traces, layout) {

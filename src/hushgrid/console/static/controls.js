@@ -40,7 +40,7 @@ function generatorRow(agent, isOut) {
 function changeRow({ at, by, what, recorded, lost, interval }) {
   const named = what.replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
   const unrecorded = lost ? "lost: make it again" : "pending";
-  return row(dated(at), by, named, recorded ? (interval ?? "earlier") : unrecorded);
+  return row(dated(at), by, named, recorded ? (interval === null ? "earlier" : `interval ${number(interval)}`) : unrecorded);
 }
 
 function showTerms(state) {

@@ -35,7 +35,7 @@ async function between(first, end) {
 
 function showStale() {
   const stale = rows.filter((each) => each.status === "stale").reverse();
-  const line = (each) => row(each.interval, dated(each.gate_closed_at), element("b", "critical", each.reason), each.explanation);
+  const line = (each) => row(`interval ${number(each.interval)}`, dated(each.gate_closed_at), element("b", "critical", each.reason), each.explanation);
   byId("stale").hidden = !stale.length;
   fill(byId("stale").querySelector("tbody"), stale.map((each) => each.hash), () => stale.map(line));
   byId("stale-note").textContent = `${stale.length} of the ${number(rows.length)} shown`;
