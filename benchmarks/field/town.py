@@ -45,11 +45,11 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
 
 
 def _bids(recipe: Recipe, market: str) -> Iterator[Bids]:
-    for interval, bids in enumerate(sample_bids(replace(recipe, inelastic=market == "inelastic"))):
+    for interval, bids in enumerate(sample_bids(replace(recipe, inelastic=market != "usual"))):
         if market == "flat":
             yield _flat(recipe)
         elif market == "shortage" and interval % 2:
-            share = np.where(bids.agent < recipe.homes, 1.0, 0.05)
+            share = np.where(bids.agent < recipe.homes, 1.0, 0.4)
             yield replace(bids, p_max_kw=share * bids.p_max_kw, p_min_kw=share * bids.p_min_kw)
         else:
             yield bids
