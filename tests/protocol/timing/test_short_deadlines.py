@@ -71,6 +71,17 @@ def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():
     assert street.clearing_s[-1] < 2.5
 
 
+def test_nobody_waits_for_it_again_until_it_has_taken_that_record():
+    street = Street(intervals=5, deadline_s=19.0)
+
+    def withhold(to, said):
+        return None if to.number == A_HOME and said.records and street.cluster.interval < 4 else said
+
+    street.alter_by_receiver(LEADER, m.Commit, withhold)
+    assert [left_out for _, left_out in street.outcomes] == [set(), {A_HOME}, {A_HOME}, {A_HOME}, set()]
+    assert max(street.clearing_s[2:]) < 0.5
+
+
 def test_a_pass_that_begins_late_does_not_cut_a_slow_disk_short():
     street = Street(deadline_s=15.0)
     street.slow_job(A_HOME, NotePass, 2.5)

@@ -80,6 +80,8 @@ class Cell:
         self._step_poll: StepPoll | None = None
         self._complaints: dict[int, m.Complaint] = {}
         """From the latest interval."""
+        self._stuck_at: dict[int, int] = {}
+        """By host that a pass has waited for in vain: the interval whose record it would not take."""
         self._masses = MassesToSpread(context)
         attendance.begin(orders)
 
@@ -412,6 +414,7 @@ class Cell:
             now = self._context.now()
             if standing := delivery.hosts.get(host):  # a few records behind, it is a moment from being ready
                 behind = standing.told < interval and not delivery.has_wrong_clock(host)
+                behind &= not self._is_stuck(host)
                 if behind and delivery.orders.cannot_read and now < began_at + rejoin_s:
                     behind_since[host] = now  # it is not the host's fault
                 return behind and now < behind_since.setdefault(host, now) + settings.takeover_s
@@ -421,11 +424,16 @@ class Cell:
 
         return worth_waiting_for
 
+    def _is_stuck(self, host: int) -> bool:
+        """Nobody waits for such a host again, until it has taken that record."""
+        return host in self._stuck_at and self._stuck_at[host] == self.delivery.hosts[host].acted
+
     def _summing_of(self, interval: int, cell: Fleet) -> CellSumming:
         """Returns that of an interval under a directory. A new one begins to prepare."""
 
         def is_up_to_date(host: int) -> bool:
-            return self.delivery.is_up_to_date(cell.host_numbers[host], interval, cell.version)
+            number = cell.host_numbers[host]
+            return self.delivery.is_up_to_date(number, interval, cell.version) and not self._is_stuck(number)
 
         if not (self._summing and self._summing.interval == interval and self._summing.fleet is cell):
             self._summing = CellSumming(
@@ -464,6 +472,11 @@ class Cell:
             self._note_complaints(summing.roster)
         if summing and (played := summing.current):
             self._masses.choose(played.setting.announce.pass_id, self._numbers(summing.fleet, played.present))
+            for host in (
+                self._numbers(summing.fleet, played.behind & played.lost) & self.delivery.hosts.keys()
+            ):
+                if (acted := self.delivery.hosts[host].acted) < summing.interval:
+                    self._stuck_at[host] = acted
         self.delivery.spread_directory()  # it may name the key that has signed
         audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request)}
         give_up_at = self._context.now() + request.wait_s
@@ -484,6 +497,7 @@ class Cell:
         return (
             self.delivery.hosts.get(host) is standing
             and host not in self._complaints
+            and not self._is_stuck(host)
             and not self.delivery.has_wrong_clock(host)
             and standing.acted < standing.told
             and self._context.now() < give_up_at

@@ -90,7 +90,7 @@ class CellPass:
         self._due_at = math.inf
         self._not_begun: set[int] = set()
         """Those that may have lost their `Begin`. They get it again with their next ask."""
-        self._behind: set[int] = set()
+        self.behind: set[int] = set()
         """Those that say they lack a record. They have been sent it, and need no disk to take it."""
         self._heard: dict[int, int] = {}
         """By host: the number of its newest `HandIn`."""
@@ -239,7 +239,7 @@ class CellPass:
         )
 
     def patience(self, host: int) -> Patience:
-        return self._patiences(host, host not in self.book.members and host not in self._behind)
+        return self._patiences(host, host not in self.book.members and host not in self.behind)
 
     def _patience(self, host: int, is_bidding: bool) -> Patience:
         """A host has time for its disk only while it bids. It gets that once, however late the cell is."""
@@ -292,7 +292,7 @@ class CellPass:
             case "not_begun" | "not_caught_up":
                 self._not_begun.add(host)
                 if reason == "not_caught_up":
-                    self._behind.add(host)
+                    self.behind.add(host)
                 return self._debtors.hear(host)
             case "not_prepared" | "left_the_pass":
                 return self._note_gone(host, "disconnected")
@@ -305,7 +305,7 @@ class CellPass:
         """Only the first of each thing counts."""
         tally, examination, held = self.tally, self._examination, self._things_held()
         self._not_begun.discard(host)
-        self._behind.discard(host)
+        self.behind.discard(host)
         one_was_lost = hand_in.number > self._heard.get(host, 0) + 1
         self._heard[host] = max(self._heard.get(host, 0), hand_in.number)
         if hand_in.bid and host not in self.book.members:
