@@ -1,0 +1,50 @@
+# Waits that add up
+
+**The problem.** At 3d2bba01, fourteen new seeds of the simulator broke a promise. None had a wrong price. In five, a third to a half of the healthy homes were left out.
+We traced each by printing every plan, and the debt and patience of every host that it lost. Every wait of [the pass](prepared-pass.md) was bounded, but nothing bounded their sum.
+
+## Causes
+
+Times are virtual. `tests/protocol/timing/test_short_deadlines.py` scripts the first six rows.
+
+| seeds | cause | rule |
+|---|---|---|
+| `--cells` 92489, 92527, 92207; `--grid` 93463 | A host's waits outlasted the 70% of a short deadline after which the leader does without its cell | The cell is told when its total is due. A debt gets 60% of the time until then |
+| 91404, 91482 | A host withheld its bid or row, paid a key, and so got all its time again: 21 s in all | Only a host that is making its bid has time for its disk. Nothing counts as paid before the bid |
+| `--cells` 92238, 40314 | Half of a cell died. The rest then got "as long again as the crowd took", and a liar used that | Only a crowd that pays wins the rest time |
+| `--cells` 92207, once it was in time | A lost answer cost a second, since asks were held back while the clock caught up | A gap in a host's numbers shows a loss, so it is asked at once |
+| 91511 | The cell waited for a dead home that it could not spare, although another that it had lost was back | A lost host that is heard again counts as back, and the next plan follows at once |
+| `--grid` 93258 | A host that never paid was three homes' only neighbour, and got all its time again in their second plan | It has the time for its disk once. The cell waits for seeds only if one is missing |
+| 91429, 91549; `--cells` 92514 | A slow disk was still saving the records of an outage | A late record shares a sync with its setpoints. The rest was the simulator's fault: see below |
+| 91017, 91548 | The check on masks was wrong: see below | |
+
+## Where the simulator was wrong
+
+- **It charged a sync for each entry of a run,** where the real journal takes one for all. So "it saves each missed record before its bid" was true only of the model.
+- **The check on masks excused a plan's only home,** if the directory lets a total hold one home. It did not excuse the last home of a plan whose other home had made a row and was then left out. That total is just as much its own.
+  Keeping generators' hosts out of trees would have silenced the check, and hidden nothing.
+
+## Wrong guesses
+
+- **A share of the time, with only a silence as its floor,** cut off healthy slow disks in a pass that began 2 s before its deadline. A stale interval is better than that, so a home's time for its bid is never cut.
+- **We first went on to the next plan with the old `hurry_at`.** That plan then had no patience for the host that it needed, and 91511 went from 12.5 to 14.4 s.
+- **Raising the leader's 70%** was rejected. It takes the time from a second pass, and one more wait would have used it up.
+
+## Other known issues of the pass
+
+| issue | what was done |
+|---|---|
+| An honest parent was named when its child's certificate lapsed | Such a branch clears the parent, and does not count against the child, whose old key may be stolen. Never blaming a parent for a bad signature was simpler, but a lying parent would then go unnamed |
+| A deposed concentrator's proofs got its successor named | A total names its plan, and the auditor uses only that plan's proofs. It took proofs that arrive late for the first time: sending them again, as the review supposed, did no harm |
+| Deaths left an island | The tally searches from a dead host's neighbours, up to 100 hosts. An island leaves whole, since a host that stayed would show the last keys of one that left |
+| Late shares held gossip for 20 s | Hosts say which neighbours are late, and the cell starts again without those, once. Not waiting for a late neighbour would let one home turn gossip off |
+| A stalling host kept the next leader waiting for 10 s (`--grid` 101093) | It went on with its old gossip. A host now stops 3 s after its cell last asked |
+| A home could lack its own price on a lossy line | Its first ask came before the masses, and was dropped. The cell now answers it later. The seed that showed this no longer does, so this cause is inferred |
+| A host that took no record held alternate intervals for 12.5 s | It gets no time for its disk, and is waited for once. Two privacy tests fell from over 200 s to 120 and 148 s with the first rule, and to 16 s with both, on a busy machine |
+
+## What stays
+
+**A large host that alone stalls for 3 s is left out.** The old pass kept it if a third of the hosts had lately stalled. Until the stall ends it looks like a death, which must cost under 2 s.
+No rule without a history can do both, and a higher `silence_s` chooses the other way.
+
+A host that says it is at work, and claims a slow disk, still gets 6 s more in a pass that begins within 6 s of the last record. With a period of minutes that happens only after an outage.
