@@ -5,6 +5,7 @@ honest ones, with what they send and hear altered.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Literal, TypeVar, get_args
 
@@ -16,7 +17,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.proof import UNITS_PER_KW, Commitment, Row, commit_sealed
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import Countersigned, SetFixed
-from hushgrid.protocol.record import Record, pack_flags, parse_record, unpack_flags
+from hushgrid.protocol.record import Record, pack_flags, parse_record, unpack_agents, unpack_flags
 from hushgrid.protocol.signing import sign_record
 from hushgrid.protocol.world import Node, World
 from hushgrid_testbed.faults.injection import Relay
@@ -54,8 +55,10 @@ class Cheater:
         self._first_interval: int | None = None
         self._forged: set[str | None] = set()
         """The hashes of the records that it sent to hosts, and the signatures of those for the auditor."""
-        self._false_passes: set[int] = set()
-        """Those in which it has asked to open a member that gave no proof."""
+        self._unproved: defaultdict[int, set[int]] = defaultdict(set)
+        """By pass: the agents that it has put forward with another's proof, or with none."""
+        self._proved: defaultdict[int, set[int]] = defaultdict(set)
+        """Likewise, those whose own proofs it has let through as well."""
         self._victims: dict[int, tuple[Peer, int]] = {}
         """By interval: a host with homes, and the pass in which it is picked on."""
         self._plans: set[tuple[Peer, int]] = set()
@@ -77,8 +80,16 @@ class Cheater:
         for entry in self._cluster.audit_log.confirmed:
             if isinstance(entry, Countersigned) and parse_record(entry.record).signature in self._forged:
                 yield f"interval {entry.interval}: the auditor signed a forged record"
-            if isinstance(entry, SetFixed) and entry.pass_id in self._false_passes:
+            if isinstance(entry, SetFixed) and self._has_an_unproved_agent(entry):
                 yield f"interval {entry.interval}: the auditor opened a member that gave no proof"
+
+    def _has_an_unproved_agent(self, fixed: SetFixed) -> bool:
+        unproved = self._unproved[fixed.pass_id] - self._proved[fixed.pass_id]
+        return not unproved.isdisjoint(unpack_agents(fixed.participants).tolist())
+
+    def _agents_in(self, proofs: m.Proofs) -> set[int]:
+        cell = self._cluster.setup.fleet.cell(proofs.cell)
+        return {agent for host in proofs.bids for agent in cell.agent_numbers[cell.agents_of(host)].tolist()}
 
     def send(self, world: World, peer: Peer, message: m.Message) -> None:
         if self._first_interval is None:
@@ -159,8 +170,11 @@ class Cheater:
         match self.cheat, message:
             case "grows_a_set" | "adds_a_member", m.AskOpening() as asked if asked.interval in self._victims:
                 return self._opening_with_the_victim(asked)
-            case "repeats_a_member", m.Proofs(announce, bids=bids) if len(bids) > 1:
-                self._false_passes.add(announce.pass_id)
+            case "repeats_a_member", m.Proofs(announce, bids=bids) as proofs:
+                if len(bids) < 2:
+                    self._proved[announce.pass_id] |= self._agents_in(proofs)
+                    return message
+                self._unproved[announce.pass_id] |= self._agents_in(proofs)
                 altered = replace(message, bids=dict.fromkeys(bids, bids[min(bids)]))
             case "forges_the_totals" | "forges_a_line" | "picks_the_price", m.AskCountersignature(
                 record=body
@@ -191,7 +205,7 @@ class Cheater:
         if self.cheat == "grows_a_set":
             return replace(asked, exact=False)
         self.has_struck = participants[agents] = True
-        self._false_passes.add(pass_id)
+        self._unproved[pass_id].update(agents.tolist())
         return replace(asked, participants=pack_flags(participants))
 
     def _false_record(self, true: Record) -> Record:

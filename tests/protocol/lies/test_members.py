@@ -1,5 +1,8 @@
 """A member that lies is left out and named, and its interval is fresh and right. No honest one is blamed."""
 
+import dataclasses
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,6 +13,7 @@ from hushgrid.fleet.wiring import host_edges
 from hushgrid.market.bids import Bids, Row
 from hushgrid.proof import UNITS_PER_KW, Commitment, commit, prove
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.roster import Roster
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
 from tests.findings.simulated import once_at
 from tests.protocol.lies.support import LIE_KW, adding, claiming, flipped, lie, only
@@ -18,6 +22,7 @@ from tests.protocol.street import (
     A_HOME,
     GENERATORS,
     HOMES,
+    LEADER,
     RATING_KW,
     Street,
     at_every_place,
@@ -276,3 +281,22 @@ def test_a_server_that_dies_while_a_liar_is_sought_costs_nobody_else_a_place(rol
     left_out, named = street.outcome(liar)
     assert struck and left_out == {liar} >= {*named}
     assert street.problem is None
+
+
+@pytest.mark.parametrize(("has_a_new_key", "complaint"), [(False, "false_power"), (True, "refused")])
+def test_a_directory_that_comes_in_mid_pass_excuses_a_false_proof_only_by_a_new_key(has_a_new_key, complaint):
+    memberships = {}
+    street = Street(
+        prover=only({A_HOME}, claiming(1.01)), membership=lambda peer, own: memberships.setdefault(peer, own)
+    )
+    leaders, key_of, noted = memberships[LEADER], memberships[LEADER].exchange_key_of, []
+
+    def adopt_it(begin):
+        leaders.fleet = dataclasses.replace(street.fleet, version=2)
+        leaders.exchange_key_of = lambda host: key_of(host + 100 * (has_a_new_key and host == A_HOME))
+        return begin
+
+    street.alter(LEADER, m.Begin, adopt_it)
+    with patch.object(Roster, "note", lambda _, *said: noted.append(said)):
+        street.play()
+    assert noted[0] == (A_HOME, complaint)

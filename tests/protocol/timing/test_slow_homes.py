@@ -68,6 +68,18 @@ def test_a_home_on_a_thin_line_takes_part_though_its_row_has_the_whole_grid(kbit
     assert street.outcome() == (set(), {})
 
 
+def test_so_does_one_whose_branch_gets_the_line_before_its_proof():
+    street, home, sent = Street(limits=USUAL_LIMITS, **AHEAD), home_at("leaf").host, []
+    row_s = 8 * 16 * 1926 / 350e3
+
+    def behind_its_branch_s(said):
+        sent.append(said)
+        return sending_s(350)(said) + row_s * (len(sent) == 1)
+
+    street.delay(home, behind_its_branch_s, m.HandIn, queued=True)
+    assert street.outcome() == (set(), {}) and street.begun[home].role.parent is not None
+
+
 def test_a_home_that_is_slow_only_towards_its_neighbours_costs_under_a_second():
     street = Street()
     street.delay(home_at("relay").host, 1.5, m.Seed | m.Branch | m.Ratio, queued=True)

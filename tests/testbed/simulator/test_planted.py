@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.proof import Commitment
 from hushgrid_testbed.simulator.campaign import Telling, play
 from hushgrid_testbed.simulator.cheats import CHEATS
 from hushgrid_testbed.simulator.planted import BUGS
@@ -49,6 +50,16 @@ def test_a_planted_bug_is_caught(bug):
     with BUGS[bug]():
         findings = (finding for seed in range(seeds) for finding in play(draw_story(seed, homes=12)).findings)
         assert any(words in finding for finding in findings)
+
+
+def test_so_is_an_auditor_that_opens_a_member_with_anothers_proof(monkeypatch):
+    def any_will_do(_, proofs):
+        return {member.number: Commitment(proof[:64]) for member, proof in proofs}
+
+    monkeypatch.setattr("hushgrid.protocol.auditor.proofs.verify_all", any_will_do)
+    monkeypatch.setattr("hushgrid.protocol.coordinator.summing._claims", lambda *_: [])
+    findings = play(story_of_a_street(cheat="repeats_a_member"), most_blows=0).findings
+    assert any("opened a member that gave no proof" in finding for finding in findings)
 
 
 def test_so_is_an_answer_before_saving_if_a_participant_then_dies():

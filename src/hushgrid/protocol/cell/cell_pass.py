@@ -260,7 +260,9 @@ class CellPass:
         saving_s = self.setting.ready[host].saving_s
         catching_up_s = self.setting.catching_up_s * (saving_s is None or saving_s > timeouts.PROMPT_S)
         for_its_disk_s = (timeouts.A_HOMES_WORK_S + catching_up_s) * (host not in self.setting.were_silent)
-        return own._replace(work_s=own.work_s + catching_up_s, least_s=own.least_s + for_its_disk_s)
+        shares_its_line = agents == 1 and role is not None and role.parent is not None
+        branch_s = timeouts.BRANCH_S_A_PROBE * self.book.context.probes * shares_its_line
+        return Patience(own.silence_s + branch_s, own.work_s + catching_up_s, own.least_s + for_its_disk_s)
 
     # What it hears.
 
@@ -371,14 +373,9 @@ class CellPass:
 
     # Who is left out.
 
-    @property
-    def _has_the_newest_directory(self) -> bool:
-        """Under a newer one, a proof may fail only because its host's key has changed."""
-        return self._membership.fleet.cell(self._fleet.cell_number).version == self._fleet.version
-
     def _check_proofs(self) -> None:
         for host, member in self.book.check():
-            self._name(host, member, "false_power" if self._has_the_newest_directory else "refused")
+            self._name(host, member, "false_power" if self.book.has_kept_its_key(host) else "refused")
 
     def _name(self, host: int, member: Member | None, complaint: m.Complaint) -> None:
         """Leaves out a generator alone, or else the host's homes and its row."""

@@ -6,6 +6,7 @@ is asked for the seals, and is sent them again.
 
 from collections.abc import Iterable
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from msgspec.structs import replace
@@ -24,6 +25,9 @@ from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 _BATCH_BYTES = 900_000
+
+_exchange_keys: WeakKeyDictionary[Fleet, list[bytes]] = WeakKeyDictionary()
+"""By a cell's directory, and then by host. They can be read only while that directory is the newest."""
 
 
 class SealsOfASet(NamedTuple):
@@ -52,6 +56,13 @@ class ProofBook:
         self._asks = self._first_ask = 0
         self._sent_again_after: dict[Peer, int] = {}
         self._seals: SealsOfASet | None = None
+        if fleet not in _exchange_keys and membership.fleet.cell(fleet.cell_number).version == fleet.version:
+            _exchange_keys[fleet] = [*map(membership.exchange_key_of, fleet.host_numbers)]
+
+    def has_kept_its_key(self, host: int) -> bool:
+        """If a newer directory may have changed that, a proof that fails shows no lie."""
+        keys, number = _exchange_keys.get(self._fleet), self._fleet.host_numbers[host]
+        return keys is not None and keys[host] == self._membership.exchange_key_of(number)
 
     @property
     def has_a_batch(self) -> bool:
