@@ -131,6 +131,8 @@ So it costs half as many messages again when nothing is lost.
 
 ### Still open
 
+All of this section was [mended later](waits-that-add-up.md).
+
 About 2,800 new seeds were played while the mends went in. The last 515 were on the final code: 147 each plain, with `--cells` and with `--grid`, and 74 of restores. Four failed.
 
 | seed | what was seen | cause |

@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid_testbed.faults.injection import Faults
@@ -69,14 +70,9 @@ def test_a_home_on_a_thin_line_takes_part_though_its_row_has_the_whole_grid(kbit
 
 
 def test_so_does_one_whose_branch_gets_the_line_before_its_proof():
-    street, home, sent = Street(limits=USUAL_LIMITS, **AHEAD), home_at("leaf").host, []
-    row_s = 8 * 16 * 1926 / 350e3
-
-    def behind_its_branch_s(said):
-        sent.append(said)
-        return sending_s(350)(said) + row_s * (len(sent) == 1)
-
-    street.delay(home, behind_its_branch_s, m.HandIn, queued=True)
+    street, home = Street(limits=USUAL_LIMITS, **AHEAD), home_at("leaf").host
+    street.cluster.network.uplink_bytes_a_s[Peer("host", home)] = 360e3 / 8
+    street.delay(home, 0.005, m.HandIn)
     assert street.outcome() == (set(), {}) and street.begun[home].role.parent is not None
 
 
