@@ -16,7 +16,7 @@ Times are virtual. `tests/protocol/timing/test_short_deadlines.py` scripts the f
 | 91511 | The cell waited for a dead home that it could not spare, although another that it had lost was back | A lost host that is heard again counts as back, and the next plan follows at once |
 | `--grid` 93258 | A host that never paid was three homes' only neighbour, and got all its time again in their second plan | It has the time for its disk once. The cell waits for seeds only if one is missing |
 | 91429, 91549; `--cells` 92514 | A slow disk was still saving the records of an outage | A late record shares a sync with its setpoints. The rest was the simulator's fault: see below |
-| `--grid` 101223, found later | A home's branch got its thin line before its proof. Its patience was said to allow for both, but 32 bytes a probe is the proof alone | A home with a parent has the time for both, until its bid has come |
+| `--grid` 101223, found later | A home's branch got its thin line before its proof. Its patience allowed for both, but not for the doubled proof of a rating over 128 kW | Such a home has the time to send that |
 | `--cells` 102237, found later | No false proof was named once a newer directory had come, in case a key had changed | Only a host whose own key has changed is excused |
 | 91017, 91548; 100197, found later | A check was wrong: see below | |
 

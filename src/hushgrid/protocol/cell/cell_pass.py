@@ -260,9 +260,9 @@ class CellPass:
         saving_s = self.setting.ready[host].saving_s
         catching_up_s = self.setting.catching_up_s * (saving_s is None or saving_s > timeouts.PROMPT_S)
         for_its_disk_s = (timeouts.A_HOMES_WORK_S + catching_up_s) * (host not in self.setting.were_silent)
-        shares_its_line = agents == 1 and role is not None and role.parent is not None
-        branch_s = timeouts.BRANCH_S_A_PROBE * self.book.context.probes * shares_its_line
-        return Patience(own.silence_s + branch_s, own.work_s + catching_up_s, own.least_s + for_its_disk_s)
+        is_long = agents == 1 and self.book.will_be_long(host)
+        sending_s = timeouts.LONG_PROOF_S_A_PROBE * self.book.context.probes * is_long
+        return Patience(own.silence_s + sending_s, own.work_s + catching_up_s, own.least_s + for_its_disk_s)
 
     # What it hears.
 

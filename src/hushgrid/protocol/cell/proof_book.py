@@ -59,6 +59,12 @@ class ProofBook:
         if fleet not in _exchange_keys and membership.fleet.cell(fleet.cell_number).version == fleet.version:
             _exchange_keys[fleet] = [*map(membership.exchange_key_of, fleet.host_numbers)]
 
+    def will_be_long(self, host: int) -> bool:
+        """Returns whether the proof of a host's homes has two roots for each probe."""
+        exchange_key = self._membership.exchange_key_of(self._fleet.host_numbers[host])
+        homes = members_of(self._fleet, host, exchange_key).homes
+        return homes is not None and homes.roots_per_probe > 1
+
     def has_kept_its_key(self, host: int) -> bool:
         """If a newer directory may have changed that, a proof that fails shows no lie."""
         keys, number = _exchange_keys.get(self._fleet), self._fleet.host_numbers[host]
