@@ -49,3 +49,9 @@ In etcd a large entry is now stored once, in parts of at most 512 kB. Its pages 
 
 So about a week of such an outage fills the auditor's default quota. Its members warn from three quarters. Half of that is the cell of each absent agent, and a set's two bitmaps are nearly each other's complement.
 The growth of the ledger's etcd goes by the generators: many more than 60 would pass 0.3 GB.
+
+## On a running deployment
+
+3,015 homes cleared every 2 s on three members with TLS, a tenth of them left out. One host was stopped at interval 10, and the largest at 40. The first day was archived at interval 865.
+One member was then killed, and the coordinator and both hosts were started again. The host that was 855 records behind took part four intervals later, and passed over none.
+The console's pages of that day, its export and its verification worked. So did `verify`, `backup`, `export`, and a `restore` into a new prefix, which was then archived in its turn. The first 40 records were the same everywhere.
