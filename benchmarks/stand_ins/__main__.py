@@ -38,7 +38,7 @@ from hushgrid_testbed.check.verdict import ClearingTimes, Findings
 from hushgrid_testbed.stand_in.judge import judge, judge_price
 from hushgrid_testbed.stand_in.market import Market
 
-PASS_S_A_HOME = 100e-6  # of CPU, at its stand-in and at the auditor together
+PASS_S_A_HOME = 115e-6  # of CPU, at its stand-in and at the auditor together
 START_S_A_HOME = 250e-6
 
 
@@ -160,7 +160,7 @@ def main() -> None:
     if (trusts := arguments.trust_proofs) and arguments.lose_workers:
         parser.error("--lose-workers needs the auditor's own workers, so it can't go with --trust-proofs")
     period_s = arguments.period_s or round(4 + 2 * PASS_S_A_HOME * homes / cores / (1 + trusts))
-    start_s = arguments.start_s or 15 + homes * (2e-5 + START_S_A_HOME / cores)
+    start_s = arguments.start_s or 15 + homes * (3e-5 + START_S_A_HOME / cores)
     stand_ins = arguments.stand_ins or max(1, cores // 2)
     workers = arguments.workers or stand_ins if trusts else arguments.workers
     allow_open_files()

@@ -1,6 +1,6 @@
 # The auditor's workers
 
-**The problem.** One process checked every proof. At 50,000 stand-in homes a pass took it 2.0 to 4.0 s, so 400,000 would take 16 s or more. Each start agreed every key again, for two minutes at 2,000,000.
+**The problem.** One process checked every proof. At 50,000 stand-in homes a pass took it 2.0 to 4.0 s, so 400,000 would take 16 s or more. Each start agreed every key again, for three minutes at 2,000,000.
 
 | where a pass went, at 50,000 | share |
 |---|---|
@@ -21,7 +21,7 @@ All is CPU time on a busy machine, from `benchmarks.auditor` and `benchmarks.sta
 |---|---|---|
 | Keys and members are kept by cell: a proof, at 78 prices | 32.5 µs | 26.5 |
 | The same: a cell's set, after its last proof | 8.3 ms | 3.0 |
-| Agreed keys on disk: a start, for each home | about 90 µs | 33 |
+| Agreed keys on disk: a start, for each home | about 85 µs, of which 53 were the agreement | 33 |
 | Four workers: a pass of 50,000, on four cores shared with the stand-ins | 2.0 to 4.0 s | 1.1 to 1.7 |
 | The set is unpacked once, and those left out are looked up in it: an opening at 2,000,000 | 38 ms | 2.2 |
 | The same, and zlib by runs: the first opening, which logs the set | 130 ms | 40 |

@@ -13,7 +13,7 @@ Even the cheap prover alone, at 0.2 ms, is 400. And the auditor opens no set who
 | **No proofs, and workers of the testbed's that take commitments on trust** | about 30, and 25 at the workers | `--trust-proofs`. The replica is unaltered, and is given these workers by address |
 
 With all blindings fixed, the cheap proof's three points depend only on the bid. Each further home then costs three hashes, one stream, a table look-up for the trials' sums, its answers and its seal: 20 µs in all.
-The verifier can't tell, and gains nothing from the repeats: `benchmarks.auditor` gave 33.7 µs a home on real proofs and 32.5 on these, before the auditor was made faster.
+The verifier does the same steps for them, though a little faster: three runs of `benchmarks.auditor` gave 32.1, 33.6 and 27.3 µs a home on real proofs, and 26.5, 28.2 and 25.4 on these.
 
 A stand-in is a subclass of the real `Cell`, inside the real concentrator. So orders, states and the batches of proofs are the product's own, and a change to them is tested here too.
 134 concentrators as processes would each hold the whole directory, at 0.4 GB. So several share a process and its directory, but each keeps its own link, since the leader's idle cost goes by links.
@@ -23,4 +23,5 @@ The judge treats all of a kind as one agent, so an interval takes it millisecond
 ## Wrong guesses
 
 - We expected 12 µs a home for making a proof. Two AES set-ups and one HMAC from Python are already 5.5.
+- With 45 concentrators in a process, each made a batch in every turn of the loop. A turn then took seconds, the leader took them for dead, and an interval was stale. A process now makes one batch in a turn.
 - etcd's growth was first measured over the run, which gave 12 GB a year. Lists leave it only after two days, so the run now weighs headers. The first try wrote them under `records/`, and the members rightly took that for a damaged ledger.
