@@ -151,6 +151,7 @@ class BrokerWatch:
         new_feed: NewFeed,
     ) -> None:
         self._listeners: dict[str, _Listener] = {}
+        self._check_at = 0.0
         group = new_queue_group()  # so that only one of them answers a guard
         for address in dict.fromkeys(addresses):
             listener = _Listener(loop, address, credentials, new_feed, self._listeners)
@@ -171,9 +172,14 @@ class BrokerWatch:
             for host, why in named.items()
         }
 
-    def tick(self) -> None:
+    def tick(self, every_s: float) -> None:
+        """It pings a quiet broker, and dials one that is down, about so often."""
+        if is_due := time.monotonic() >= self._check_at:
+            self._check_at = time.monotonic() + every_s
         for listener in self._listeners.values():
-            listener.client.check()
+            listener.client.redial_within_s = 2 * every_s
+            if is_due:
+                listener.client.check()
             listener.client.tick()
             listener.feed.tick()
 

@@ -14,6 +14,8 @@ from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import Events
 from hushgrid.transport.revocations import GuardFeed, OfferedPages
 
+_WATCH_EVERY_S_A_PAIR = 0.04  # so that a coordinator's work does not grow with the brokers
+
 
 class Pairs:
     def __init__(
@@ -75,15 +77,16 @@ class Pairs:
     def tick(self) -> None:
         if self._config.role == "coordinator" and self._watched is not self._membership.directory:
             self._watch_every_pair()
-        for each in self._parts():
-            each.tick()
+        for links in [*self._links.values()]:
+            links.tick()
+        for watch in self._watches.values():
+            watch.tick(_WATCH_EVERY_S_A_PAIR * len(self._watches))
 
     def close(self) -> None:
-        for each in self._parts():
-            each.close()
-
-    def _parts(self) -> list[BrokerLinks | BrokerWatch]:
-        return [*self._links.values(), *self._watches.values()]
+        for links in self._links.values():
+            links.close()
+        for watch in self._watches.values():
+            watch.close()
 
     def _pair(self, cell: int) -> int:
         pairs = self._membership.directory.cell_pairs
