@@ -8,6 +8,7 @@ make, and the leader gets nothing by agent. Only if a bundle fails is the cell a
 """
 
 from collections.abc import Iterable
+from functools import lru_cache
 from hashlib import blake2s
 
 import numpy as np
@@ -35,6 +36,7 @@ def unpack(receipts: Receipts) -> tuple[Index, Ints]:
     return np.frombuffer(receipts.agents, np.int32, count), np.frombuffer(receipts.codes, np.int64, count)
 
 
+@lru_cache(maxsize=64)  # a concentrator asks several times a second
 def bundle(receipts: Receipts) -> Receipts:
     """A code of zero stands for none."""
     agents, codes = unpack(receipts)
