@@ -29,10 +29,10 @@ def spoken(board, interval):
 
 
 def test_cells_are_switched_one_by_one_and_back_with_a_gate_of_notice(board):
+    untouched = fleet_of(board).cell(1).version
     assert f"interval 1: 2.\nProtocol {PROTOCOL}: cells 0-1, 3" in board.enroll(f"protocol {NEXT} --cells 2")
     assert spoken(board, 0) == [PROTOCOL] * 4
     assert spoken(board, 1) == [PROTOCOL, PROTOCOL, NEXT, PROTOCOL]
-    untouched = fleet_of(board).cell(1).version
     board.enroll(f"protocol {NEXT} --cells 0,2-3")
     assert spoken(board, 1) == [NEXT, PROTOCOL, NEXT, NEXT]
     assert fleet_of(board).cell(1).version == untouched

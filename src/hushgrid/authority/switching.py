@@ -26,9 +26,7 @@ def switch(deployment: Deployment, cells: Iterable[int], protocol: int) -> int:
         _require_speaker(peer_name(replica), software, protocol)
     if doubt := deployment.clock_problem(if_unconfirmed=None):
         raise BadInput(f"nothing was signed. Set this machine's clock: {doubt}")
-    servers, members = deployment.register.servers, deployment.register.hosts.cells
-    if protocol not in servers.charter.protocols:
-        servers.change_charter(protocols=(*servers.charter.protocols, protocol))
+    members = deployment.register.hosts.cells
     first = deployment.last_closed_interval() + _NOTICE
     for cell in cells:
         if (spoken := members[cell].protocols).current != protocol:

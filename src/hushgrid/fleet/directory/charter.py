@@ -97,7 +97,7 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """By coordinator: every key that it has had, oldest first, so that old records still verify."""
     auditor: AuditorListing = AuditorListing()
     protocols: tuple[Count, ...] = (PROTOCOL,)
-    """Those that a roll may name."""
+    """That with which the market began. It binds no roll, or one cell's switch would reach every home."""
     revoked: tuple[int, ...] = ()
     """Serial numbers of certificates, ascending, but for those of hosts that are in a roll."""
     revoked_before: tuple[tuple[str, int], ...] = ()

@@ -67,7 +67,7 @@ def sign_next(
         roll = dataclasses.replace(
             cell.roll, key_starts=cell.keys.starts, version=version, charter_version=charter.version
         )
-        _check(roll, cell.keys, charter)
+        _check(roll, cell.keys)
         # An undivided fleet has only one version, so its roll changes whenever the index does.
         found = find(rows[roll.cell].roll) if roll.cell is not None and roll.cell in rows else None
         roll, signed_roll = _signed_roll(roll, found, charter, key)
@@ -119,11 +119,9 @@ def row_of(cell: CellDraft, roll_hash: bytes, keys_hash: bytes) -> CellRow:
     )
 
 
-def _check(roll: Roll, keys: Keys, charter: Charter) -> None:
+def _check(roll: Roll, keys: Keys) -> None:
     if len(keys.exchange_keys) != KEY_BYTES * len(roll.hosts):
         raise ValueError("every host needs one exchange key")
-    if roll.protocols.current not in charter.protocols:
-        raise ValueError(f"the charter does not allow protocol {roll.protocols.current}")
 
 
 def _signed_roll(
