@@ -63,6 +63,10 @@ class HostedStreet(Street):
     def signed_outlook(self) -> SignedOutlook:
         return self._signed_outlook
 
+    def unsteered_kw(self, name: str) -> Floats:
+        """A setpoint lasts until the host replaces it. With so short a period, its hold may come too late."""
+        return self.setpoints_kw.get(name, super().unsteered_kw(name))
+
     def bids(self, interval: int, agents: Index) -> Bids:
         return super().bids(max(interval, self.next_interval), agents)
 

@@ -132,6 +132,10 @@ class Street:
             plant.model.bid(plant.reading(self.next_interval), self.outlook()._replace(forecast=()))
         )
 
+    def unsteered_kw(self, name: str) -> Floats:
+        """Returns what those devices aim at in an interval for which they are told nothing."""
+        return np.zeros(len(self.plants[name].agents))
+
     def _run_until(self, interval: int) -> None:
         assert interval >= self.next_interval, "time can't run backwards"
         while self.next_interval < interval:
@@ -141,7 +145,7 @@ class Street:
         """Setpoints are followed as they come. A device without one runs on its own default."""
         sums, stored_kwh = self.trace.sums, self.stored_kwh().sum()
         for name, plant in self.plants.items():
-            power_kw = np.clip(np.zeros(len(plant.agents)), *self.limits_kw(name))
+            power_kw = np.clip(self.unsteered_kw(name), *self.limits_kw(name))
             if setpoints is not None and name in setpoints.names:
                 own = setpoints.select((setpoints.device == setpoints.names.index(name)) & ~setpoints.expired)
                 power_kw[np.searchsorted(plant.agents, own.agent)] = own.setpoint_kw
