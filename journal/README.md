@@ -10,7 +10,7 @@ Where one of these differs from an older page below, it supersedes that.
 - **Hosts, homes and devices:** [What devices are told](design/what-devices-are-told.md); [A home keeps its limits, and bids what it measures](design/limits-and-measured-bids.md); [The fuse by the phase](design/fuse-by-the-phase.md); [Chargers: take what is needed, and steer only what has told its time](design/chargers.md); [SunSpec: read first, and steer second](design/sunspec.md); [The Home Assistant blueprints: write only a change](design/blueprints.md); [More real devices: public reports that the rewrite had not seen](design/more-real-devices.md); [A check for each bid](design/a-check-for-each-bid.md); [One reader for CSV files, and what it will not guess](design/one-csv-reader.md).
 - **The market:** [Peak events](design/peak-events.md).
 - **The pages:** [What the three pages say, and from where](design/pages.md).
-- **The next pass and directory:** [A safety net that outlives the pass](design/safety-net.md); [Waits that add up](design/waits-that-add-up.md); [A commitment and a proof with each bid](design/proof-of-a-bid.md); [A review of the proof of a bid](design/proof-review.md); [The roll's format, and the layer that will be frozen](design/rolls-and-the-outer-layer.md); [The authority as a package, and three faults of a large directory](design/authority-package.md).
+- **The next pass and directory:** [A safety net that outlives the pass](design/safety-net.md); [Waits that add up](design/waits-that-add-up.md); [A commitment and a proof with each bid](design/proof-of-a-bid.md); [A review of the proof of a bid](design/proof-review.md); [Boxes that update themselves](design/self-updating-boxes.md); [The roll's format, and the layer that will be frozen](design/rolls-and-the-outer-layer.md); [The authority as a package, and three faults of a large directory](design/authority-package.md).
 - **Tests that those replaced,** and [a review of them](tests-replaced/).
 
 ## Bugs

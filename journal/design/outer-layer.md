@@ -58,4 +58,4 @@ A server that does not speak its cell's protocol invites nobody, and the console
 
 ## Not done
 
-No release speaks two passes yet: the later release of the tests has this pass under another number. Servers don't report their releases.
+[A later page](self-updating-boxes.md) has the release that speaks two passes. Servers don't report their releases.
