@@ -58,3 +58,14 @@ A control shows that the difference is real. With 200 homes that only claimed to
 
 ## At 2,500 homes
 
+`python -m benchmarks.field.upgrade` has 2,500 homes in five cells and 17 servers, under the standard faults, for 24 intervals of 45 s. Each of its 37 processes is restarted twice.
+An emulator of 125 homes is one box. It fetches and installs with the box's own code, but the script restarts it, so trials are shown only by the tests.
+Each run had six cores of a 32-core machine, at low priority, while other work held the load average at about 40 to 90.
+
+| run | stale | fewest homes | slowest commit | `hushgrid check` |
+|---|---|---|---|---|
+| e793cda2 | 0 | 2,433 | 28 s | Promise 5 broken in interval 7: 38 homes that were up were left out |
+| 2a13f640 | 0 | 2,296 | 34 s | The same, with 156 |
+
+The first miss was put down to the busy machine. But both came at the switch of the first cell. That added the protocol to the charter, so all 2,500 homes adopted a directory 9 s before a gate, and the emulators fell seconds behind.
+No node ever checked the charter's list, so since 2a8c6c78 a switch changes only its cells' rolls. Any other change of charter still costs every home that work at once.
