@@ -67,6 +67,22 @@ def test_so_it_is_with_cells(monkeypatch, who, moment):
     play_a_suspension(Machines(monkeypatch, 6, **in_cells()), who, moment, 35.0)
 
 
+def test_setpoints_go_stale_if_the_machine_slept_while_their_record_was_saved(monkeypatch):
+    """The save may come after the act."""
+    machines, acts_before = Machines(monkeypatch, 3), []
+    cluster = machines.cluster
+
+    def sleep_in_the_save(peer, name):
+        if (peer, name, cluster.interval) == (HOST, "after saving record", 2) and not acts_before:
+            acts_before.append(len(cluster.acts))
+            machines.suspend_in_a_job(HOST, 35.0)
+
+    cluster.on_moment = sleep_in_the_save
+    machines.play_to(gate_s(1.5) + 35.0)
+    told = [act.setpoints for act in cluster.acts[acts_before[0] :] if act.host == HOST.number]
+    assert told and all(each.stale_for.all() for each in told) and machines.taken_too_late == []
+
+
 def test_a_record_is_not_fresh_if_the_machine_slept_just_before_it_acted(monkeypatch):
     machines = Machines(monkeypatch, 3)
     before_it_acts(monkeypatch, machines.cluster, HOST, 1, lambda: machines.suspend_in_a_job(HOST, 35.0))
