@@ -43,7 +43,7 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             assert all(part in shown for part in ("Fresh", "85.25", "98.0%", "100 homes left out", "2.75 s"))
             eventually(lambda: count(".chart.js-plotly-plot") == 5)
             assert (count("#hosts i"), count("#hosts .gone")) == (1000, 1)
-            assert "1 slow: host 7" in text("#hosts-in-trouble")
+            assert "1 slow or silent: host 7" in text("#hosts-in-trouble")
             browser.find_element(By.ID, "verify").click()
             eventually(lambda: text("#verdict") == "20 records, chain intact")
 
@@ -65,7 +65,7 @@ def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:
             assert "1,500 gone" in text("#hosts-in-trouble")
             assert "CONCENTRATOR DOWN" in text("#alarms") and "1 of 2 up" in text("#coordinator")
             site.report(cells=[CellHealth(0, None, 8, 8, 0, Releases({"0.3.0": 5, "0.4.0": 3}))])
-            eventually(lambda: "Releases: 5 on 0.3.0, 3 on 0.4.0" in text("#hosts-in-trouble"))
+            eventually(lambda: "releases: 5 on 0.3.0, 3 on 0.4.0" in text("#hosts-in-trouble"))
             site.report(age_s=60)
             eventually(lambda: "COORDINATOR SILENT" in text("#alarms") and not count("#hosts i"))
 
@@ -115,7 +115,7 @@ def test_an_operator_meets_a_spike_acknowledges_it_acts_and_looks_back(tmp_path:
         assert "OVER THE LIMIT" in browser.title
         click("#alarms button")
         eventually(lambda: not text("#alarms") and "the-operator" in text("#alarm-list"))
-        assert "Over the limit" in text("#acknowledged")
+        assert "Over the limit" in text("#reminders")
 
         click("#generators button")
         browser.switch_to.alert.dismiss()

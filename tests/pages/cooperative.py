@@ -5,6 +5,7 @@ Thirty homes draw 2 kW each. A generator offers 100 kW at up to 100 per MWh, and
 
 import contextlib
 import datetime
+import functools
 import json
 import math
 import threading
@@ -52,8 +53,13 @@ class Cooperative:
         self.mqtt.readings |= {
             f"{_TOPIC}/base/power_kw": 0.42,
             f"{_TOPIC}/battery/soc_percent": 55,
-            f"{_TOPIC}/battery/power_kw": self._battery_kw,
+            f"{_TOPIC}/old_battery/soc_percent": 40,
+            f"{_TOPIC}/water_heater/water_c": 55,
+            f"{_TOPIC}/cooler/indoor_c": 27,
+            f"{_TOPIC}/cooler/outdoor_c": 33,
         }
+        for device in ("battery", "old_battery", "water_heater", "cooler"):
+            self.mqtt.readings[f"{_TOPIC}/{device}/power_kw"] = functools.partial(self._told_kw, device)
         self.charger = stack.enter_context(Wallbox(ports["ocpp"], "garage", self.password))
         self.start_home()
         self.await_servers()
@@ -113,12 +119,20 @@ class Cooperative:
             "base": {"includes": []},
             "car": {"ocpp": charger},
             "battery": {"capacity_kwh": 13.5, "max_kw": 5},
+            "old_battery": {
+                "kind": "battery",
+                "capacity_kwh": 5,
+                "max_kw": 2,
+                "modes": ["charge", "hold", "normal"],
+            },
+            "water_heater": {"max_kw": 3, "litres": 200},
+            "cooler": {"kind": "heat_pump", "cooling": True, "max_kw": 2, "min_c": 23, "max_c": 26},
         }
         links = {name: {"port": ports[name]} for name in ("mqtt", "ocpp")}
         _change(folder / "home.toml", devices=devices, **links)
 
-    def _battery_kw(self) -> float:
-        command = self.mqtt.last_json(f"{_TOPIC}/battery/setpoint")
+    def _told_kw(self, device: str) -> float:
+        command = self.mqtt.last_json(f"{_TOPIC}/{device}/setpoint")
         return command["setpoint_kw"] if time.time() < command.get("valid_until", 0) else 0.0
 
     def _post_readings(self, closed: threading.Event) -> None:

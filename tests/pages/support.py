@@ -59,11 +59,19 @@ class Screen:
         try:
             eventually(holds, _PATIENCE_S, lambda: time.sleep(0.2))
         except AssertionError as error:
-            raise AssertionError(f"{selector} says: {self.text(selector)}") from error
+            raise AssertionError(f"at {self.width} px, {selector} says: {self.text(selector)}") from error
 
     def shows(self, selector: str, *texts: str) -> None:
         """Waits until it shows all of them at once."""
         self.until(lambda: all(map(self.text(selector).__contains__, texts)), selector)
+
+    def drops(self, selector: str, text: str) -> None:
+        """Waits until it does not show that."""
+        self.until(lambda: text not in self.text(selector), selector)
+
+    def keeps_in_sight(self, selector: str) -> None:
+        """Waits until that can be seen from the end of the page."""
+        self.until(lambda: self.scroll_to_the_end() or self.is_in_sight(selector))
 
     def click(self, selector: str, by: str = By.CSS_SELECTOR) -> None:
         def clicked() -> bool:
@@ -92,12 +100,16 @@ class Screen:
         """Checks that nothing is too wide for either screen, and keeps a picture on each if asked to."""
         for width in sorted(_HEIGHTS, key=lambda width: width == self.width):
             self.resize(width)
-            try:
-                eventually(lambda: not self.run(_OVERFLOWS, self.width), _PATIENCE_S)  # charts follow later
-            except AssertionError as error:
-                raise AssertionError(f"too wide for {width} px: {self.run(_OVERFLOWS, width)}") from error
-            if self._pictures:
-                self._keep_picture(self._pictures / f"{name}-{width}.png")
+            self.look_at_this_width(name)
+
+    def look_at_this_width(self, name: str) -> None:
+        width = self.width
+        try:
+            eventually(lambda: not self.run(_OVERFLOWS, width), _PATIENCE_S)  # charts follow later
+        except AssertionError as error:
+            raise AssertionError(f"too wide for {width} px: {self.run(_OVERFLOWS, width)}") from error
+        if self._pictures:
+            self._keep_picture(self._pictures / f"{name}-{width}.png")
 
     def _keep_picture(self, path: Path) -> None:
         self.browser.execute_async_script("scrollTo(0, 0); setTimeout(arguments[0], 400)")
@@ -107,3 +119,16 @@ class Screen:
             "Page.captureScreenshot", {"clip": whole, "captureBeyondViewport": True}
         )
         path.write_bytes(base64.b64decode(taken["data"]))
+
+
+class BothScreens:
+    """One page, open on a phone and on a laptop. A method of `Screen` is called on each in turn."""
+
+    def __init__(self, browser, url: str, pictures: Path | None = None) -> None:
+        self.phone, self.laptop = (Screen(browser, url, width, pictures) for width in (PHONE, LAPTOP))
+
+    def __iter__(self):
+        return iter((self.phone, self.laptop))
+
+    def __getattr__(self, name: str):
+        return lambda *arguments: [getattr(screen, name)(*arguments) for screen in self]

@@ -6,8 +6,10 @@ import time
 
 from selenium.webdriver import ActionChains
 
+from benchmarks.console_opening import write_fleet
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth
+from hushgrid.protocol.messages import HostHealth
 from tests.console.browser import open_browser
 from tests.console.support import Site
 from tests.pages.support import LAPTOP, PHONE, Screen
@@ -19,7 +21,9 @@ def test_an_operator_looks_back_over_a_fleet_of_800_cells(tmp_path):
     site.commit(300)
     cells = [CellHealth(cell, cell % 2, 2500, 100 if cell == 9 else 2500, 0) for cell in range(800)]
     sites = {"sites": ["north", "south"], "cell_sites": [0, 1] * 400}
-    site.report_cells(cells=cells, cell_pairs=[0] * 800, clearing_s={299: 2.75}, **sites)
+    write_fleet(site, 8)  # so that the directory has some hosts of cell 0
+    gone = [HostHealth(0, 1, "gone")]
+    site.report_cells(cells=cells, listed=gone, cell_pairs=[0] * 800, clearing_s={299: 2.75}, **sites)
     with open_browser() as browser, site.served():
         link = site.http.link(site.secrets["operator"])
         laptop = Screen(browser, "about:blank", LAPTOP)
@@ -77,6 +81,13 @@ def test_an_operator_looks_back_over_a_fleet_of_800_cells(tmp_path):
 
         phone = Screen(browser, link, PHONE)
         phone.until(lambda: phone.count("#clearing-chart .point"))
+        cells_shown = "return [...hosts.querySelectorAll('button')].filter((each) => each.offsetWidth).length"
+        assert phone.run(cells_shown) == 1 and phone.is_in_sight("#reminders")
+        phone.shows("#reminders", "Hosts not connected: 2,400")
+        phone.click("#all-cells")
+        assert phone.run(cells_shown) == 800
+        phone.click("#hosts [title='cell 0']")
+        phone.shows("#chosen", "host 0: left out; is not connected", "host 7: left out")
         before = phone.run(
             "document.getElementById('price-chart').scrollIntoView({block: 'center'}); return scrollY"
         )

@@ -7,19 +7,23 @@ from hushgrid.devices.household import Household
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.heat_pump import HeatPump
+from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.models.model import Outlook, power_at
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
 from hushgrid.services.home import reasons
 from hushgrid.services.home.costs import Costs, Timed, timed_of
 from hushgrid.services.home.page.devices import device_card
 from hushgrid.services.home.page.privacy import MEANINGS
+from hushgrid.services.home.page.words import Seen, why
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.home.traffic import NAMES, Sent, Traffic
 from hushgrid.services.web.prices import Tariff
 from hushgrid.transport.broker_links import Reach
 
 BATTERY = Battery(capacity_kwh=10, max_kw=5)
+COOLER = HeatPump(2, cooling=True, min_c=23, max_c=26)
 NOON = 1_799_409_600.0
 
 
@@ -37,16 +41,26 @@ def card_at(price: float, port: Port, reading: dict) -> str:
             BATTERY,
             {"power_kw": 5, "soc_percent": 50},
             20,
-            ["Charging at 5.0 kW", "cheap enough", "below £0.1"],
+            ["Charging at 5.0 kW", "cheap enough", "under £0.1"],
         ),
         (BATTERY, {"power_kw": -5, "soc_percent": 50}, 300, ["Supplying 5.0 kW", "Power is expensive"]),
         (BATTERY, {"power_kw": 0, "soc_percent": 20}, 300, ["Holding its charge", "keeping your reserve"]),
         (BATTERY, {"power_kw": 0, "soc_percent": 100}, 20, ["It is full"]),
         (BATTERY, {"power_kw": 0, "soc_percent": 50}, 20, ["Holding", "It should be charging at 5.0 kW"]),
         (Car(), {"power_kw": 0, "needed_kwh": 0, "leaves_in_h": 5}, 20, ["Not charging", "unplugged"]),
-        (Car(), {"power_kw": 0, "needed_kwh": 9, "leaves_in_h": 9}, 300, ["Waiting to charge", "cheaper"]),
+        (
+            Car(),
+            {"power_kw": 0, "needed_kwh": 9, "leaves_in_h": 9},
+            300,
+            ["Waiting to charge", "cheaper", "still time"],
+        ),
         (Car(), {"power_kw": 7, "needed_kwh": 9, "leaves_in_h": 1}, 300, ["because you leave soon"]),
         (HeatPump(3), {"power_kw": 3, "indoor_c": 18, "outdoor_c": 0}, 900, ["rooms comfortable", "18.0 °C"]),
+        (COOLER, {"power_kw": 2, "indoor_c": 27, "outdoor_c": 33}, 900, ["Cooling at 2.0 kW"]),
+        (COOLER, {"power_kw": 0, "indoor_c": 22, "outdoor_c": 33}, 20, ["Resting", "cool enough"]),
+        (HeatPump(3), {"power_kw": 0, "indoor_c": 27, "outdoor_c": 15}, 20, ["Resting", "warm enough"]),
+        (WaterHeater(3, 200), {"power_kw": 0, "water_c": 60}, 20, ["Resting", "hot enough"]),
+        (WaterHeater(3, 200), {"power_kw": 0, "water_c": 56}, 900, ["cheaper", "if hot water runs low"]),
         (Solar(6), {"power_kw": -4, "available_kw": 4}, 50, ["Making 4.0 kW", "all that it can"]),
         (Solar(6), {"power_kw": 0, "available_kw": 4}, -50, ["Making nothing", "turned down"]),
     ],
@@ -57,6 +71,12 @@ def test_a_card_says_what_its_device_does_and_why(model, reading, price, words):
         port.report(name, value)
     card = card_at(price, port, reading)
     assert all(each in card for each in words) and " 0.0 kWh" not in card, card
+
+
+def test_a_battery_that_may_not_export_says_why_it_rests_while_power_is_dear():
+    status = DeviceStatus([(5.0, 0.0, 90.0, 90.0)], 0.0, None)
+    seen = Seen(ModalBattery(10, 5), status, {"power_kw": 0, "soc_percent": 60})
+    assert "only your own home" in why(seen, Tariff("GBP", 0, 100, 112), has_a_price=True)
 
 
 def test_a_reading_is_not_shown_as_live_though_the_agent_still_bids_on_it():

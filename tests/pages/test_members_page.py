@@ -41,6 +41,15 @@ def test_it_shows_the_price_with_the_fee_the_outlook_and_only_events_that_are_to
     assert all(each in html for each in ("€0.230", "Expensive", "about €0.120", "&lt;b&gt;Valley"))
     assert html.count("<rect") == 24 and re.findall(r"cost (\S+) more", html) == ["€0.300"]
     assert f"data-at={TIMETABLE.gate_at(72):.0f}>" in html.partition('id="events"')[2]
+    assert "Now until" not in html and "Now until" in page(7300, controls=Controls((), (), None, events))
+
+
+def test_it_says_when_power_should_be_cheapest_and_if_the_price_has_left_the_forecast():
+    outlooks = [SignedOutlook(24, 90.0, 40.0, "ab", (90, 20, 300, *(90,) * 21))]
+    html = page(outlooks=outlooks)
+    times = re.findall(r"(lowest|highest) around <span data-at=(\d+)", html)
+    assert [(which, int(at) - GATE_AT) for which, at in times] == [("lowest", 3600), ("highest", 7200)]
+    assert "well above the €0.120" in html and "well above" not in page(outlooks=outlooks, price=100.0)
 
 
 @pytest.mark.parametrize("fields", [{"status": "stale", "reason": "deadline"}, {"after_s": 900}])

@@ -62,4 +62,5 @@ def diagnose(
         period_s=timetable.period_s,
         deadline_s=timetable.deadline_s,
         finished=ledger.is_finished(recent, timetable),
+        currency=layout.currency or None,
     )

@@ -129,6 +129,8 @@ class ClusterHealth(View):
     deadline_s: float
     finished: bool
     """The timetable has a last interval, and it is committed."""
+    currency: str | None = None
+    """Of all prices, if the board has named one."""
 
     def for_a_viewer(self) -> Self:
         """With counts, but nothing that tells which home is away."""

@@ -21,6 +21,7 @@ class Layout:
     generator_hosts: dict[int, int] = field(default_factory=dict)
     price_range: float = math.inf
     """From the floor to the cap."""
+    currency: str = ""
 
 
 @lru_cache(maxsize=1)
@@ -29,7 +30,8 @@ def layout_of(directory: Directory) -> Layout:
     for roll in (cell.roll for cell in directory.cells.values() if cell.generators):
         agents, places = roll.agents[roll.generator], roll.host[roll.generator]
         hosts |= zip(agents.tolist(), roll.hosts[places].tolist(), strict=True)
-    return Layout(hosts, directory.charter.price_cap - directory.charter.price_floor)
+    charter = directory.charter
+    return Layout(hosts, charter.price_cap - charter.price_floor, charter.currency)
 
 
 def missing_hosts(roll: Roll, recent: Recent, report: Report | None) -> list[MissingHost]:

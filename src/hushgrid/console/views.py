@@ -15,7 +15,7 @@ from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
 
 WHY_STALE = {
-    "deadline": "No answer could be shown right before the deadline.",
+    "deadline": "No price had been found and checked by the deadline.",
     "no_certificate": "No pass produced an answer that could be shown right.",
     "too_few_homes": "Too few homes took part to keep each one's usage hidden, or to speak for the fleet.",
     "too_little_cover": "Some homes had too few live neighbours to stay hidden, and may not be left out.",

@@ -15,6 +15,8 @@ from hushgrid.devices.rooms import Rooms
 
 CUT = "it is held back for now, to keep the main fuse or the envelope"
 CUT_TO_OWN_POWER = "it is held back for now, to keep to your home's own power and to its limits"
+LATE = "as things stand it will be late"
+"""The warning of a late car starts with this."""
 _SHORT_KWH = 0.05
 
 log = logging.getLogger(__name__)
@@ -99,7 +101,7 @@ def _late_cars(devices: Sequence[Appliance], rooms: Rooms, limit: str) -> dict[A
                 cause = f"{tightest} leaves {max(0.0, room_kw):.1f} kW for charging"
                 cause += "" if fits else ", which is less than its least current"
             warnings[device] = (
-                f"as things stand it will be late, about {needed_kwh - gets_kwh:.1f} kWh short: "
+                f"{LATE}, about {needed_kwh - gets_kwh:.1f} kWh short: "
                 f"it needs {needed_kwh:.1f} kWh in {left_h:.1f} h, and {cause}"
             )
     return warnings

@@ -93,6 +93,11 @@ def setpoint_kw(status: dict, device: str) -> float | None:
     return status["household"]["devices"][device]["setpoint_kw"]
 
 
+def await_full_power(phone: Phone) -> None:
+    for text in ('You chose "Charge now"', "Charging at 7.4 kW"):
+        phone.await_text(text, "#device-car")
+
+
 def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(home):
     with open_browser() as browser:
         phone = Phone(browser, home.page_port)
@@ -100,6 +105,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         phone.await_text("Wrong password")
         assert phone.fits()
         phone.type("password", PASSWORD)
+        phone.await_text("Waiting to charge", "#device-car")
         phone.await_text("waiting for cheaper power", "#device-car")
         eventually(lambda: home.charger.limit_amps(time.time()) == 0)
         for text in (
@@ -120,7 +126,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         profile = eventually(lambda: home.charger.first_charging)
         ends_at = datetime.datetime.fromisoformat(profile["valid_to"]).timestamp() - GRACE_S
         assert ends_at <= home.timetable.gate_at(status["household"]["interval"] + 1) + 0.5
-        phone.await_text('You chose "Charge now"', "#device-car")
+        await_full_power(phone)
         assert phone.fits()
 
         phone.type("battery/reserve_percent", "60")
@@ -134,7 +140,7 @@ def test_charge_now_pressed_on_a_phone_reaches_the_charger_in_the_next_interval(
         home.start()
         phone.await_text("Sign in")
         phone.type("password", PASSWORD)
-        phone.await_text('You chose "Charge now"', "#device-car")
+        await_full_power(phone)
         status = home.next_fresh()
         assert status["choices"]["battery/reserve_percent"] == 60 and status["costs"]["today"]["cost"] > 0
         assert sum(segment[1] for segment in status["household"]["devices"]["battery"]["bid"]) == 0

@@ -14,7 +14,7 @@ from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.timeouts import RECORD_SLACK_S
-from hushgrid.services.web.document import card, clock, details, document, live, paragraph
+from hushgrid.services.web.document import card, details, document, live, local_clock, paragraph
 from hushgrid.services.web.prices import Tariff
 
 PATH = "/members"
@@ -37,7 +37,7 @@ WARNINGS = {
     ),
     "small_set": (
         "A price was set with many homes missing",
-        "An outage does that. The fewer homes take part, the less they hide each other.",
+        "That happens in an outage. With fewer homes in the total, each is less hidden in it.",
     ),
     "not_acting": (
         "Some homes took part, but kept missing the price",
@@ -82,18 +82,19 @@ def _market(head: Record | None, charter: Charter, timetable: Timetable, now: fl
     tariff = Tariff(charter.currency, fees[-1] if fees else 0.0, outlook.usual_price, outlook.spread)
     due = timetable.interval_at(now - timetable.deadline_s - RECORD_SLACK_S) or 0
     is_live = head.status == "fresh" and head.interval >= due
-    note = f"<p class=faint>It was set at {_time(head.committed_at)}.</p>"
+    note = f"<p class=faint>It was set at {local_clock(head.committed_at)}.</p>"
     if not is_live:
         note = paragraph(
             "The market has set no new price. Members' devices carry on as they were for a while, and then "
             "follow their own settings.",
             "problem",
         )
-    yield card("market", "Price now", [tariff.headline(head.price, is_live), note])
-    hours = ((hour.starts_at, hour.price) for hour in forecast_of(head, timetable) if hour.ends_at > now)
+    hours = [(hour.starts_at, hour.price) for hour in forecast_of(head, timetable) if hour.ends_at > now]
+    expected = hours[0][1] if hours else None
+    yield card("market", "Price now", [tariff.headline(head.price, is_live, expected), note])
     usual = f"The usual price is about {tariff.per_kwh(tariff.usual_price + tariff.fee)} per kWh"
     yield card("outlook", "Outlook", [paragraph(usual * bool(outlook.signature)), tariff.forecast(hours)])
-    yield card("events", "Peak events to come", _events(head, tariff, timetable, now))
+    yield card("events", "Peak events", _events(head, tariff, timetable, now))
 
 
 def _events(head: Record, tariff: Tariff, timetable: Timetable, now: float) -> Iterator[str]:
@@ -103,11 +104,15 @@ def _events(head: Record, tariff: Tariff, timetable: Timetable, now: float) -> I
     for event in events:
         starts_at, ends_at = (timetable.gate_at(interval) or now for interval in (event.first, event.end))
         day = f"<span data-day={starts_at:.0f}>{datetime.fromtimestamp(starts_at):%a %d %b}</span>"
-        yield f"<p><strong>{day}, {_time(starts_at)} to {_time(ends_at)}</strong></p>"
-        yield paragraph(f"Devices plan as if power cost {tariff.per_kwh(event.premium)} more per kWh then")
+        start = "Now until" if starts_at <= now else f"{day}, {local_clock(starts_at)} to"
+        yield f"<p><strong>{start} {local_clock(ends_at)}</strong></p>"
+        premium = tariff.per_kwh(event.premium)
+        yield paragraph(
+            f"Power may be dear in those hours, so devices plan for it to cost {premium} more per kWh"
+        )
     yield paragraph(
         "In a peak event the cooperative takes less from the grid. Members' devices charge and heat "
-        "beforehand, by themselves.",
+        "beforehand, by themselves. It helps if you put off the oven or the dryer too.",
         "faint",
     )
 
@@ -124,11 +129,11 @@ def _auditor(warned: set[str] | None) -> str:
         kinds = "".join(
             f"<dt>{what}<dd>{meaning}" for code, (what, meaning) in WARNINGS.items() if code in warned
         )
-        parts = ["<p><strong>It has warned</strong> in the last week</p>", f"<dl>{kinds}</dl>"]
-        parts.append(paragraph("A warning is no proof. It is a reason to ask the board", "faint"))
+        parts = ["<p><strong>Warnings</strong> in the last week</p>", f"<dl>{kinds}</dl>"]
+        parts.append(
+            paragraph(
+                "A warning does not prove that anybody did wrong. Your board can tell you more", "faint"
+            )
+        )
     parts.append(details("about-the-auditor", "What is the auditor?", paragraph(_WHAT_THE_AUDITOR_IS)))
-    return card("auditor", "The auditor's watch on your privacy", parts)
-
-
-def _time(at: float) -> str:
-    return f"<span data-at={at:.0f}>{clock(at)}</span>"
+    return card("auditor", "Privacy checks by the board's auditor", parts)

@@ -196,9 +196,9 @@ ADVICE: dict[ProblemCode, Advice] = {
         "Check their power and their links. They rejoin by themselves.",
     ),
     "hosts_slow": Advice(
-        "Hosts too slow",
+        "Hosts slow or silent",
         "They were left out of the latest interval.",
-        "Check their links, their load and their disks. They try again at each gate.",
+        "Check that they are running, and then their links, load and disks. They try again at each gate.",
     ),
     "hosts_misbehaving": Advice(
         "Hosts sitting out or misbehaving",

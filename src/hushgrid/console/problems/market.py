@@ -90,7 +90,7 @@ def participation_problems(head: Record, homes_needed: int | None) -> Iterator[P
     message = f"Only {head.homes:,} of {head.homes_enrolled:,} homes took part in interval {head.interval}."
     is_near = homes_needed is not None and head.homes - homes_needed <= left_out
     if homes_needed is not None:
-        message += f" With fewer than {homes_needed:,}, intervals are refused."
+        message += f" With fewer than {homes_needed:,}, no price can be set."
     yield problem(
         code="participation_low",
         severity="critical" if is_near else "warning",

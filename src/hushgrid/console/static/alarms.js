@@ -1,8 +1,9 @@
 // Alarms. Each says what failed, what that costs, and what to do. A loud one is a banner until somebody
 // acknowledges it, and a line at the top of the screen while its banner is scrolled out of sight.
+// Any other is a reminder below the banners.
 
 import { get, isOperator, send } from "./api.js";
-import { button, byId, dated, element, fill, showFailure } from "./text.js";
+import { button, byId, dated, element, fill, number, showFailure } from "./text.js";
 
 // The hosts' panel shows these, and a large fleet always has some.
 const QUIET = ["hosts_gone", "hosts_slow", "hosts_misbehaving", "host_disks_damaged", "gossip_unused"];
@@ -28,18 +29,20 @@ function times({ since, until, acknowledged, acknowledged_earlier: earlier }) {
 function alarm(problem, className) {
   const advice = problem.until ? [] : [labelled("Effect:", problem.cost), labelled("What to do:", problem.action)];
   const words = element("div", "", element("p", "", problem.message), ...advice, times(problem));
-  return element("article", className, element("h3", "", problem.title), acknowledger(problem), words);
+  return element("article", className, element("h3", "", problem.until ? `Ended: ${problem.title}` : problem.title), acknowledger(problem), words);
+}
+
+function reminder({ title, severity, message, extent, acknowledged }) {
+  const note = acknowledged ? ": acknowledged" : extent ? `: ${number(extent)}` : "";
+  return Object.assign(element("a", `chip ${severity}`, title + note), { href: "#alarm-list", title: message });
 }
 
 // The banners are drawn again only when they change, because a screen reader announces every change.
 export function showBanners(problems) {
   const loud = problems.filter(isLoud);
   fill(byId("alarms"), loud, () => loud.map((problem) => alarm(problem, `alarm ${problem.severity}`)));
-  const acknowledged = problems.filter((problem) => problem.acknowledged);
-  const reminder = (problem) => element("a", `chip ${problem.severity}`, `${problem.title}: acknowledged`);
-  fill(byId("acknowledged"), acknowledged, () =>
-    acknowledged.map((problem) => Object.assign(reminder(problem), { href: "#alarm-list", title: problem.message })),
-  );
+  const others = problems.filter((problem) => !isLoud(problem));
+  fill(byId("reminders"), others, () => others.map(reminder));
   byId("pinned").className = `alarm ${loud[0]?.severity}`;
   byId("pinned").textContent = loud.length ? `↑ ${loud.map((problem) => problem.title).join(" · ")}` : "";
   document.title = loud.length ? `${loud[0].title.toUpperCase()} · hushgrid` : "hushgrid";

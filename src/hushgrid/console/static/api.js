@@ -5,7 +5,7 @@ const FROM_THE_PAGE = { "X-Hushgrid-Page": "1" };
 let names = {};
 
 function noAnswer() {
-  throw new Error("The console did not answer.");
+  throw new Error("The console's server did not answer.");
 }
 
 async function answer(path, options) {

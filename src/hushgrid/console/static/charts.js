@@ -263,7 +263,8 @@ const plain = (text) => text.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
 
 export function drawGenerators(schedule) {
   const ranked = Object.entries(schedule.generators).sort((a, b) => a[1] - b[1]);
-  if (!reveal("generators-chart", ranked.length > 0)) return;
+  const wasDrawn = Boolean(byId("generators-chart").data); // then it stays, or the controls would move
+  if (!reveal("generators-chart", wasDrawn || ranked.length > 0)) return;
   const unit = powerUnit(largest(ranked.map(([, kw]) => kw)));
   const names = ranked.map(([agent]) => plain(nameOf("generator", agent)));
   const bars = {
@@ -276,7 +277,7 @@ export function drawGenerators(schedule) {
   const labels = names.length <= 12 ? { tickvals: [...names.keys()], ticktext: names } : { showticklabels: false, title: { text: "by output; point at one for its name" } };
   draw("generators-chart", [bars], {
     xaxis: axis({ showgrid: false, zeroline: false, ...labels }),
-    yaxis: axis({ ticksuffix: ` ${unit.name}` }),
+    yaxis: axis({ ticksuffix: ` ${unit.name}`, rangemode: "nonnegative" }),
     hovermode: "closest",
     showlegend: false,
   });

@@ -23,21 +23,25 @@ function tile(id, value, note) {
 function showState({ newest, problems, finished }) {
   const doubtful = problems.some((problem) => DOUBTS.includes(problem.code));
   document.body.dataset.state = doubtful ? "doubtful" : (newest?.status ?? "empty");
+  const critical = problems.some((problem) => problem.severity === "critical");
+  byId("state").dataset.level = critical ? "warning" : "";
   document.body.classList.toggle("no-ledger", problems.some((problem) => problem.code === "ledger_unreachable"));
   byId("state").querySelector("h2").textContent = newest ? `Interval ${number(newest.interval)}` : "Interval";
   if (!newest) return tile("state", doubtful ? "Unknown" : "Waiting", "no record has been seen yet");
   const when = `${finished ? "the last," : "committed"} at ${clock(newest.committed_at)}`;
   if (doubtful) tile("state", "In doubt", when);
-  else if (newest.status === "fresh") tile("state", "Fresh", when);
+  else if (newest.status === "fresh") tile("state", "Fresh", critical ? "but see the alarms" : when);
   else tile("state", "STALE", newest.reason);
 }
 
-function showTiles({ newest: row, deadline_s }) {
+function showTiles({ newest: row, deadline_s, currency }) {
   const fresh = row.status === "fresh";
   const priced = row.price !== null;
   const held = priced ? "held, not cleared" : "none yet";
-  const work = `${row.passes} ${row.passes === 1 ? "pass" : "passes"}, ${row.rounds} rounds, by ${row.consensus ?? "tree"}`;
-  tile("price", priced ? number(row.price, 2) : null, fresh ? work : held);
+  if (currency) byId("price").querySelector("h2").textContent = `Price, ${currency}/MWh`;
+  tile("price", priced ? number(row.price, 2) : null, fresh ? `${number(row.price / 1000, 3)} per kWh` : held);
+  const work = `${row.passes} ${row.passes === 1 ? "pass" : "passes"} and ${row.rounds} rounds, by ${row.consensus ?? "tree"}`;
+  byId("work").textContent = fresh ? `The newest took ${work}.` : "The newest set no price.";
   tile("load", priced ? power(row.homes_kw) : null, fresh ? "as scheduled" : held);
   if (fresh && row.homes) {
     const share = Math.floor((1000 * row.homes) / (row.homes + row.homes_left_out)) / 10;
@@ -73,7 +77,7 @@ function showChecks(checks, leading) {
   const all = checks ? checks.agreeing + checks.unknown : 0;
   if (!all) return tile("checks", null, leading ? "none has reported" : "only the leader hears them");
   const share = Math.floor((1000 * checks.agreeing) / all) / 10;
-  tile("checks", `${number(share, 1)}%`, `${number(checks.unknown)} can't tell`);
+  tile("checks", `${number(share, 1)}%`, checks.unknown ? `with the price; ${number(checks.unknown)} can't tell` : "with the price");
 }
 
 function showImport({ import_kw, over_limit_kw, target_kw, limit_kw, export_limit_kw }) {
@@ -121,6 +125,7 @@ function showTop(health) {
 }
 
 function showNoContact(error) {
+  tile("state", "Unknown", "no contact");
   showBanners([{
     severity: "critical",
     title: "No contact",
@@ -132,7 +137,7 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
-  const parts = [showCharts, showAlarmList, showEvents, () => showControls(schedule)];
+  const parts = [showCharts, showAlarmList, showEvents, () => showControls(schedule, health)];
   const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
   const failure = outcomes.find((outcome) => outcome.reason)?.reason;

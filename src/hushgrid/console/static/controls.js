@@ -6,7 +6,8 @@ import { button, byId, dated, fill, number, power, row, showFailure } from "./te
 const form = byId("terms");
 const inputs = [...form.querySelectorAll("input")];
 const isEdited = (input) => input.value !== input.defaultValue;
-let schedule, failedPath;
+const lostGenerators = () => health.problems.find(({ code }) => code === "generator_lost")?.about.map(Number) ?? [];
+let schedule, health, failedPath;
 
 async function order(change, path, body, method) {
   if (!confirm(`${change}?\n\nIt is pending until the next gate's record lists it, under your name.`)) return;
@@ -25,7 +26,8 @@ function generatorRow(agent, isOut) {
   const name = nameOf("generator", agent);
   const kw = schedule?.generators[agent];
   const absent = schedule?.generators_out.includes(agent) ? "out" : "left out";
-  const output = !schedule ? "" : kw === undefined ? absent : power(-kw);
+  const isLost = lostGenerators().includes(agent);
+  const output = !schedule ? "" : isLost ? "lost" : kw === undefined ? absent : power(-kw);
   const waiting = schedule && isOut !== schedule.generators_out.includes(agent);
   const act = () => order(isOut ? `Bring ${name} back` : `Take ${name} out`, `controls/generators/${agent}`, { out: !isOut });
   const made = row(
@@ -33,12 +35,22 @@ function generatorRow(agent, isOut) {
     waiting ? `${isOut ? "out" : "back"} at next gate` : output,
     isOperator ? button(isOut ? "Bring back" : "Take out", act) : "",
   );
-  made.className = isOut ? "warning" : "";
+  made.className = isOut ? "warning" : isLost ? "critical" : "";
   return made;
 }
 
+// A record names a generator by its number, an event by its intervals, and a term by its key in the config.
+function inThePagesWords(what) {
+  const { newest, period_s } = health;
+  const gate = (interval) => dated(newest.gate_closed_at + (interval - newest.interval) * period_s);
+  const event = (_, first, last) => `event of ${gate(first)}${last ? ` to ${gate(Number(last) + 1)}` : ""}`;
+  const label = (key) => form.elements[key]?.parentNode.textContent.trim().replace(/,.*/, "") ?? key;
+  const timed = newest && period_s ? what.replace(/event (\d+)(?:, through interval (\d+))?/g, event) : what;
+  return timed.replace(/\w+_\w+/g, label).replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
+}
+
 function changeRow({ at, by, what, recorded, lost, interval }) {
-  const named = what.replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
+  const named = inThePagesWords(what);
   const unrecorded = lost ? "lost: make it again" : "pending";
   return row(dated(at), by, named, recorded ? (interval === null ? "earlier" : `interval ${number(interval)}`) : unrecorded);
 }
@@ -63,15 +75,15 @@ function show(state) {
   showTerms(state);
   const { generators, generators_out: out, changes } = state;
   const agents = [...new Set([...out, ...generators])].sort((a, b) => a - b); // so that no row ever moves
-  fill(byId("generators").querySelector("tbody"), [agents, out, schedule?.hash], () =>
+  fill(byId("generators").querySelector("tbody"), [agents, out, lostGenerators(), schedule?.hash], () =>
     agents.map((agent) => generatorRow(agent, out.includes(agent))),
   );
-  byId("out-note").textContent = out.length ? `${out.length} of ${agents.length} out` : `none of ${agents.length} is out`;
-  fill(byId("changes").querySelector("tbody"), [changes, schedule?.hash], () => changes.map(changeRow));
+  byId("out-note").textContent = `${agents.length} in all, ${out.length} taken out, ${lostGenerators().length} lost`;
+  fill(byId("changes").querySelector("tbody"), [changes, schedule?.hash], () => (changes.length ? changes.map(changeRow) : [row("None yet", "", "", "")]));
 }
 
-export async function showControls(newestSchedule) {
-  schedule = newestSchedule;
+export async function showControls(newestSchedule, newestHealth) {
+  [schedule, health] = [newestSchedule, newestHealth];
   show(await get("controls"));
 }
 

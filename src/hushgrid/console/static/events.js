@@ -9,6 +9,7 @@ const TIME = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
 const form = byId("call-event");
 const kw = (value) => (value === null ? "–" : number(value));
 const when = (event) => HOURS.formatRange(1000 * event.starts_at, 1000 * event.ends_at);
+const isAhead = (event) => ["to_come", "running"].includes(event.state);
 let listed, newest, chosen, outcomeOf;
 
 async function order(change, note, path, body, method) {
@@ -33,7 +34,7 @@ function eventRow(event) {
   const note = "It still counts against the month if homes may have been told of it.";
   const actions = element("div", "chips");
   if (event.has_run) actions.append(button("How it went", () => (chosen = event.id)));
-  if (isOperator && ["to_come", "running"].includes(event.state)) {
+  if (isOperator && isAhead(event)) {
     actions.append(button("Change limits", () => putInForm(event)));
     actions.append(button("Cancel", () => order(`Cancel the event of ${when(event)}`, note, `events/${event.id}`, {}, "DELETE")));
   }
@@ -74,6 +75,11 @@ async function showOutcome() {
     `Highest quarter hour before it: ${kw(peak_before_kw)} kW. After it: ${kw(peak_after_kw)} kW. The guard is ${kw(guard_kw)} kW.`;
 }
 
+function showNext(events) {
+  const [next] = events.filter(isAhead).sort((a, b) => a.starts_at - b.starts_at);
+  byId("next-event").textContent = next ? `Peak event ${STATES[next.state]}: ${when(next)}` : "";
+}
+
 export async function showEvents(health) {
   const month = byId("events-month");
   newest = health.newest;
@@ -86,6 +92,7 @@ export async function showEvents(health) {
   form.hidden = !programme;
   form.hours.max = programme?.most_hours;
   fill(byId("event-list"), events, () => (events.length ? events.map(eventRow) : [row("No events")]));
+  showNext(events);
   await showOutcome();
 }
 

@@ -22,6 +22,7 @@ function squares(things) {
   const size = things.length <= MOST_LABELLED ? "large" : cells.length ? "small" : "tiny";
   const square = ({ label, state, title, choose }) => {
     const made = choose ? button("", choose) : element("i", "");
+    made.dataset.label = label;
     return Object.assign(made, { className: state, title, textContent: size === "large" ? label : "" });
   };
   return element("div", `squares ${size}`, ...things.map(square));
@@ -84,16 +85,16 @@ async function choose(cell) {
 function named(state, numbers, count) {
   const some = cells.length ? [] : numbers.slice(0, MOST_NAMED).map((host) => nameOf("host", host));
   const more = some.length && count > some.length ? ` and ${number(count - some.length)} more` : "";
-  return element("p", "", element("b", state, `${number(count)} ${state}${some.length ? ": " : ""}`), some.join(", ") + more);
+  return element("p", "", element("b", state, `${number(count)} ${state === "slow" ? "slow or silent" : state}${some.length ? ": " : ""}`), some.join(", ") + more);
 }
 
 function notes(hosts, releases) {
   const troubles = ["gone", "slow"].filter((state) => hosts.counts[state]);
   const lines = troubles.map((state) => named(state, hosts[state], hosts.counts[state]));
   const note = (text) => lines.push(element("p", "quiet", text));
-  if (hosts.agents_missing) note(`Agents affected: ${number(hosts.agents_missing)}`);
+  if (hosts.agents_missing) note(`Homes and generators on them: ${number(hosts.agents_missing)}`);
   if (cells.length) note("A square is a cell: amber if over 5% of its hosts are missing, red from half. Choose one to see its hosts.");
-  if (releases) note(`Releases: ${byRelease(releases)}`);
+  if (releases) note(`Software releases: ${byRelease(releases)}`);
   if (!hosts.slow) note("Only the leader's console knows which hosts are slow, and of any beyond cell 0.");
   return lines;
 }

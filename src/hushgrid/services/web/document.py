@@ -23,9 +23,9 @@ def document(title: str, body: str, assets_at: str = "", error: str = "") -> str
     )
 
 
-def live(cards: Iterable[str], if_lost: str, every_s: int) -> str:
+def live(cards: Iterable[str], if_lost: str, every_s: int, advice: str = "") -> str:
     """Returns cards that the script keeps fresh. Whenever it can't, it greys them and says `if_lost`."""
-    lost = f"<p id=lost role=status hidden><b>{if_lost}</b> What you see is from <span></span>.</p>"
+    lost = f"<p id=lost role=status hidden><b>{if_lost}</b> What you see is from <span></span>. {advice}</p>"
     return f"{lost}<main data-live={every_s}>{''.join(cards)}</main>"
 
 
@@ -50,7 +50,12 @@ def clock(at: float) -> str:
     return time.strftime("%H:%M", time.localtime(at))
 
 
+def local_clock(at: float) -> str:
+    """Returns HTML. On a page that names its time zone, the script puts it in the reader's."""
+    return f"<span data-at={at:.0f}>{clock(at)}</span>"
+
+
 def ago(seconds: float) -> str:
     if seconds < 120:
-        return f"{seconds:.0f} seconds ago"
+        return "a minute ago" if seconds >= 60 else "less than a minute ago"
     return f"{seconds / 60:.0f} minutes ago" if seconds < 7200 else f"{seconds / 3600:,.0f} hours ago"

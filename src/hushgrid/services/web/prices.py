@@ -5,6 +5,7 @@ from html import escape
 from typing import Literal, NamedTuple
 
 from hushgrid.services.web.chart import Bar, chart
+from hushgrid.services.web.document import local_clock, paragraph
 
 Level = Literal["cheap", "usual", "expensive"]
 
@@ -38,14 +39,17 @@ class Tariff(NamedTuple):
             return "usual"
         return "cheap" if price < self.usual_price else "expensive"
 
-    def headline(self, price: float, is_live: bool) -> str:
-        """Returns HTML that gives what a kWh costs, from the market's price."""
+    def headline(self, price: float, is_live: bool, expected: float | None) -> str:
+        """Returns HTML that gives what a kWh costs, from the market's price and the forecast of it."""
         cost, level = escape(self.per_kwh(price + self.fee)), self.level(price)
         if not is_live:
             last = f"<p class=faint>The last was {cost} per kWh.</p>"
             return f"<p class=old><strong>No price now</strong></p>{last}"
         now = f'<p><strong>{cost}</strong> per kWh <span class="tag {level}">{_KEY[level]}</span></p>'
-        fee = f"That includes a fee of {self.per_kwh(self.fee)}. Exports earn {self.per_kwh(price)}."
+        if expected is not None and abs(price - expected) > self.spread:
+            side, forecast = "above" if price > expected else "below", self.per_kwh(expected + self.fee)
+            now += paragraph(f"That is well {side} the {forecast} that was expected, so plans may change")
+        fee = f"The price includes a fee of {self.per_kwh(self.fee)}. Exports earn {self.per_kwh(price)}."
         return now + f"<p class=faint>{escape(fee)}</p>" * bool(self.fee)
 
     def forecast(self, hours: Iterable[tuple[float, float]]) -> str:
@@ -53,4 +57,9 @@ class Tariff(NamedTuple):
         bars = [Bar(starts_at, price + self.fee, self.level(price)) for starts_at, price in hours]
         if not bars:
             return "<p class=faint>There is no forecast yet. It takes about a day of prices to make one.</p>"
-        return chart("Expected price per kWh", bars, self.per_kwh, _KEY)
+        low, high = (pick(bars, key=lambda bar: bar.value) for pick in (min, max))
+        times = (
+            f"lowest around {local_clock(low.starts_at)}, and highest around {local_clock(high.starts_at)}"
+        )
+        summary = f"<p>It should be {times}.</p>" if low.style != high.style else ""
+        return chart("Expected price per kWh", bars, self.per_kwh, _KEY) + summary

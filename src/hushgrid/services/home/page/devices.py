@@ -5,7 +5,7 @@ from html import escape
 
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.choices import Control
-from hushgrid.services.home.page.words import AT_REST_KW, Seen, doing, why
+from hushgrid.services.home.page.words import AT_REST_KW, Seen, doing, needs_attention, why
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.web.chart import Bar, chart
 from hushgrid.services.web.document import ago, card, details, paragraph
@@ -36,9 +36,18 @@ def device_card(status: HomeStatus, name: str, port: Port, controls: Sequence[Co
         _plan(status, name, seen),
         *_controls(status, name, seen, controls),
     ]
-    return card(
-        f"device-{name}", "House meter" if name == "base" else name.replace("_", " ").capitalize(), parts
-    )
+    return card(f"device-{name}", _title(name), parts)
+
+
+def device_alert(status: HomeStatus, name: str, port: Port) -> str:
+    """Returns a line that leads to its card, which may be far down a phone. Nothing if all is well."""
+    if not (words := needs_attention(status.household.devices[name], port.fault)):
+        return ""
+    return f'<p class=problem><a href="#device-{escape(name)}">{escape(_title(name))} {words}</a></p>'
+
+
+def _title(name: str) -> str:
+    return "House meter" if name == "base" else name.replace("_", " ").capitalize()
 
 
 def _now(seen: Seen, age_s: float | None) -> Iterator[str]:
@@ -48,6 +57,8 @@ def _now(seen: Seen, age_s: float | None) -> Iterator[str]:
         yield "<p class=old><strong>No reading</strong></p>"
         yield paragraph("It has not reported yet" if age_s is None else f"Last heard {ago(age_s)}", "faint")
     known = [text.format(seen.readings[name]) for name, text in _READINGS.items() if name in seen.readings]
+    if known and seen.status.mode:
+        known.append(f'Set to "{seen.status.mode}"')
     if known and not seen.is_an_idle_car:
         yield f"<p><b>{' · '.join(known)}</b></p>"
 
@@ -83,7 +94,7 @@ def _controls(status: HomeStatus, name: str, seen: Seen, controls: Sequence[Cont
     for control in controls:
         value = status.choices[control.key]
         if control.kind == "switch":
-            yield from _charge_now(control, bool(value), bool(seen.readings.get("needed_kwh")))
+            yield from _charge_now(control, bool(value), seen)
         elif control.kind == "time":
             fields.append(_field(control, f'type=time value="{value}"'))
         else:
@@ -94,11 +105,14 @@ def _controls(status: HomeStatus, name: str, seen: Seen, controls: Sequence[Cont
         yield f"{form}{''.join(fields)}<button>Save</button></form>"
 
 
-def _charge_now(control: Control, is_on: bool, can_charge: bool) -> Iterator[str]:
+def _charge_now(control: Control, is_on: bool, seen: Seen) -> Iterator[str]:
+    can_charge = bool(seen.readings.get("needed_kwh"))
     if is_on and not can_charge:
         yield paragraph('"Charge now" is on, but can do nothing until the charger answers', "problem")
     if is_on:
         yield switch(control, "off", "Go back to charging when cheap")
+    elif can_charge and seen.readings.get("power_kw", 0.0) >= AT_REST_KW:
+        yield switch(control, "on", "Keep charging at any price")
     else:
         yield switch(control, "on", control.label, "class=main" + " disabled" * (not can_charge))
 

@@ -10,12 +10,10 @@ from hushgrid.services.web.document import card, clock, paragraph
 OPT_OUT, TAKE_PART = "opt_out", "take_part"
 """The names of the two buttons. Each has an event's start as its value."""
 _TAKING_PART = (
-    "Your home will use less from the grid, so it charges and heats or cools ahead. "
-    "Your car will still be ready on time, and your rooms stay within your limits."
+    "The cooperative needs to take less from the grid in those hours. Your devices get ready beforehand, "
+    "and use less then. The limits and times that you set still come first, and you need do nothing."
 )
-_OPTED_OUT = (
-    "You have opted out. In those hours each device follows its own settings, and you earn no credit."
-)
+_WITHOUT = "each device follows its own settings in those hours, and you earn no credit for them."
 
 
 def events_card(status: HomeStatus) -> str:
@@ -28,7 +26,10 @@ def _parts(event: HomeEvent) -> Iterator[str]:
     day = datetime.fromtimestamp(event.starts_at)
     start = "Now" if event.is_running else f"{day:%A} {day.day} {day:%B}, {clock(event.starts_at)}"
     yield f"<p><b>{start} until {clock(event.ends_at)}</b></p>"
-    yield paragraph(_OPTED_OUT if event.opted_out else _TAKING_PART)
+    if event.opted_out:
+        yield paragraph(f"You have opted out, so {_WITHOUT}")
+    else:
+        yield paragraph(_TAKING_PART) + paragraph(f"If you opt out, {_WITHOUT}", "faint")
     name, label = (TAKE_PART, "Take part after all") if event.opted_out else (OPT_OUT, "Opt out")
     button = f"<button name={name} value={event.starts_at}>{label}</button>"
     yield f'<form method=post action="/choose">{button}</form>'

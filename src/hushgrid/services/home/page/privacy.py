@@ -46,7 +46,7 @@ def privacy_card(status: HomeStatus) -> str:
         "<p><strong>Your readings stay at home</strong></p>",
         paragraph(
             "So do your settings and your plans. To find a price, your home sends out only scrambled "
-            "numbers, which mean something once they are added to many other homes'."
+            "numbers. They make sense only in a total of many homes."
         ),
     ]
     if sent.messages:
@@ -66,7 +66,7 @@ def _listed(by_peer: dict[str, dict[str, int]]) -> str:
         for kind, count in kinds.items():
             counts.update(dict.fromkeys(kind.split(" with "), count))
     rows = (
-        f"<dt>{count} \N{MULTIPLICATION SIGN} {escape(kind)}<dd>{MEANINGS.get(kind, '')}"
+        f"<dt>{MEANINGS.get(kind, '')}<dd>{count} sent. Technical name: {escape(kind)}"
         for kind, count in sorted(counts.items())
     )
     limit = "An operator that cheats could still learn something. The board's auditor watches for that."

@@ -116,7 +116,9 @@ class Site:
         if token := self._sessions.open(client, password):
             return _to_the_page(self._cookie(token, SESSION_S))
         log.warning("a wrong password for the page came from %s", client)
-        page = views.sign_in("Wrong password. You will find it under [page] in the home's file.")
+        page = views.sign_in(
+            "Wrong password. Whoever set up your home can find it in home.toml, under [page]."
+        )
         return _html(HTTPStatus.FORBIDDEN, page)
 
     def _cookie(self, token: str, lasts_s: int) -> dict[str, str]:

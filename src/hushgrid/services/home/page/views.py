@@ -8,7 +8,7 @@ from hushgrid.devices.choices import PAUSE, Control
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.car import Car
 from hushgrid.services.home.events import OPTED_OUT
-from hushgrid.services.home.page.devices import device_card, switch
+from hushgrid.services.home.page.devices import device_alert, device_card, switch
 from hushgrid.services.home.page.events import events_card
 from hushgrid.services.home.page.privacy import check_line, privacy_card
 from hushgrid.services.home.status import HomeStatus, warnings
@@ -17,8 +17,9 @@ from hushgrid.services.web.document import card, clock, details, document, live,
 _TITLE = "Your home"
 _REFRESH_S = 2
 _NO_MQTT = "The link to your devices is not working properly. Check your smart-home hub, if you have one."
+_IF_LOST = "Check that you are on your home's network, and that its hushgrid box is on."
 _HOW_SAVED = (
-    "It is what your car, battery and heating would have cost at the day's average price, less what they "
+    "It is what the devices under smart control would have cost at the day's average price, less what they "
     "cost at the times that were chosen. A battery's losses count against it. It is an estimate from your "
     "devices' readings, and not a bill."
 )
@@ -39,7 +40,9 @@ def home(status: HomeStatus, controls: Sequence[Control], ports: Mapping[str, Po
         device_card(status, name, ports[name], [each for each in controls if each.device == name])
         for name in steered_first
     )
+    alerts = [alert for name in steered_first if (alert := device_alert(status, name, ports[name]))]
     cards = [
+        card("alerts", "Needs your attention", alerts, "unwell") if alerts else "",
         _overview(status, ports),
         events_card(status),
         _price(status),
@@ -48,7 +51,8 @@ def home(status: HomeStatus, controls: Sequence[Control], ports: Mapping[str, Po
         privacy_card(status),
     ]
     footer = '<footer><form method=post action="/sign-out"><button>Sign out</button></form></footer>'
-    return document(_TITLE, live(cards, "The home does not answer.", _REFRESH_S) + footer, error=error)
+    body = live(cards, "The home does not answer.", _REFRESH_S, _IF_LOST)
+    return document(_TITLE, body + footer, error=error)
 
 
 def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
@@ -110,10 +114,11 @@ def _without_a_price(holds_until: float | None, alone: str) -> str:
 
 def _price(status: HomeStatus) -> str:
     price, tariff = status.household.price, status.tariff
+    expected = status.forecast[0].price if status.forecast else None
     parts = [
         "<p class=old><strong>No price now</strong></p>"
         if price is None
-        else tariff.headline(price, status.has_a_price),
+        else tariff.headline(price, status.has_a_price, expected),
         check_line(status),
         tariff.forecast((hour.starts_at, hour.price) for hour in status.forecast),
     ]

@@ -11,7 +11,7 @@ from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
-from hushgrid.devices.reports import DeviceStatus
+from hushgrid.devices.reports import LATE, DeviceStatus
 from hushgrid.services.web.prices import Tariff
 
 AT_REST_KW = 0.05
@@ -25,6 +25,8 @@ class Verbs(NamedTuple):
     draws: str = "runs"
     duty: str = "It has to run now, whatever the price."
     """Why it draws power at any price."""
+    promise: str = ""
+    """Why its owner need not mind that it waits."""
 
 
 _VERBS: dict[type, Verbs] = {
@@ -40,12 +42,21 @@ _VERBS: dict[type, Verbs] = {
         resting="Waiting to charge",
         draws="charges",
         duty="It has to charge now, whatever the price, because you leave soon.",
+        promise="There is still time to finish before you leave.",
     ),
     HeatPump: Verbs(
-        "Running at", resting="Resting", duty="It has to run now, to keep your rooms comfortable."
+        "Heating at",
+        resting="Resting",
+        draws="heats",
+        duty="It has to run now, whatever the price, to keep your rooms comfortable.",
+        promise="It will run at any price if your rooms need it.",
     ),
     WaterHeater: Verbs(
-        "Heating at", resting="Resting", draws="heats", duty="It has to heat now, to keep your water hot."
+        "Heating at",
+        resting="Resting",
+        draws="heats",
+        duty="It has to heat now, whatever the price, so that you don't run out of hot water.",
+        promise="It will heat at any price if hot water runs low.",
     ),
     Solar: Verbs(giving="Making", resting="Making nothing"),
     Generator: Verbs(giving="Making", resting="Off"),
@@ -62,11 +73,20 @@ class Seen(NamedTuple):
 
     @property
     def verbs(self) -> Verbs:
+        if isinstance(self.model, HeatPump) and self.model.cooling:
+            return _VERBS[HeatPump]._replace(drawing="Cooling at", draws="cools")
         return next((verbs for kind, verbs in _VERBS.items() if isinstance(self.model, kind)), Verbs())
 
     @property
     def is_an_idle_car(self) -> bool:
         return isinstance(self.model, Car) and self.readings.get("needed_kwh") == 0
+
+
+def needs_attention(status: DeviceStatus, fault: str | None) -> str:
+    """Returns the words that follow a device's name at the top of the page, or nothing if all is well."""
+    if problem := fault or status.problem:
+        return "is not answering" if problem.startswith("silent") else "has a problem"
+    return "won't be ready in time" if any(note.startswith(LATE) for note in status.notes) else ""
 
 
 def doing(seen: Seen, power_kw: float) -> str:
@@ -79,7 +99,10 @@ def why(seen: Seen, tariff: Tariff, has_a_price: bool) -> str:
     """Explains what it was told to do. If its readings show something else, it says that first."""
     told_kw, power_kw = seen.status.setpoint_kw, seen.readings.get("power_kw")
     if isinstance(seen.model, BaseLoad):
-        return "This is only measured. Smart control never switches your lights or appliances."
+        return (
+            "This meter might not include the other devices on this page. "
+            "Smart control never switches your lights or appliances."
+        )
     if seen.is_an_idle_car:
         return "It is unplugged, or has had all the charge that it needs."
     if seen.status.paused:
@@ -111,7 +134,7 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
         return (
             "It is turned down, as the grid can't use more now."
             if is_turned_down
-            else "It may make all that it can."
+            else "It is free to make all that it can from the sun."
         )
     if isinstance(model, Car) and model.charge_now and least_kw >= AT_REST_KW:
         return 'You chose "Charge now", so it charges at any price until it is done or unplugged.'
@@ -120,22 +143,26 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
     moving = [segment for segment in bid if segment[0] - segment[1] >= AT_REST_KW]
     rules = []
     if buys := [end for high_kw, _, _, end in moving if high_kw > 0]:
-        rules.append(f"{seen.verbs.draws} below {tariff.per_kwh(max(buys))}")
+        rules.append(f"{seen.verbs.draws} if a kWh costs under {tariff.per_kwh(max(buys))}")
     if sells := [start for _, low_kw, start, _ in moving if low_kw < 0]:
-        rules.append(f"supplies power above {tariff.per_kwh(min(sells))}")
-    rule = f" Just now it {', and '.join(rules)} per kWh." if rules else ""
+        rules.append(f"supplies power if a kWh costs over {tariff.per_kwh(min(sells))}")
+    rule = f" For now, it {', and '.join(rules)}." if rules else ""
     if direction := _direction(told_kw):
         return ("Power is cheap enough." if direction > 0 else "Power is expensive, so that pays.") + rule
-    return _why_at_rest(seen, bool(buys), bool(sells)) + rule
+    promise = seen.verbs.promise if buys and not seen.status.notes else ""
+    return f"{_why_at_rest(seen, bool(buys), bool(sells))}{rule} {promise}".rstrip()
 
 
 def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:
     if isinstance(seen.model, Battery) and (charge := seen.readings.get("soc_percent")) is not None:
         if charge < 100 - _NEARLY_PERCENT and not (would_buy or would_sell or seen.model.charges_from_grid):
             return "It charges only from your own spare power, and is waiting for some."
+        has_some = charge > seen.model.reserve_percent + _NEARLY_PERCENT
+        if has_some and not (would_sell or seen.model.gives_to_grid):
+            return "It supplies only your own home, which needs nothing from it just now."
         if charge >= 100 - _NEARLY_PERCENT:
             return "It is full, and is waiting for a higher price."
-        if charge <= seen.model.reserve_percent + _NEARLY_PERCENT:
+        if not has_some:
             return "It is keeping your reserve, and is waiting for cheaper power."
     if would_buy and would_sell:
         return "Neither charging nor supplying pays at this price."
@@ -143,4 +170,18 @@ def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:
         return f"It is waiting for {'cheaper power' if would_buy else 'a higher price'}."
     if isinstance(seen.model, Car):
         return "Your home's power limit leaves it too little for now."
-    return "It has no need to run now, or your home's power limit leaves it too little."
+    return _has_enough(seen) or "It is between runs, or your home's power limit leaves it too little."
+
+
+def _has_enough(seen: Seen) -> str:
+    """Says so if its temperature is nearer to the limit at which it stops than to the other."""
+    model = seen.model
+    celsius = seen.readings.get("water_c", seen.readings.get("indoor_c"))
+    if celsius is None or not isinstance(model, HeatPump | WaterHeater):
+        return ""
+    is_warm = celsius > (model.min_c + model.max_c) / 2
+    if isinstance(model, WaterHeater):
+        return "The water is hot enough." if is_warm else ""
+    if model.cooling:
+        return "" if is_warm else "Your rooms are cool enough."
+    return "Your rooms are warm enough." if is_warm else ""

@@ -49,6 +49,7 @@ function update(parent, fresh, sentForm) {
 function wordTheAnswer() {
   const answer = document.querySelector(".answer.note");
   const warns = answer?.parentNode.querySelector(".problem");
+  answer?.classList.toggle("warns", Boolean(warns));
   if (answer) answer.textContent = warns ? "Saved, but see the warning above." : "Saved. It takes effect within a few minutes.";
 }
 
