@@ -159,10 +159,10 @@ class Tour:
     def go_on_from_calm(self) -> None:
         self.all_is_well()
         self.an_event_is_called()
-        self.the_owner_makes_choices()
-        self.the_event_is_announced()
         self.the_servers_stop_and_start()
+        self.the_event_is_announced()
         self.a_generators_host_dies()
+        self.the_owner_makes_choices()  # meanwhile the leader comes to count that host as gone
         self.the_charger_goes_silent()
         self.the_home_dies_after_the_first_host_was_acknowledged()
         self.the_generator_comes_back()

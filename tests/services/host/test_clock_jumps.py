@@ -7,7 +7,7 @@ from tests.findings.one_street import Street
 from tests.findings.simulated import LEADER, once_at, outcomes
 from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells
 from tests.findings.wrong_clocks import gate_s
-from tests.services.host.moments import before_it_acts
+from tests.services.host.moments import alone_from_the_save, before_it_acts
 
 
 def fresh_intervals(machines, host=HOST):
@@ -115,19 +115,10 @@ def test_so_it_does_if_the_clock_is_set_just_before_it_acts(monkeypatch, setup, 
 
 
 def test_so_it_does_if_the_clock_is_set_in_a_save_that_follows_the_act(monkeypatch):
-    machines, acts_before = Machines(monkeypatch, 3), []
-    cluster = machines.cluster
-
-    def set_in_the_save(peer, name):
-        if (peer, name, cluster.interval) == (HOST, "after saving record", 2) and not acts_before:
-            acts_before.append(len(cluster.acts))
-            machines.step([HOST], 30.0)
-            machines.network.after(0, lambda: machines.restart([LEADER], down_s=1000))
-
-    cluster.on_moment = set_in_the_save
+    machines = Machines(monkeypatch, 3)
+    told = alone_from_the_save(machines, HOST, lambda: machines.step([HOST], 30.0))
     machines.play_to(gate_s(1) + 4)
-    told = [act.setpoints for act in cluster.acts[acts_before[0] :] if act.host == HOST.number]
-    assert [(each.interval, each.has_fresh_rows) for each in told] == [(1, False)]
+    assert told() == [(1, False)]
 
 
 def test_its_devices_hold_at_once_with_nobody_to_ask(monkeypatch):

@@ -20,7 +20,7 @@ from tests.findings import one_street
 from tests.findings.simulated import LEADER, once_at, outcomes, sending_through
 from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells, play_a_suspension
 from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, gate_s
-from tests.services.host.moments import before_it_acts
+from tests.services.host.moments import alone_from_the_save, before_it_acts
 
 
 @pytest.mark.parametrize("moment", ["sending Begin", "sending Branch", "sending Commit", 0.9])
@@ -68,19 +68,10 @@ def test_so_it_is_with_cells(monkeypatch, who, moment):
 
 
 def test_setpoints_go_stale_if_the_machine_slept_while_their_record_was_saved(monkeypatch):
-    """The save may come after the act."""
-    machines, acts_before = Machines(monkeypatch, 3), []
-    cluster = machines.cluster
-
-    def sleep_in_the_save(peer, name):
-        if (peer, name, cluster.interval) == (HOST, "after saving record", 2) and not acts_before:
-            acts_before.append(len(cluster.acts))
-            machines.suspend_in_a_job(HOST, 35.0)
-
-    cluster.on_moment = sleep_in_the_save
+    machines = Machines(monkeypatch, 3)
+    told = alone_from_the_save(machines, HOST, lambda: machines.suspend_in_a_job(HOST, 35.0))
     machines.play_to(gate_s(1.5) + 35.0)
-    told = [act.setpoints for act in cluster.acts[acts_before[0] :] if act.host == HOST.number]
-    assert told and all(each.stale_for.all() for each in told) and machines.taken_too_late == []
+    assert {is_fresh for _, is_fresh in told()} == {False} and machines.taken_too_late == []
 
 
 def test_a_record_is_not_fresh_if_the_machine_slept_just_before_it_acted(monkeypatch):
