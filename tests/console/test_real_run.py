@@ -39,11 +39,12 @@ def telltale_market() -> Market:
 def everything_served(client: httpx.Client) -> str:
     paths = {"/", "/openapi.json", "/api/export?format=csv"}
     for template, operations in client.get("/openapi.json").json()["paths"].items():
-        if "get" in operations and template != "/api/stream":
+        if "get" in operations and template not in ("/api/stream", "/api/events/{id}"):
             for n in range(INTERVALS):
                 paths.add(
                     template.format(interval=n, cell=0, event_id=f"interval-{n}", program_id="clearing-price")
                 )
+    paths |= {f"/api/events/{event['id']}" for event in client.get("/api/events").json()["events"]}
     texts = [client.get(path).raise_for_status().text for path in paths]
     parquet = client.get("/api/export?format=parquet").raise_for_status().content
     texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
