@@ -149,6 +149,7 @@ class Tour:
     def the_generator_comes_back(self) -> None:
         self.market.start(GENERATORS_HOST)
         self.console.shows("#alarm-list", "Ended: Generator lost")
+        self.console.shows("body:has(#alarms:empty) #participation", "30 of 31 homes")
         self.console.drops("#reminders", "Generator lost")
 
     def sign_out(self) -> None:
