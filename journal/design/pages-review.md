@@ -56,6 +56,6 @@ Most faults were of one kind: the page had the fact, and its top said that all w
 
 ## The tour at both widths
 
-Each page is open twice, so the waits are shared, and nothing is resized. The tour took 55 s at one width, and 49 s at both.
+Each page is open twice, so the waits are shared, and nothing is resized. The tour took 55 s at one width, and 49 s at both, less the next step.
 Showing that an acknowledgement does not cover a second host added 19 s, since a killed host behind a broker is counted as gone only after about 10 s.
-The owner's choices now fill the first of those two waits, and the whole takes 56 s. Each figure is of one run, on 32 cores with a load of 40 to 55.
+The owner's choices now fill the first of those two waits, and the whole took 56 and 61 s. Each figure is of one run, on 32 cores with a load of 40 to 55.
