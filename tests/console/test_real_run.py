@@ -45,7 +45,9 @@ def everything_served(client: httpx.Client) -> str:
                     template.format(interval=n, cell=0, event_id=f"interval-{n}", program_id="clearing-price")
                 )
     paths |= {f"/api/events/{event['id']}" for event in client.get("/api/events").json()["events"]}
-    texts = [client.get(path).raise_for_status().text for path in paths]
+    texts = [client.get(path).raise_for_status().text for path in paths - {"/api/prices"}]
+    assert "is an island" in (refusal := client.get("/api/prices").text)
+    texts.append(refusal)
     parquet = client.get("/api/export?format=parquet").raise_for_status().content
     texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
     with client.stream("GET", "/api/stream", headers={"Last-Event-ID": "0"}) as stream:
