@@ -46,7 +46,8 @@ def everything_served(client: httpx.Client) -> str:
                 )
     paths |= {f"/api/events/{event['id']}" for event in client.get("/api/events").json()["events"]}
     texts = [client.get(path).raise_for_status().text for path in paths - {"/api/prices"}]
-    assert "is an island" in (refusal := client.get("/api/prices").text)
+    refusal = client.get("/api/prices").text
+    assert "is an island" in refusal
     texts.append(refusal)
     parquet = client.get("/api/export?format=parquet").raise_for_status().content
     texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
