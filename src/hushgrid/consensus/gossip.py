@@ -19,6 +19,9 @@ class PushSum:
     def __init__(self, mass: Mass, out: Sequence[int], into: Sequence[int], fanout: int) -> None:
         self.round = 0
         """The next that it will play."""
+        self.given = Mass(0, 0, 0)
+        """All that it sent along the edges that have been closed, less all that it heard along them."""
+        self._closed: set[int] = set()
         self._mass = mass
         self._fanout = min(fanout, len(out))
         self._sent = dict.fromkeys(out, Mass(0, 0, 0))
@@ -39,17 +42,29 @@ class PushSum:
         """The in-neighbours that are so far behind that they may be setting its pace."""
         return [neighbour for neighbour, due in self._due.items() if 2 * (self.round - due) > _ROUNDS_AHEAD]
 
+    def add(self, mass: Mass) -> None:
+        self._mass = Mass.sum([self._mass, mass])
+
+    def keep_only(self, out: Sequence[int], into: Sequence[int]) -> None:
+        """Closes its other edges for good."""
+        closing, unheard = self._sent.keys() - out - self._closed, self._heard.keys() - into
+        heard = [self._heard.pop(neighbour)[1] for neighbour in unheard]
+        self.given = Mass.sum([self.given, *(self._sent[neighbour] for neighbour in closing)], heard)
+        self._closed |= closing
+        self._due = {neighbour: due for neighbour, due in self._due.items() if neighbour in self._heard}
+
     def total(self, hosts: int) -> Mass:
         """Returns its estimate of the sum of so many hosts' masses."""
         return self._mass.scaled_to(hosts * WEIGHT_A_HOST)
 
     def play(self) -> Iterator[tuple[int, int, Mass]]:
         """Plays a round. Yields each neighbour to send to, that edge's next round, and its running sum."""
-        places = [at for at in range(len(self._sent)) if self._has_its_turn(at, self.round)]
+        neighbours = [*self._sent]
+        still_open = (at for at, neighbour in enumerate(neighbours) if neighbour not in self._closed)
+        places = [at for at in still_open if self._has_its_turn(at, self.round)]
         share = Mass(*(number // (len(places) + 1) for number in self._mass))
         self._mass = Mass.sum([self._mass], [share] * len(places))
         self.round += 1
-        neighbours = [*self._sent]
         for at in places:
             self._sent[neighbours[at]] = running_sum = Mass.sum([self._sent[neighbours[at]], share])
             rounds = range(self.round, self.round + len(neighbours))

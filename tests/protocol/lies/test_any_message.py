@@ -196,6 +196,14 @@ def test_gossip_converges_without_a_home_whose_shares_are_late(delay_s):
     assert street.record.consensus == "gossip" and BAD in street.that_tell_the_price()
 
 
+@pytest.mark.parametrize("lie", ["double", "large", "negative"])
+def test_a_home_that_spoils_its_shares_and_then_falls_silent(lie):
+    street, spoil = drawing_every_question(m.Share), lies_for(b"")[lie]
+    street.alter(BAD, m.Share, lambda said: replace(said, running_sum=spoil(said.running_sum)))
+    street.alter(BAD, m.Estimate, lambda _: None)
+    assert harm(street) == []
+
+
 @pytest.mark.parametrize("rounds_each", [5, 15])
 def test_a_home_that_dawdles_in_gossip_towards_one_neighbour_after_another(rounds_each):
     street, sent_to = drawing_every_question(m.Share), []

@@ -1,11 +1,14 @@
 """A home that dies, hangs or never pays costs a few seconds at most, and nobody else a place."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import FreezeBids
+from hushgrid_testbed.faults.injection import Faults
 from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street, at_every_place, home_at, in_every_form
 
 INTERVALS = 3
@@ -90,3 +93,19 @@ def test_a_cell_that_never_gives_its_total_does_not_use_up_a_short_deadline():
     street = Street("cells", deadline_s=30.0)
     street.alter(Peer("concentrator", 1), m.CellStates, withhold)
     assert street.outcomes == [("fresh", {*range(GENERATORS + 1, GENERATORS + HOMES, 2)})]
+
+
+def test_gossip_converges_though_homes_die_more_often_than_it_takes_to_converge():
+    """Its rounds take 30 ms, and a home dies every 2 s until the record. So does the first host."""
+    street, dead = Street("gossip", homes=100, deadline_s=240.0, faults=Faults(delay_ms=30)), []
+    cluster = street.cluster
+
+    def kill(host):
+        if not cluster.interval:
+            dead.append(host)
+            cluster.kill(Peer("host", host), 99.0, power_loss=True)
+
+    for at, host in enumerate(range(0, 100, 3)):
+        cluster.network.after(4.0 + 2 * at, partial(kill, host))
+    assert street.record.consensus == "gossip" and len(dead) > 5
+    assert street.that_tell_the_price() >= {*range(GENERATORS + 100)} - {*dead}

@@ -26,7 +26,10 @@ class Gossiping:
         self._play_by = self._asked_at = context.now()
 
     def answer(self, request: m.Gossip) -> None:
-        self.request = max(self.request, request, key=lambda each: each.rounds)
+        if request.version > self.request.version:
+            self._push_sum.keep_only(request.out, request.into)
+            self._push_sum.add(Mass.sum([Mass.read(request.extra)], [Mass.read(self.request.extra)]))
+        self.request = max(self.request, request, key=lambda each: (each.version, each.rounds))
         self._asked_at = self._context.now()
         self._report()
 
@@ -55,5 +58,6 @@ class Gossiping:
     def _report(self) -> None:
         push_sum, request = self._push_sum, self.request
         self.reported = total = push_sum.total(request.hosts)
-        estimate = m.Estimate(request.plan, request.gossip, push_sum.round, total.to_bytes(), push_sum.late)
+        edges = push_sum.late, request.version, push_sum.given.to_bytes() * any(push_sum.given)
+        estimate = m.Estimate(request.plan, request.gossip, push_sum.round, total.to_bytes(), *edges)
         self._context.send([self._cell], estimate)

@@ -224,17 +224,19 @@ class Gossip(InPlan, frozen=True, tag="Gossip"):
     """Starts gossip at a host, keeps it going, and asks for its `Estimate`."""
 
     gossip: int
-    """Random. Gossip starts again if a host is lost."""
+    """Random. A new leader starts gossip again."""
     columns: tuple[Count, Count]
     fanout: Annotated[int, msgspec.Meta(ge=1, le=64)]
     rounds: Annotated[int, msgspec.Meta(ge=1, le=30_000)]
     """It plays until it has played so many."""
     hosts: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
-    """How many take part."""
+    """How many took part at first."""
     out: Hosts
     into: Hosts
     extra: Numbers = b""
     """For one host: the part of the total that none of them holds."""
+    version: Count = 0
+    """It rises when hosts are lost. Their neighbours then have fewer edges, and `extra` has their mass."""
 
 
 class Share(InPlan, frozen=True, tag="Share"):
@@ -251,6 +253,9 @@ class Estimate(InPlan, frozen=True, tag="Estimate"):
     total: Numbers
     late: Hosts = []
     """The in-neighbours whose shares are several rounds behind."""
+    version: Count = 0
+    given: Numbers = b""
+    """All that it has sent along the edges which that version lacks, less all that it has heard."""
 
 
 class Masses(InPass, frozen=True, tag="Masses"):
