@@ -45,6 +45,22 @@ Times are virtual. `tests/protocol/timing/test_short_deadlines.py` scripts the f
 | A home could lack its own price on a lossy line | Its first ask came before the masses, and was dropped. The cell now answers it later. The seed that showed this no longer does, so this cause is inferred |
 | A host that took no record held alternate intervals for 12.5 s | It gets no time for its disk, and is waited for once. Two privacy tests fell from over 200 s to 120 and 148 s with the first rule, and to 16 s with both, on a busy machine |
 
+## Gossip among thousands
+
+Every death started gossip again. With 2,500 homes it played 1,500 rounds, held each record for 60 s, and never converged.
+Now a lost host's neighbours close their edges to it, and say what those have carried. The cell works out the missing mass, and gives it to one host.
+
+| case | before | now |
+|---|---|---|
+| simulated: 100 homes, 30 ms a round, a death every 2 s | gave up after 58 s | converged in 16 s and 300 rounds |
+| `benchmarks.field --homes 2500 --emulators 8 --idle-s 0 --market shortage --consensus gossip` | 0 of 4 converged | 3 of 3, in 350 to 450 rounds. Clearing took 43 to 53 s |
+
+That is one run, at a load that fell from 75 to 18. It is still over the 30 s that we want: a home sent 874 messages an interval, and the emulators' CPU for those is most of the time.
+
+- **A death still sets gossip back** to the error that the dead host had, and the news takes 1.5 s or more. With a death every half second among 100, fifty rounds gained only two digits. So the cell gives up once twice its last pace would not do.
+- **Taking back what an edge has carried** needs no cell, but that is as large as a mask, so it is a restart in disguise. It was not tried.
+- **Going on without a host whose shares are late** failed a test. Its shares were rubbish, so was its mass, and each host that was given that was lost in turn. That case starts again, and an impossible mass ends gossip.
+
 ## What stays
 
 **A large host that alone stalls for 3 s is left out.** The old pass kept it if a third of the hosts had lately stalled. Until the stall ends it looks like a death, which must cost under 2 s.
