@@ -5,7 +5,8 @@ patience. So when everything is slow, t grows and no copy adds to the queue.
 
 Hosts that have all waited in one queue reply in a rush, and then a long t is no reason to wait long for the
 rest. So once two thirds have replied, the half t is no more than the replies' *spread*:
-twice the time that the second third took. Once nine tenths of a crowd have replied, the rest are late.
+twice the time that the second third took. Once nine tenths of a crowd have replied, the rest get a quarter
+of that time more.
 """
 
 import math
@@ -34,11 +35,17 @@ class Wait:
         if len(self.missing) > timeouts.CROWD:
             self.crowd_heard_at = now
         if self._replies > max(timeouts.CROWD, 9 * len(self.missing)):
-            self._nearly_all_at = min(self._nearly_all_at, now)
+            self._nearly_all_at = min(self._nearly_all_at, now + took_s / 4)
         if self._third_s is None:
             self._third_s = took_s if 2 * self._replies >= len(self.missing) else None
         elif self._spread_s == math.inf and self._replies >= 2 * len(self.missing):
             self._spread_s = max(2 * (took_s - self._third_s), self.patience_s / 2)
+
+    def pause_s(self, now: float) -> float:
+        """Returns the least time between two copies. A crowd that is late may share a slow machine."""
+        return min((now - self._began_at) / 2, timeouts.LONGEST_RESEND_S) * (
+            len(self.missing) > timeouts.CROWD
+        )
 
     def late_at(self) -> float:
         """If no third replies, the missing are late once there has been no reply for a while."""

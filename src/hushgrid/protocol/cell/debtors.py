@@ -27,6 +27,8 @@ _COPIES = 5
 """The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
 _SUSPECT_AFTER = 0.4  # of its patience
 _ROUND_TRIPS = 4
+_ASKED_AT_WORK = 32
+"""If more are at work, each is asked more rarely. They may share a machine, which asks would slow."""
 _LAGS = 2
 _SPARED_SHARE = 0.002
 VITAL_SUPPLY = 0.25
@@ -138,6 +140,8 @@ class Debtors:
         self._queue_ends_at = 0.0
         """Once a crowd has paid, the rest get as long again as it took."""
         self._queue_moved_at = -math.inf
+        self._is_queueing = False
+        self._short_at = 0.0
         self._long_queue = 0, 0.0
         """How many owed when that last rose, or fell by a share, and when."""
 
@@ -153,9 +157,8 @@ class Debtors:
             if has_paid and self._a_crowd_owes:
                 self._queue_ends_at = max(self._queue_ends_at, 2 * now - debt.since)
             since = now if has_paid else debt.since
-            left_until = now + min(
-                (now - since) / 2, max(0.0, timeouts.ASK_AT_WORK_EVERY_S - self._ask_every_s)
-            )
+            most_s = timeouts.ASK_AT_WORK_EVERY_S * max(1.0, len(self._debts) / _ASKED_AT_WORK)
+            left_until = now + min((now - since) / 2, max(0.0, most_s - self._ask_every_s))
             self._debts[host] = Debt(since, left_until, left_until)
 
     def ask_at_once(self, host: int) -> None:
@@ -169,7 +172,8 @@ class Debtors:
 
         While it `has_time`, it waits for the hosts at work if they are more than the cell can spare.
         """
-        self.clock.tick(present if self._debts else (), self._stands_s)
+        every_s = timeouts.ASK_AT_WORK_EVERY_S if self._is_queueing else timeouts.ASK_EVERY_S
+        self.clock.tick(present if self._debts else (), self._stands_s, every_s)
         now = self.clock.now
         if len(owing) < len(self._debts):
             self._queue_moved_at = now
@@ -180,7 +184,8 @@ class Debtors:
         if a_crowd_owes := is_a_crowd(len(owing), len(present)):
             self._queue_ends_at = max(self._queue_ends_at, now)
         self._a_crowd_owes = a_crowd_owes
-        if self._is_a_moving_queue(len(owing), len(present)):
+        self._is_queueing = self._is_a_moving_queue(len(owing), len(present))
+        if self._is_queueing:
             for debt in new.values():
                 debt.note_an_ask(now, self._ask_every_s)
             return [*new], []
@@ -226,8 +231,12 @@ class Debtors:
     def _is_a_moving_queue(self, owing: int, present: int) -> bool:
         if not (1 - _QUEUE_SHARE) * self._long_queue[0] < owing <= self._long_queue[0]:
             self._long_queue = owing, self.clock.now
-        is_long = owing > max(timeouts.CROWD, _QUEUE_SHARE * present)
-        return is_long and self.clock.now < self._long_queue[1] + timeouts.QUEUE_S_A_HOST * owing
+        if owing <= max(timeouts.CROWD, _QUEUE_SHARE * present):
+            self._short_at = self.clock.now
+            return False
+        moved_at = self._long_queue[1]
+        may_stand_s = timeouts.QUEUE_S_A_HOST * owing + max(0.0, moved_at - self._short_at) / 2
+        return self.clock.now < moved_at + may_stand_s
 
     def _is_absent(self, host: int, debt: Debt, can_be_spared: bool, due_at: float) -> bool:
         """Many unanswered echoes count as asks. So the dead are timed together, and not one after another.

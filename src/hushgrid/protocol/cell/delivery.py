@@ -80,6 +80,8 @@ class Delivery:
         self._may_lack_the_time: set[int] = set()
         self._wait: Wait | None = None
         """For the hosts that the newest record was broadcast to. Only those that are late get it again."""
+        self._broadcast_to = 0
+        """The last of them, by its place among the hellos. One that has restarted since is not late."""
         self.acted_at = context.now()
         """When the last of them so far said that it had acted."""
         self._may_lack_directory: set[int] = set()
@@ -295,6 +297,7 @@ class Delivery:
         records = _Records(deliver.records, self._membership.fleet, self.cell)
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
         self.acted_at, silence_s = self._context.now(), self.orders.settings.silence_s
+        self._broadcast_to = deliver.greeted
         self._wait = Wait(self.acted_at, due, silence_s)
         for host in due:
             self.hosts[host].records_again = Resend()
@@ -368,7 +371,15 @@ class Delivery:
         self._send_commit(host, records.for_host(host)[first - records.first :], newest, after_damage)
         standing = self.hosts[host]
         standing.told = max(standing.told, records.last + 1)
-        standing.records_again.sent(self._context.now())
+        now, wait = self._context.now(), self._wait
+        standing.records_again.sent(
+            now
+            + (
+                wait.pause_s(now)
+                if wait and host in wait.missing and standing.greeted <= self._broadcast_to
+                else 0.0
+            )
+        )
 
     def _send_commit(self, host: int, bodies: list[bytes], newest: bool, after_damage: bool = False) -> None:
         standing = self.hosts[host]

@@ -1,6 +1,6 @@
 """A clock that stops while a host's silence may not be its own fault.
 
-Ten times a second, the cell sends an echo to some hosts that it draws by lot. The clock shows when the newest
+Up to ten times a second, the cell sends an echo to hosts drawn by lot. The clock shows when the newest
 round was sent that five sixths of them have returned, if the round before it is back too. So while a broker,
 a line or this process is behind, the clock is behind by as much. If only half return, it runs 2 s late, and
 it never stands for more than 10 s. It runs at most at twice the real speed, so it never jumps.
@@ -24,6 +24,7 @@ HOSTS_A_ROUND = 48
 ECHOES = 15
 """So many that go unanswered count as a debtor's asks."""
 _COPIES = 5
+_ROUNDS_UNDER_WAY = 4
 
 
 @dataclass
@@ -60,7 +61,7 @@ class EchoClock:
         self._ticked_at = context.now()
         self._sent_at = self._echoed = 0.0
 
-    def tick(self, hosts: Collection[int], stands_s: float) -> None:
+    def tick(self, hosts: Collection[int], stands_s: float, every_s: float = timeouts.ASK_EVERY_S) -> None:
         """It draws from `hosts`. With none, nobody is being waited for, so it keeps up with the real time."""
         passed_s = min(self._context.now() - self._ticked_at, timeouts.LONGEST_TICK_S)
         self._ticked_at = self._context.now()
@@ -72,7 +73,9 @@ class EchoClock:
                     self.half_shows = max(self.half_shows, last.sent_at)
         self._echoed = max(self._echoed, self.now - stands_s * bool(hosts))
         self.shows = min(self._echoed, self.shows + 2 * passed_s)
-        if hosts and self.now >= self._sent_at + timeouts.ASK_EVERY_S:
+        if len(hosts) > HOSTS_A_ROUND:  # more rounds would only join those that are in a queue
+            every_s = max(every_s, (self.now - self._echoed) / _ROUNDS_UNDER_WAY)
+        if hosts and self.now >= self._sent_at + every_s:
             self._send_a_round(hosts)
 
     def hear_anything(self, host: int) -> None:

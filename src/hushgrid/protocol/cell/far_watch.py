@@ -10,8 +10,12 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Pace
-from hushgrid.protocol.cell.echo_clock import ECHOES, HOSTS_A_ROUND, EchoClock
+from hushgrid.protocol.cell.echo_clock import HOSTS_A_ROUND, EchoClock
 from hushgrid.protocol.step import Context
+
+_EVERY_S = 0.3
+_ECHOES = 7
+"""So many must go unanswered, as a debtor has three asks and four copies."""
 
 
 class FarWatch:
@@ -29,7 +33,7 @@ class FarWatch:
         }
 
     def tick(self) -> None:
-        self._clock.tick(self._trips_s.keys(), timeouts.CLOCK_STANDS_S)
+        self._clock.tick(self._trips_s.keys(), timeouts.CLOCK_STANDS_S, _EVERY_S)
 
     def hear(self, host: int, message: m.Message) -> None:
         self._clock.hear_anything(host)
@@ -42,6 +46,6 @@ class FarWatch:
         for host, (since, echoes) in self._clock.unanswered.items():
             trip_s = self._trips_s[host]  # this clock is behind by as much
             silent_s = min(self._clock.now, self._clock.shows + trip_s) - since
-            if echoes >= ECHOES and silent_s > self._pace.patience(1, 0, probes, trip_s).silence_s:
+            if echoes >= _ECHOES and silent_s > self._pace.patience(1, 0, probes, trip_s).silence_s:
                 dead.add(host)
         return dead

@@ -25,8 +25,8 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
-_QUEUES = 3
-"""The ratio waits behind the record, the answers to that, and its own copies."""
+_QUEUES = 2
+"""The ratio waits behind the record, and behind the answers to that."""
 _PASSED_TO = 3
 """So many neighbours get it from a single home. Any other host gives it to all, as on imposed links."""
 
