@@ -41,7 +41,8 @@ def write_market(folder: Path, market: Market, **settings) -> Path:
 def with_hash(line: dict) -> dict:
     """Hashes a line of the ledger as the product does, which the judge must agree with."""
     fields = {name: value for name, value in line.items() if name in Record.__struct_fields__}
-    fields["generators"] = {int(agent): kw for agent, kw in line["generators"].items()}
+    for name in fields.keys() & {"generators", "offers", "steps"}:
+        fields[name] = {int(agent): kw for agent, kw in line[name].items()}
     fields["outlooks"] = [SignedOutlook(*each) for each in line["outlooks"]]
     enrolled = [agent for first, last in line["enrolled"] for agent in range(first, last + 1)]
     record = with_lists(Record(**fields), line["left_out"], line["not_acted"], enrolled)
