@@ -97,7 +97,8 @@ def test_a_new_leader_takes_the_totals_of_the_pass_that_the_last_one_began(hand_
     play_until(street.cluster, SECOND_GATE_S - 1)
     begins = noting(street, "concentrator", m.Begin)
     street.delay("host", hand_ins_take_s, m.HandIn)
-    street.cluster.network.run_until(lambda: len({to.number % 2 for to, _ in begins}) == 2, 5)
+    street.cluster.network.run_until(lambda: len({to.number % 2 for to, _ in begins}) == 2, SECOND_GATE_S + 5)
+    assert begins and street.cluster.interval == 1
     street.cluster.kill(LEADER, down_s=0.1)
     assert street.outcome() == (set(), {})
     assert street.record.passes == 1
