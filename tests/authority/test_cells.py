@@ -79,7 +79,9 @@ def test_the_rolls_share_out_the_fleet_and_name_only_their_own_brokers():
     rolls = [cell.roll for cell in whole.cells.values()]
     assert len({agent for roll in rolls for agent in roll.agents}) == whole.fleet.agent_count == 561
     assert sorted(host for roll in rolls for host in roll.hosts) == [*range(62)]
-    assert [roll.brokers for roll in rolls] == [whole.brokers[pair] for pair in whole.cell_pairs]
+    for pair, brokers in enumerate(whole.brokers):  # its cells take its brokers in turn for their first
+        listed = [roll.brokers for roll in rolls if whole.cell_pairs[roll.number] == pair]
+        assert listed == ([brokers, brokers[::-1]] * len(listed))[: len(listed)]
 
 
 def test_an_enrolment_changes_one_cells_roll(lots):

@@ -134,7 +134,8 @@ def test_devices_never_go_back_and_hosts_report_nothing(monkeypatch, roles, rest
 
 @pytest.mark.parametrize("batch", [1, 64])
 def test_a_host_that_has_missed_records_under_an_ended_key_catches_up(monkeypatch, batch):
-    monkeypatch.setattr("hushgrid.protocol.coordinator.cells.BATCH", batch)
+    for module in ("coordinator.catching_up", "cell.shelf"):
+        monkeypatch.setattr(f"hushgrid.protocol.{module}.BATCH", batch)
     keys, story = Keys(monkeypatch), Story()
     story.play_to(0.5)
     story.stop(story.hosts[-1:], until=4.5)

@@ -6,11 +6,12 @@ It holds only one leader's, so they are all on that leader's chain.
 import itertools
 
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.record import header_of, parse_header
 from hushgrid.protocol.signing import is_genuine
 from hushgrid.protocol.world import Verifier
 
-_RECORDS_KEPT = 288 + m.RECORDS_AT_ONCE
+_RECORDS_KEPT = 288 + BATCH
 
 
 class Shelf:
@@ -26,7 +27,7 @@ class Shelf:
 
     def batch_from(self, first: int, orders: m.Orders) -> m.Deliver | None:
         """Returns None if the leader must be asked. Hosts take only a batch that ends in a genuine record."""
-        wanted = range(first, min(first + m.RECORDS_AT_ONCE, orders.next_interval))
+        wanted = range(first, min(first + BATCH, orders.next_interval))
         bodies = [self._bodies[each] for each in itertools.takewhile(self._bodies.__contains__, wanted)]
         if not (bodies and is_genuine(parse_header(header_of(bodies[-1])), self._verifier)):
             return None

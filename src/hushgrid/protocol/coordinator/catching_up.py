@@ -3,6 +3,7 @@
 import logging
 
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid.protocol.coordinator.jobs import ReadPage
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_genuine
@@ -22,7 +23,7 @@ def batch_from(
     """
     start = first
     while head and is_genuine(head, membership):
-        newest, records = yield from result_of(context.do(ReadPage(start, m.RECORDS_AT_ONCE)))
+        newest, records = yield from result_of(context.do(ReadPage(start, BATCH)))
         if not (newest and records):
             break
         start = records[-1].interval + 1
