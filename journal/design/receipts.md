@@ -29,7 +29,7 @@ With a period, that is over long before the next gate. A record waits only for r
 
 ## What it costs, and what is left
 
-Each cell's report of its health has 12 bytes for each agent that acted, and those go to the auditor once an interval. A new leader has them all checked again, beside its first clearing.
+Each cell's report of its health first had 12 bytes for each agent that acted. Now it has [one XOR](quiet-leader.md), and the receipts follow only if that fails. A new leader has them all checked again, beside its first clearing.
 
 **A concentrator can still withhold a true receipt,** and that home is then named. No design can tell: in another history the host lost power between its act and its answer, or the concentrator never gave it the record.
 It is the host's only way to the market. The list is defined as the agents whose word had not come, so it stays true, and the home's own journal settles a dispute.
