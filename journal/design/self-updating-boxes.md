@@ -66,6 +66,7 @@ Each run had six cores of a 32-core machine, at low priority, while other work h
 |---|---|---|---|---|
 | e793cda2 | 0 | 2,433 | 28 s | Promise 5 broken in interval 7: 38 homes that were up were left out |
 | 2a13f640 | 0 | 2,296 | 34 s | The same, with 156 |
+| 2a8c6c78, before its last rebase | 0 | 2,437 | 7 s | Every promise kept |
 
 The first miss was put down to the busy machine. But both came at the switch of the first cell. That added the protocol to the charter, so all 2,500 homes adopted a directory 9 s before a gate, and the emulators fell seconds behind.
 No node ever checked the charter's list, so since 2a8c6c78 a switch changes only its cells' rolls. Any other change of charter still costs every home that work at once.
