@@ -20,7 +20,6 @@ MODE_TOPIC = "evcc/site/batteryMode/set"
 UPDATE_S = 30
 
 _NONE = "-", "nil", "null", "none", "unknown"
-_ONE_WAY = math.sqrt(0.9)
 
 
 @dataclass
@@ -28,6 +27,7 @@ class SimulatedEvcc:
     publish: Callable[[str, str], object]
     capacity_kwh: float = 10.0
     max_kw: float = 5.0
+    round_trip_percent: float = 90.0
     soc_percent: float = 50.0
     least_percent: float = 5.0
     """The inverter's own reserve."""
@@ -56,9 +56,12 @@ class SimulatedEvcc:
             self._set_external("unknown" if payload in _NONE else payload.lower())
             self._set_at = now_s
 
-    def run_for(self, seconds: float) -> None:
-        stored_kw = self.power_kw * (_ONE_WAY if self.power_kw > 0 else 1 / _ONE_WAY)
-        self.soc_percent = min(100.0, self.soc_percent + stored_kw * seconds / 36 / self.capacity_kwh)
+    def run_for(self, seconds: float) -> float:
+        """Returns the kWh that the battery draws in that time."""
+        stored_share = math.pow(self.round_trip_percent / 100, math.copysign(0.5, self.power_kw))
+        percent_a_kwh, before = 100 * stored_share / self.capacity_kwh, self.soc_percent
+        self.soc_percent = min(100.0, before + self.power_kw * seconds / 3600 * percent_a_kwh)
+        return (self.soc_percent - before) / percent_a_kwh
 
     def update(self, now_s: float) -> None:
         watts = {"pvPower": self.sun_kw, "battery/power": -self.power_kw, "homePower": self.home_kw}

@@ -107,3 +107,10 @@ def test_one_that_does_less_than_its_file_says_is_reported_and_bid_at_what_it_do
     last = home.run(price, 6)[-1]
     assert last.setpoint_kw == pytest.approx(np.mean(last.powers_kw), abs=0.05)
     assert "does not follow" in home.household.status().devices["battery"].problem
+
+
+def test_at_its_reserve_it_stores_the_sun_and_gives_nothing_under_a_cloud():
+    home = EvccHome({"reserve_percent": 50}, sun_kw=0.6)
+    home.run(DEAR)
+    home.evcc.sun_kw, home.evcc.home_kw = 0, 5
+    assert home.run(DEAR)[0].powers_kw == [0] * 30 and home.evcc.soc_percent > 50

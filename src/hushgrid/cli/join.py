@@ -85,7 +85,7 @@ def main(arguments: argparse.Namespace) -> int:
         with _own_folder(folder):
             _refuse_anothers_folder(folder, invitation)
             if not (folder / CONFIG_FILE).exists():
-                join_into(folder, invitation, arguments.wait_s)
+                asyncio.run(join_into(folder, invitation, arguments.wait_s))
             if not (folder / HOME_FILE).exists():
                 replace_file(folder / HOME_FILE, home_file.encode(), private=True)
     except OSError as error:
@@ -170,8 +170,8 @@ def _own_folder(folder: Path) -> Iterator[None]:
             raise
 
 
-def join_into(folder: Path, invitation: Invitation, wait_s: float) -> None:
-    given = asyncio.run(_ask(invitation, own_key(folder), wait_s))
+async def join_into(folder: Path, invitation: Invitation, wait_s: float) -> None:
+    given = await _ask(invitation, own_key(folder), wait_s)
     replace_file(folder / AUTHORITY_FILE, given.authority_certificate)
     replace_file(folder / CERTIFICATE_FILE, given.certificate)
     replace_file(folder / DIRECTORY_FILE, given.directory)

@@ -62,5 +62,5 @@ class ModalBattery(Battery, frozen=True, forbid_unknown_fields=True):
         if self.gives_to_grid:
             powers_kw["discharge"] = -most_kw
         if self._may_give_kwh(soc_percent) < most_kw * _LAG_H:
-            return {mode: kw for mode, kw in powers_kw.items() if kw > 0 or mode == "hold"}
+            return {mode: kw for mode, kw in powers_kw.items() if mode in ("hold", "charge")}
         return powers_kw

@@ -1,0 +1,39 @@
+# Members' accounts, and their pay
+
+## The problem
+
+The board could not say whose home an agent was, so it could pay nobody. An invitation was anonymous, and left no trace until it was used.
+A broken box was replaced with `renew --new-key`, a copied folder and a second command. Outside testing found both.
+
+## Tying an account to its home
+
+| option | why not |
+|---|---|
+| The account inside the signed invitation | The broker, and so the operator, reads each grant |
+| A random number, stored beside the account | A restore from an older backup loses the link for good. The nodes give back who is enrolled, but not for whom |
+| **The number is a keyed hash of the account and a count** | Chosen |
+
+Only an account's first number that is neither used nor withdrawn is handed out. That one rule makes `invite --from` safe to repeat, lets a lost or expired invitation be printed again
+with no revocation, and lets a restored authority find every home from the spreadsheet. So there is no flag for "joined" or "moved out": both are read from the certificates and the rolls.
+The accounts are a table in the register, so a move-out is one transaction, and backups have them. Changes of enrolled kW since a backup are the one thing that must be given again.
+
+## A new box
+
+Its grant names the host. The service revokes the old certificates and lists the new key in one change. Revoking at the board's command would have kept the home out while the box was in the post.
+The cost is that a stolen box needs `revoke` as well, which the command says.
+
+## Pay
+
+- The ledger is the operator's, and money depends on it. So `settle` holds its last signatures against the board's own directory, and refuses an export that ends early or lacks a chain. `--so-far` is for trials.
+- A stale interval of an event counts against everybody. Leaving it out would pay a whole month for one good interval. The report says how many there were, so a board can raise the rate.
+- A month with no event pays nothing, since its share is undefined.
+- Enrolled kW has a history by month. With only the present figure, updating the spreadsheet on the 2nd would have changed last month's pay.
+
+## What failed
+
+The first reader ignored only an account's case and leading zeros. Of 61 ways of saving one spreadsheet, three silently made new accounts (`1001.0`, `1,001`, `1.001`), each of which would have
+enrolled a second home. One more crashed under an ASCII locale.
+
+The benchmark first joined homes from threads, and got four joins a second. That looked like the disk, and was the broker client's receive buffer, which one process shares. On one event loop it is 66.
+Running all 10,000 homes in two processes, on a machine with a load of 90, never got past 6,000 started. Hence `--running`.
+In a trial of 300 homes in one process at a period of 4 s, the interval just after ten new boxes was stale. Their directory came 0.8 s before the gate. The cause was not traced.
