@@ -133,6 +133,8 @@ class Debtors:
         self._patience = patience
         self._sizes = fleet.host_sizes
         self._ask_every_s = ask_every_s
+        self._spares_queues = ask_every_s < timeouts.ASK_AT_WORK_EVERY_S
+        """Gossip asks seldom anyway, and its asks keep the hosts playing."""
         self._debts: dict[int, Debt] = {}
         self._silence_s = pace.silence_s
         self._a_crowd_owes = False
@@ -157,7 +159,9 @@ class Debtors:
             if has_paid and self._a_crowd_owes:
                 self._queue_ends_at = max(self._queue_ends_at, 2 * now - debt.since)
             since = now if has_paid else debt.since
-            most_s = timeouts.ASK_AT_WORK_EVERY_S * max(1.0, len(self._debts) / _ASKED_AT_WORK)
+            most_s = timeouts.ASK_AT_WORK_EVERY_S * max(
+                1.0, self._spares_queues * len(self._debts) / _ASKED_AT_WORK
+            )
             left_until = now + min((now - since) / 2, max(0.0, most_s - self._ask_every_s))
             self._debts[host] = Debt(since, left_until, left_until)
 
@@ -184,7 +188,7 @@ class Debtors:
         if a_crowd_owes := is_a_crowd(len(owing), len(present)):
             self._queue_ends_at = max(self._queue_ends_at, now)
         self._a_crowd_owes = a_crowd_owes
-        self._is_queueing = self._is_a_moving_queue(len(owing), len(present))
+        self._is_queueing = self._spares_queues and self._is_a_moving_queue(len(owing), len(present))
         if self._is_queueing:
             for debt in new.values():
                 debt.note_an_ask(now, self._ask_every_s)
