@@ -49,6 +49,7 @@ class SampledHellos:
         self.spell = spell
         self._first = head.interval + 1 if head else 0
         self._head_hash = head.hash if head else None
+        self._is_head_unsigned = head is not None and head.coordinator is None
         self._heard: dict[int, m.HelloSummary] = {}
         self.genuine: dict[int, m.HelloSummary] = {}
         """Both by host."""
@@ -65,7 +66,11 @@ class SampledHellos:
     def vouches(self, said: m.HelloSummary) -> bool:
         """Whether it holds nothing newer, or nothing at all."""
         is_at_the_head = (said.next_interval, said.head_hash) == (self._first, self._head_hash)
-        return is_at_the_head or said.next_interval < self._first
+        return is_at_the_head or (said.next_interval < self._first and not self.refutes_the_head(said))
+
+    def refutes_the_head(self, said: m.HelloSummary) -> bool:
+        """Anyone can make up a record of an earlier release, but no true one comes after a signed one."""
+        return self._is_head_unsigned and said.is_head_signed and not self.is_ahead(said)
 
     def is_ahead(self, said: m.HelloSummary) -> bool:
         return said.next_interval > self._first

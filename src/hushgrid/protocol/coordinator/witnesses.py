@@ -45,6 +45,11 @@ def awaited(membership: Membership, cells: Cells) -> str:
         return f"its directory lacks {lacking} of the ledger's agents, so it waits for the newest"
     if not fleet.agent_count:
         return "its directory lists no agents, so it waits for one that does"
+    if refuting := cells.sampled.hosts(cells.sampled.refutes_the_head):
+        return (
+            f"host {min(refuting)} holds a signed record, but the ledger ends with one of an earlier "
+            "release, which may be forged. Restore a backup, and see who may write to the store"
+        )
     named = sorted((host for cell in said for host in cell.missing), key=lambda host: -fleet.size_of(host))
     hosts = ", ".join(map(str, sorted(named[:_HOSTS_NAMED])))
     more = sum(cell.missing_hosts for cell in said) - len(named[:_HOSTS_NAMED])
