@@ -1,15 +1,17 @@
 """Lanes that try to fork the ledger: two live leaders on copied stores, old machines, a thief in etcd."""
 
+import json
 import shutil
 import time
 
 import faults
 import internals
+import records
 from clients import b64
 from faults import case, kill, start, strike
 from lanes import SMALL, lane, newest_record, still_in_the_ledger
 from misuse_lanes import export
-from rig import Node, now, sh
+from rig import HTTP, Node, now, sh
 
 ON_ETCD = {"auditors": 1, "brokers": 1, "real": 1}
 WAITS = "serves another coordinator"
@@ -143,3 +145,41 @@ def etcd_thief(rig):
                 time.sleep(2 * rig.period)
                 strike(rig, "wipe", rig.M)()
             still_in_the_ledger(rig, acted_on, f"a thief deleted {what}")
+
+
+def made_up_history(rig, true, count):
+    """A file of stale records of version 3, which name no signer."""
+    blank = "price price_lo price_hi fill total_lo_kw total_hi_kw bound_kw consensus countersignature"
+    fields = records.FIELDS.split()
+    record = {name: true[name] for name in fields[: fields.index(records.LAST_FIELD[3])]}
+    record |= dict.fromkeys([*blank.split(), "hash"]) | {"ratio_terms": [], "left_out": [], "not_acted": []}
+    record |= {"version": 3, "status": "stale", "reason": "deadline"}
+    with (path := rig.out / "made-up.jsonl").open("w") as file:
+        for n in range(count):
+            record |= {"interval": n, "gate_closed_at": rig.gate(n), "prev_hash": record["hash"]}
+            record["hash"] = records.record_hash(record)
+            print(json.dumps(record), file=file)
+    return path
+
+
+@lane("D10 D14", **SMALL)
+def forged_history(rig):
+    """The ledger is replaced by a longer one of an earlier release, and the auditor loses its log."""
+    leader = rig.C[0]
+    rig.at_gate(3)
+    acted_on = newest_record(rig)
+    with case(rig, "a made-up history", [leader, *rig.A], "wipe", limit_s=60):
+        restart = strike(rig, "wipe", [leader, *rig.A])
+        count = acted_on["interval"] + 3
+        rig.hushgrid("ledger", "restore", made_up_history(rig, acted_on, count), "--into", leader.config)
+        true_config = leader.config.read_text()
+        leader.config.write_text(true_config.replace(f":{HTTP}", ":1"))  # a console shows what its store holds
+        rig.until(rig.gate(count - 1))
+        restart()
+        time.sleep(4 * rig.period)
+        rig.expect("D14", len(export(rig, leader.config)) == count, "no record follows a made-up history")
+        rig.expect("D14", leader.said("may be forged"), "the leader waits, and says why")
+        restart = strike(rig, "wipe", [leader, *rig.A])
+        leader.config.write_text(true_config)
+        restart()
+    still_in_the_ledger(rig, acted_on, "a made-up history")
