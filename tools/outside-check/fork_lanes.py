@@ -7,11 +7,11 @@ import time
 import faults
 import internals
 import records
-from clients import b64
+from clients import HTTP, b64
 from faults import case, kill, start, strike
 from lanes import SMALL, lane, newest_record, still_in_the_ledger
 from misuse_lanes import export
-from rig import HTTP, Node, now, sh
+from rig import Node, now, sh
 
 ON_ETCD = {"auditors": 1, "brokers": 1, "real": 1}
 WAITS = "serves another coordinator"
@@ -164,22 +164,27 @@ def made_up_history(rig, true, count):
 
 @lane("D10 D14", **SMALL)
 def forged_history(rig):
-    """The ledger is replaced by a longer one of an earlier release, and the auditor loses its log."""
+    """The ledger is replaced by a longer one of an earlier release, and the auditor loses its log.
+
+    A console shows whatever its store holds, so it is on another port meanwhile, and is not judged.
+    """
     leader = rig.C[0]
     rig.at_gate(3)
     acted_on = newest_record(rig)
+    true = export(rig, leader.config)[-1]
     with case(rig, "a made-up history", [leader, *rig.A], "wipe", limit_s=60):
         restart = strike(rig, "wipe", [leader, *rig.A])
-        count = acted_on["interval"] + 3
-        rig.hushgrid("ledger", "restore", made_up_history(rig, acted_on, count), "--into", leader.config)
+        count = rig.interval() + 3
+        rig.hushgrid("ledger", "restore", made_up_history(rig, true, count), "--into", leader.config)
         true_config = leader.config.read_text()
-        leader.config.write_text(true_config.replace(f":{HTTP}", ":1"))  # a console shows what its store holds
+        leader.config.write_text(true_config.replace(f":{HTTP}", ":1"))
         rig.until(rig.gate(count - 1))
         restart()
         time.sleep(4 * rig.period)
         rig.expect("D14", len(export(rig, leader.config)) == count, "no record follows a made-up history")
         rig.expect("D14", leader.said("may be forged"), "the leader waits, and says why")
         restart = strike(rig, "wipe", [leader, *rig.A])
+        rig.A[0].reboot()  # as the runbook says
         leader.config.write_text(true_config)
         restart()
     still_in_the_ledger(rig, acted_on, "a made-up history")

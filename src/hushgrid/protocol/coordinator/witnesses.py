@@ -48,7 +48,7 @@ def awaited(membership: Membership, cells: Cells) -> str:
     if refuting := cells.sampled.hosts(cells.sampled.refutes_the_head):
         return (
             f"host {min(refuting)} holds a signed record, but the ledger ends with one of an earlier "
-            "release, which may be forged. Restore a backup, and see who may write to the store"
+            "release, which may be forged. See who may write to the store, and follow the runbook"
         )
     named = sorted((host for cell in said for host in cell.missing), key=lambda host: -fleet.size_of(host))
     hosts = ", ".join(map(str, sorted(named[:_HOSTS_NAMED])))
