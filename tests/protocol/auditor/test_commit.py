@@ -197,3 +197,30 @@ def test_an_override_stands_only_for_the_term_in_which_it_was_given(then):
     term = auditor.term(term.number if then == "nothing" else None)
     answer = auditor.sign(stale_after(), term.number, witnessed=auditor.witnessed(hosts=[]))
     assert term.is_overridden == (not refused(answer)) == (then == "nothing")
+
+
+class OneOfTwo(Auditor):
+    auditors = 2
+
+
+_WAS_AWAY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it can't tell that the log is a copy"
+)
+
+
+@pytest.mark.parametrize("reads_the_log", [True, pytest.param(False, marks=_WAS_AWAY)])
+def test_a_replica_that_was_not_asked_signs_no_second_record_once_the_log_is_put_back(reads_the_log):
+    asked = OneOfTwo()
+    asked.clock.time = TIMETABLE.gate_at(2)
+    other = OneOfTwo(twin=asked)
+    other.term()
+    term = asked.term().number
+    first = parse_record(asked.sign(stale_after(), term).record)
+    other.term(term)
+    parse_record(asked.sign(stale_after(first), term).record)
+    if reads_the_log:
+        other.machine.note_log(other.log.newest())
+    other.log.put_back(1)
+    other.machine.note_log(other.log.newest())
+    second = stale_after(first, reason="second")
+    assert refused(other.sign(second, term, witnessed=other.witnessed(hosts=[]))) == "not_leading"

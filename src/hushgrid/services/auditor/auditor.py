@@ -37,6 +37,7 @@ class Auditor(Driver):
         self._key_problem = key_problem
         machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall, workers)
         self.proofs = machine.proofs
+        self.note_log = machine.note_log
         super().__init__(world, membership, machine, self._run_job)
 
     def receive(self, peer: Peer, message: Message) -> None:

@@ -3,10 +3,11 @@
 import contextlib
 import logging
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
-from hushgrid.protocol.auditor.log import AuditLog
+from hushgrid.protocol.auditor.log import AuditLog, Newest
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.world import World
 from hushgrid.services.auditor.auditor import Auditor
@@ -32,7 +33,6 @@ def serve(config: AuditorConfig) -> None:
         keys = FileAuditorKeys(config, runtime.membership)
         audit_log = open_audit_log(config.log, config.number, config.timetable)
         stack.callback(runtime.submit, audit_log.close)  # on the thread that uses it, after its last call
-        runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log).look)
         reader = open_audit_reader(config.log, config.timetable)
         threading.Thread(target=log_warnings, args=(reader,), daemon=True).start()
         if config.http is not None and config.source is not None:
@@ -45,6 +45,7 @@ def serve(config: AuditorConfig) -> None:
         auditor = Auditor(
             runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall, workers=runtime
         )
+        runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log, auditor.note_log).look)
         runtime.use_workers(keys, auditor.proofs)
         runtime.run(auditor)
 
@@ -56,26 +57,30 @@ class _Upkeep:
     at once, and not when the next gate has closed. An etcd member that has gone is also noticed meanwhile.
     """
 
-    def __init__(self, world: World, audit_log: AuditLog) -> None:
+    def __init__(self, world: World, audit_log: AuditLog, note: Callable[[Newest], None]) -> None:
         self._world = world
         self._audit_log = audit_log
-        self._reading: Future[None] | None = None
+        self._note = note
+        self._reading: Future[Newest | None] | None = None
         self._away = False
         self._created_at: float | None = None
 
     def look(self) -> None:
         if self._reading is None or self._reading.done():
+            if self._reading and not self._reading.exception() and (newest := self._reading.result()):
+                self._note(newest)
             self._reading = self._world.submit(self._read)
 
-    def _read(self) -> None:
+    def _read(self) -> Newest | None:
         try:
-            created_at = self._audit_log.newest().created_at
+            newest = self._audit_log.newest()
         except Unavailable as error:
             if not self._away:
                 log.warning("the log is unavailable: %s", error)
             self._away = True
-            return
-        if self._away or created_at != self._created_at:
-            log.info("using the log", extra={"fields": {"created_at": created_at}})
+            return None
+        if self._away or newest.created_at != self._created_at:
+            log.info("using the log", extra={"fields": {"created_at": newest.created_at}})
         self._away = False
-        self._created_at = created_at
+        self._created_at = newest.created_at
+        return newest
