@@ -63,7 +63,12 @@ class Records:
             if head and self._has_just_come(head):
                 self.clock.see(head)
             records = self._chain_up_to(head) if head else ()
-            self.recent = Recent(records, None, self._lost_interval(head))
+            recent = Recent(records, None, self._lost_interval())
+            if recent.lost_interval is None:
+                if self._newest_seen and recent.end <= self._newest_seen.interval:
+                    return  # a restore has gone on since the head was read
+                self._newest_seen = head
+            self.recent = recent
         except Unavailable as error:
             if str(error) != before.error:
                 self.recent = replace(before, error=str(error))
@@ -93,12 +98,11 @@ class Records:
         seen = self._newest_seen
         return self.recent.error is None and (seen is None or head.interval > seen.interval)
 
-    def _lost_interval(self, head: Record | None) -> int | None:
+    def _lost_interval(self) -> int | None:
         seen = self._newest_seen
         if seen is not None and self._reader.read(seen.interval, 1) != [seen]:
             self._block.cache_clear()
             return seen.interval
-        self._newest_seen = head
         return None
 
     def _older(self, interval: int) -> tuple[Record, ...]:
