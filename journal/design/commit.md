@@ -57,3 +57,19 @@ Such a term's first record now needs the sample's signed hellos. The auditor run
 - **The leader's own hosts must sign too,** where its word for them used to do.
 
 A thief can still leave out the few hosts that a record had reached, if most never got it. Hosts reach the auditor only through a leader, so to the auditor those are away, which is M1.
+
+## A second attempt found two more ways
+
+**A made-up history of an earlier release.** It needed no key: only a write to the store, and an auditor that had lost its log. Records of versions 1 to 5 name no signer, so the auditor took the forged head.
+The forged chain was longer than the true one, so every host was behind it, and vouched. On real processes an honest leader then committed three records on it. The fuzz could not find that, since it forges nothing.
+
+| option | |
+|---|---|
+| Only hosts that hold that very head vouch for it | Rejected. An honest upgrade would wait for an override, if the hosts were stopped a record before the leader |
+| A host signs whether its newest record is a signed one, and if so vouches for no later unsigned one | Chosen. No true chain has an unsigned record after a signed one, so it costs nothing |
+
+The auditor still takes the forged head, so it needs an empty log and a boot afterwards. Until the first record after an upgrade, no host holds a signed one, and the way is open.
+From the code, a thief of both an ended key of the auditor and a coordinator's could do the same, while the log has no genuine head. That was not tried.
+
+**A replica that was not asked.** A replica noted the log's end only when it was asked something. A thief that held the term had one replica sign a record, and another sign a second once their log was put back.
+Each now notes the end at its read of every second. That leaves a replica that was stopped or cut off from the record until the restore. Only the hosts' signatures for every record would close that.

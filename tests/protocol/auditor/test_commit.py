@@ -224,3 +224,13 @@ def test_a_replica_that_was_not_asked_signs_no_second_record_once_the_log_is_put
     other.machine.note_log(other.log.newest())
     second = stale_after(first, reason="second")
     assert refused(other.sign(second, term, witnessed=other.witnessed(hosts=[]))) == "not_leading"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host holds a signed record yet")
+def test_no_record_follows_a_forged_head_just_after_an_upgrade():
+    auditor, forged = Auditor(), of_version_5(1)
+    auditor.clock.time = TIMETABLE.gate_at(2)
+    term = auditor.term(head=of_version_5(0)).number
+    true = auditor.witnessed()
+    auditor.term(term, head=forged)
+    assert refused(auditor.sign(stale_after(forged), term, witnessed=true))
