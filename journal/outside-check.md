@@ -2,6 +2,27 @@
 
 [The outside check](../tools/outside-check/README.md) holds a real deployment against [the promises](../docs/promise-list.md).
 
+## 2027-01-08, seed 80821
+
+The lanes on restores, two stores, stolen keys, the commit, the auditor and the upgrade from 2374d0c, by someone who had written none of it. Seven ran at once, with a storm of 540 s.
+Other work kept the load between 25 and 80 on 32 cores, and no time limit is judged while they are full. A lane that ended as `ERROR` for full cores was run again; the `BROKEN` one only after a fix.
+
+| result | lanes |
+|---|---|
+| kept at 8b52c8d0, and again after the fixes | `storm_commit`, `lost_ledger`, `late_holders`, `two_stores`, `moved_back`, `stolen_keys`, `auditor`, `rot`, `upgrade`, `upgrade_cells` |
+| `ERROR` for full cores with nothing broken, and kept after the fixes | `upgrade_sqlite`, `lost_members`, `twin`, `old_snapshot` (at its third run) |
+| BROKEN D19, and kept after its fix | `etcd_thief` |
+| run only after the fixes, and kept | `upgrade_append`, `upgrade_behind` |
+| new: it forked at 8b52c8d0, and was kept after its fix | `forged_history`. Its first version did not boot the auditor afterwards, and the market stayed down. One run was `ERROR` for full cores |
+
+Only `etcd_thief`, `rot`, `old_snapshot` and `forged_history` ran with the console's fix as well as the commit's.
+
+| found by | what happened | cause, and the fix |
+|---|---|---|
+| `etcd_thief` | A console showed record 19 after 20, with no alarm | It read the head in the middle of a restore, and then found record 20 back. It now drops such a read |
+| reading the rules | Two ways to fork | [The commit's design](design/commit.md#a-second-attempt-found-two-more-ways) has both, and what is left |
+| the tour of the pages | A new deployment's interval 0 was `auditor_refused` | Its gate closed about 2 s before the auditor began its log. 2374d0c has the same rule. The tour now starts before its first gate, and interval 0 is fresh |
+
 ## 2027-01-08, seed 7919
 
 The default lanes at 2bd0dbe, 14 at once, with storms of 300 s, at a load of 10 to 25 on 32 cores. Of 55, 52 were kept and `control` was caught.
