@@ -228,12 +228,11 @@ class CellPass:
         )
 
     def _wait_s(self, host: int) -> float:
-        """A host waits for its children for half of their patience, and for as long as they may wait."""
+        """A host waits for its children for half a home's patience, and for as long as they may wait."""
         role, pace, probes = self.setting.plan.roles.get(host), self.setting.pace, self.book.context.probes
         if role is None or not role.children:
             return 0.0
-        largest = max(map(self._fleet.host_sizes.item, role.children))
-        own_s = pace.patience(largest, 0, probes, 0.0).silence_s / 2
+        own_s = pace.patience(1, 0, probes, 0.0).silence_s / 2
         return max(own_s, timeouts.LEAST_FOR_CHILDREN * pace.silence_s) + max(
             map(self._wait_s, role.children)
         )

@@ -146,11 +146,10 @@ class CellSumming:
                 return
 
     def _do_without_small_generators(self, played: CellPass) -> None:
-        """Those that have stalled in one plan would probably hold up the next too."""
+        """Those that have stalled once would probably hold up the next plan too."""
         roster = self.roster
-        stalled = [
-            h for h in played.lost & roster.hosts_with_generators() if roster.complaints[h] == "silent"
-        ]
+        missing = roster.hosts_with_generators() - played.present
+        stalled = [host for host in missing if roster.complaints.get(host) == "silent"]
         if (
             isinstance(self._result, m.CellTotal)
             and sum(share_of_supply(self.fleet, host) for host in stalled) < VITAL_SUPPLY / 2
