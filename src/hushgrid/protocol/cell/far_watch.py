@@ -13,7 +13,6 @@ from hushgrid.protocol.cell.debtors import Pace
 from hushgrid.protocol.cell.echo_clock import HOSTS_A_ROUND, EchoClock
 from hushgrid.protocol.step import Context
 
-_EVERY_S = 0.3
 _ECHOES = 7
 """So many must go unanswered, as a debtor has three asks and four copies."""
 
@@ -33,7 +32,7 @@ class FarWatch:
         }
 
     def tick(self) -> None:
-        self._clock.tick(self._trips_s.keys(), timeouts.CLOCK_STANDS_S, _EVERY_S)
+        self._clock.tick(self._trips_s.keys(), timeouts.CLOCK_STANDS_S, timeouts.WATCH_EVERY_S)
 
     def hear(self, host: int, message: m.Message) -> None:
         self._clock.hear_anything(host)
