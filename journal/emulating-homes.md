@@ -100,7 +100,7 @@ Tried, or measured, and not taken:
 
 ## Fifty thousand homes
 
-The target was 30 s an interval on one machine, in 20 cells. At first we reached 28 to 60 s, in [one run](../benchmarks/results/field-50000.txt) of ten intervals. [The field](../docs/field.md#fleets-in-cells) has later figures.
+The target was 30 s an interval on one machine, in 20 cells. At first we reached 28 to 60 s, in [one run](../benchmarks/results/field-50000.txt) of ten intervals. [The field](../docs/field.md#results) has later figures.
 Two earlier runs did not clear their first interval. Their output was not kept. The profile of an emulator is still flat, and the caches that we suspected were not in it.
 
 | what we saw | what we did | outcome |

@@ -43,7 +43,7 @@ The kernel had no `netem`, so a filter dropped them, in a network namespace of t
         nft add rule inet t c numgen random mod 100 == 0 counter drop
         hushgrid run town --out run --field --hosts 6'
 
-[The results](../../docs/field.md#results) are beside those of 10,000 homes.
+Every healthy home among 3,000 took part, trees carried 91 to 95%, and the worst interval took 13.9 s.
 
 ## Where the time goes
 
