@@ -2,12 +2,13 @@
 PYTHON ?= $(shell /usr/bin/python3 -c 'import tomllib; print("/usr/bin/python3")' 2>/dev/null || echo python3)
 VENV ?= .venv
 BIN := $(VENV)/bin
-# Many tests start a cluster of their own, so each worker gets several cores.
-WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : 2 * n / 5)))
+# A test on real processes often starts a whole cluster, so those workers get several cores each.
+WORKERS ?= $(shell echo $$((($$(nproc) * 2 + 4) / 5)))
+PROCESS_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 PORT ?= 8470
 LINGER_S ?= 10
 
-.PHONY: install lint ocpp-peer test wheel-test demo bench bench-all pin
+.PHONY: install lint ocpp-peer quick test test-tools test-in-process test-processes wheel-test demo bench bench-all pin
 
 NATIVE := $(wildcard src/hushgrid/proof/native/*)
 
@@ -30,10 +31,23 @@ lint: install
 ocpp-peer:
 	cd tests/devices/ocpp_peer && npm ci --ignore-scripts --no-audit --no-fund
 
-test: lint
+quick: install
+	$(BIN)/pytest --quick -n logical --dist worksteal
+
+test: lint test-tools
+	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-in-process test-processes $(BESIDE)
+
+test-tools:
 	tools/system-packages.sh test
 	$(MAKE) ocpp-peer || echo "Going on: the tests against that charger will be skipped"
-	$(BIN)/pytest -n $(WORKERS) --dist worksteal
+
+# Most of these run in simulated time, so they give way to the others, whose deadlines are real.
+test-in-process: install
+	nice $(BIN)/pytest -m "not processes" -n $(WORKERS) --dist worksteal --junitxml out/$@.xml
+
+# A file stays on one worker, which starts its shared cluster once. The longest files go first.
+test-processes: install
+	$(BIN)/pytest -m processes -n $(PROCESS_WORKERS) --dist loadfile --no-loadscope-reorder --junitxml out/$@.xml
 
 wheel-test: install
 	tools/wheel-test.sh $(BIN)

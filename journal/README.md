@@ -1,393 +1,17 @@
 # The journal
 
-What went wrong, what was tried, and what it cost.
+The journal holds the project's history: what went wrong, what was tried, and why one way was chosen.
+[The manual](../README.md) describes the product as it is today, and is right wherever the two differ.
 
-## Design decisions
-
-Where one of these differs from an older page below, it supersedes that.
-
-- **The commit:** [The auditor's signature is the commit](design/commit.md); [A record holds all that is needed to read it](design/record-lists.md); [Receipts](design/receipts.md); [Steps in a shortage](design/steps-in-a-shortage.md); [Old lists leave etcd](design/archive.md); [Signing what is posted beside the ledger](design/signed-posts.md); [What the authority's clock still decides](design/counters-and-dates.md); [Reissuing the schedule when no record comes](design/reissue-at-the-deadline.md).
-- **Hosts, homes and devices:** [What devices are told](design/what-devices-are-told.md); [A home keeps its limits, and bids what it measures](design/limits-and-measured-bids.md); [The fuse by the phase](design/fuse-by-the-phase.md); [Chargers: take what is needed, and steer only what has told its time](design/chargers.md); [SunSpec: read first, and steer second](design/sunspec.md); [The Home Assistant blueprints: write only a change](design/blueprints.md); [More real devices: public reports that the rewrite had not seen](design/more-real-devices.md); [A check for each bid](design/a-check-for-each-bid.md); [One reader for CSV files, and what it will not guess](design/one-csv-reader.md).
-- **The market:** [Peak events](design/peak-events.md).
-- **The pages:** [What the three pages say, and from where](design/pages.md).
-- **The next pass and directory:** [A safety net that outlives the pass](design/safety-net.md); [Waits that add up](design/waits-that-add-up.md); [A commitment and a proof with each bid](design/proof-of-a-bid.md); [A review of the proof of a bid](design/proof-review.md); [Boxes that update themselves](design/self-updating-boxes.md); [The roll's format, and the layer that will be frozen](design/rolls-and-the-outer-layer.md); [The authority as a package, and three faults of a large directory](design/authority-package.md).
-- **Tests that those replaced,** and [a review of them](tests-replaced/).
-
-## Bugs
-
-The README's [known issues](../README.md#known-issues) say what to do about those that are not fixed.
-
-| id | what happened | status |
+| folder | holds | read it |
 |---|---|---|
-| [F1](F1-snapshot-before-a-key-change.md) | a coordinator from before its key change committed other records | fixed |
-| [F2](F2-silence-taken-for-proof.md) | a restored ledger went by one host that had been away | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
-| [F3](F3-another-ledger.md) | a standby on another ledger leads beside the true leader | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
-| [F4](F4-wrong-timetable.md) | a wrong timetable uses up the future | fixed |
-| [F5](F5-new-chain.md) | the runbook's new start did not work | fixed |
-| [F6](F6-intact-disk-given-up.md) | an intact etcd disk was given up for one that held less | fixed |
-| [F7](F7-init-replaces-keys.md) | `init` replaced the authority's key, or the nodes' | fixed |
-| [F8](F8-forged-record-under-an-old-key.md) | an expired key and one host put a forged record into the ledger | fixed |
-| [W9](W9-bids-read-by-a-wrong-clock.md) | bids that were read by a wrong clock made a wrong price | fixed |
-| [W10](W10-restored-authority.md) | a restored authority's revocation did nothing, and its next change let a revoked host back in | fixed |
-| [W11](W11-check-wants-a-cause.md) | `hushgrid check` passed a market that did nothing | fixed |
-| [W12](W12-holds-beyond-limits.md) | a held setpoint ignored limits that its host knew | fixed |
-| [W13](W13-old-setpoints-called-fresh.md) | an old setpoint stayed marked fresh | fixed |
-| [W14](W14-new-car-held-at-zero.md) | a newly plugged-in car was held at 0 A | fixed |
-| [W15](W15-missing-bids-taken-as-zero.md) | bids that were missing were taken as zero | fixed |
-| [W16](W16-old-and-lost-disks.md) | an old disk sent a generator back, and a lost one took its setpoint away | [fixed](design/what-devices-are-told.md), but for what no host can tell |
-| [W17](W17-slow-charger-clock.md) | a charger whose clock was wrong ran flat out | fixed by [the new charger link](design/chargers.md) |
-| [W18](W18-old-readings-after-a-pause.md) | after a pause, old readings were dated as new | fixed |
-| [W19](W19-chargers-that-were-never-steered.md) | some lawful chargers were let go, or never steered | fixed |
-| [W20](W20-rounding-called-a-surplus.md) | rounding was called a surplus, and gossip gave a small shortage the wrong size | fixed |
-| [W21](W21-extreme-prices.md) | rows with prices very near zero, or very far from it | fixed |
-| [W22](W22-false-statements.md) | a change of directory put false statements in the ledger | fixed by [the lists of version 6](design/record-lists.md) |
-| [W23](W23-clock-set-back-and-rating.md) | a clock that was set back lengthened commands, and a home over its rating held | fixed |
-| [H1](H1-fresh-without-a-bid.md) | a home with no sound bid took a fresh setpoint | fixed |
-| [H2](H2-revoked-leader.md) | revoking the leader did nothing, and a revoked coordinator could write the ledger | fixed by [signed posts](design/signed-posts.md) |
-| [H3](H3-revocations-that-did-nothing.md) | revocations that reported success, and did nothing | fixed |
-| [H4](H4-closing-the-route.md) | one home closes the route between two brokers | partly fixed |
-| [H5](H5-filling-a-line.md) | one home fills a generator's line, and an aggregator can't shut it out | fixed |
-| [H6](H6-one-frame.md) | a frame is unpacked before its sender's role is checked | fixed |
-| [H7](H7-withheld-round.md) | a home withholds its last round, and its neighbours are dropped | fixed |
-| [H8](H8-many-rows.md) | one home's 50,000 rows dropped its whole host | fixed |
-| [H8](H8-no-row-and-false-restarts.md) | a host gives no row for its generator, or claims to restart again and again | fixed |
-| [H9](H9-floods-at-home.md) | callers, a charger or a broker could use up a home's memory and disk | fixed |
-| [H10](H10-console-runs-local-files.md) | a console ran Python files from the current folder | fixed |
-| [H11](H11-auditor-put-back.md) | an auditor that is put back within an interval opens a second set | partly fixed |
-| [H12](H12-damage-that-spares-the-canaries.md) | damage that spared the canaries passed the certificate | partly fixed |
-| [L1](L1-one-member-sets-the-price.md) | one member that alters its software can set the price | partly fixed |
-| [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
-| [P10](P10-other-prices.md) | an altered operator taught one home other prices | partly fixed |
-| [P11](P11-second-set.md) | an altered operator reads a home from a second set, again and again | partly fixed |
-| [P12](P12-timing-a-host.md) | an altered operator timed a home's host | fixed |
-| [P13](P13-alternate-intervals.md) | an altered operator reads a home by leaving it out of alternate intervals | open |
-| [P14](P14-kept-from-setpoints.md) | a home that is kept from its setpoints stands out | open |
-| [B9](B9-operator-and-auditor.md) | the operator and the auditor together can read any home | open |
-| [B15](B15-forged-totals.md) | devices agree with a price that the operator has forged | partly fixed |
-| [S8](S8-stock-python.md) | no node started on Debian 12's own Python | fixed |
-| [S9](S9-huge-messages.md) | one member stops the leader with a huge message, or fills a generator's memory | fixed |
-| [S10](S10-wrong-clocks-use-up-the-future.md) | two fast clocks used up intervals still to come | fixed |
-| [S11](S11-brokers-apart.md) | two brokers are up, and can't reach each other | fixed |
-| [S12](S12-leader-without-auditor.md) | a leader that could not reach the auditor kept the lead | fixed |
-| [S13](S13-broker-memory.md) | one home takes each broker to 1.5 GB | fixed |
-| [S14](S14-steep-market.md) | a market that a few homes can move far was mostly stale | fixed |
-| [S15](S15-thin-uplink.md) | a home with a thin uplink never took part | fixed |
-| [S16](S16-dawdling-home.md) | one home that dawdles in each open round adds 10 s to every interval | partly fixed |
-| [S17](S17-slow-price-jump.md) | a price jump at 6,000 homes took 12 s | fixed |
-| [S18](S18-search-never-ends.md) | simple markets were stale for ever | fixed |
-| [S19](S19-replaced-coordinator.md) | a node that lost its `data_dir` never caught up with a new coordinator | fixed |
-| [S20](S20-slow-copy-begun-again.md) | after a blackout, a slow copy of the ledger was begun again and again | fixed |
-| [S21](S21-member-never-rejoins.md) | a member with a read error never rejoined, and one killed in mid-rejoin needed three copies | fixed |
-| [S22](S22-retiring-a-generator.md) | retiring a generator in mid-clearing cost the interval | fixed |
-| [S23](S23-damaged-old-record.md) | one damaged old record kept a new host out for good | fixed |
-| [S24](S24-left-out-after-brokers-restart.md) | a healthy host was left out after all brokers restarted | fixed |
-| [S25](S25-mistyped-etcd-address.md) | a mistyped etcd address ended in a traceback | fixed |
-| [S26](S26-lossy-links.md) | healthy hosts are given up on when links lose packets | partly fixed |
-| [N1](N1-move-takes-back-a-record.md) | a move of the ledger took back a record that devices had acted on | fixed |
-| [N2](N2-another-line-for-a-generator.md) | a generator ignored a different line for it in the record | fixed |
-| [N3](N3-refused-record.md) | a record that devices refuse stayed fresh, and OpenADR served it unmarked | fixed |
-| [N4](N4-auditor-key-issued-again.md) | a restored authority issued an old key of the auditor's again, or revived one | fixed |
-| [N5](N5-export-under-another-zlib.md) | an export could not be verified or restored under another zlib | fixed |
-| [N6](N6-new-key-in-an-old-pass.md) | a host that changed its key in mid-clearing was accused of spoiling a total | fixed |
-| [N7](N7-sealed-totals-not-synced.md) | on SQLite, a power cut in mid-clearing cost the interval | fixed |
-| [N8](N8-key-change-restarts-the-ledger.md) | a routine change of a coordinator's key restarts the whole ledger | fixed |
-| [N9](N9-no-hold-after-a-restart.md) | a host that restarts in an outage may not hold | [fixed](design/what-devices-are-told.md), but for what no host can tell |
-| [N10](N10-shortage-of-ramp.md) | a shortage that comes of a generator's ramp limit never ends | fixed |
-| [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
-| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
-| [N13](N13-silent-hour-counts-as-cover.md) | a home that had been silent for an hour bid a known figure, and counted as cover | fixed |
-| [N14](N14-fresh-setpoints-taken-away.md) | a host on an old disk took away the fresh setpoints that it had given | [fixed](design/what-devices-are-told.md) |
-| [N15](N15-quota-without-warning.md) | nothing warned before etcd's quota stopped the ledger | fixed |
-| [N16](N16-stolen-auditor-key.md) | an operator could keep a host sealing for a stolen auditor's key, for ever | fixed |
-| [N17](N17-a-short-stall.md) | hosts that stalled for half a minute cost the interval, though minutes were left | fixed |
-| [N18](N18-slow-disk-fresh-too-late.md) | on a slow disk, rows appeared as fresh after their time | fixed |
-| [N19](N19-time-ends-before-the-write.md) | rows whose time ended just before their writing began still appeared as fresh | fixed |
-| [N20](N20-small-cells-run-out-of-passes.md) | a very small cell under heavy faults runs out of time for its passes | open |
-| [N21](N21-claims-that-stop-the-market.md) | a revoked key's claim, a slow auditor, or a failover after an override stopped the market | fixed |
-| [N22](N22-false-word-of-an-override.md) | a thief's false word of an override keeps a ledger from being healed | fixed |
-| [N23](N23-refusal-beside-a-slow-auditor.md) | a large host's refusal stops all records while the auditor is slow | fixed |
-| [N37](N37-auditor-allows-more-than-promised.md) | the auditor opens 32 prices, and for sets that grow, where 24 and shrinking sets were promised | fixed |
-| [N38](N38-late-hold-bids-again.md) | a late hold makes a home show a bid that it did not make | fixed |
-| [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
-| [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
-| [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | partly fixed |
-| [N50](N50-charge-now-passes-the-fuse.md) | "Charge now" passed the envelope and the main fuse | fixed |
-| [N51](N51-lost-choices-for-a-car.md) | a charger's fault ended "Charge now", and a fast clock put a departure off by a day | fixed |
-| [N52](N52-broker-makes-a-home-delete-its-key.md) | a broker could have a home enrolled, and also get a final refusal to show it | fixed |
-| [N53](N53-restore-forgets-joins-and-withdrawals.md) | a restored authority gave a home's number away, and revived withdrawn invitations | fixed |
-| [N54](N54-reading-after-an-outage.md) | after an outage, the residual came from a reading and a schedule that were hours apart | fixed |
-| [N55](N55-prices-that-keep-others-out.md) | prices that were replaced, or were ages ahead, kept new ones out | fixed |
-| [N56](N56-misread-envelopes.md) | a row of envelopes with decimal commas, or cut short, was signed | fixed |
-| [N57](N57-inverter-passes-its-envelope.md) | a SunSpec inverter got no limit, whatever its envelope | fixed |
-| [N58](N58-pump-scheduled-in-between.md) | a pump that is only on or off was scheduled for part of its power | fixed |
-| [N70](N70-lone-auditors-power-cut.md) | a lone auditor's power cut in mid-clearing costs the interval | partly fixed |
-| [N71](N71-forged-without-the-key.md) | devices agreed with totals that were forged without the key | fixed |
-| [N72](N72-a-false-receipt.md) | one host's false receipt raises the alarm on every device | partly fixed |
-| [N73](N73-a-false-choice-of-rows.md) | an operator can choose rows with true receipts so that they forge a total | fixed |
-| [N75](N75-restart-forgets-a-pumps-limits.md) | a restart forgot an SG-Ready pump's limits | fixed |
-| [N76](N76-restart-puts-off-a-departure.md) | a restart put off a car's departure by a day | fixed |
-| [N77](N77-posts-of-an-old-chain.md) | a new chain took the old one's prices and orders | fixed |
-| [N83](N83-closed-connections.md) | one home could fill a broker's memory by dialling again and again | fixed |
-| [N84](N84-most-of-a-cell-lost.md) | a cell that lost most of its homes made the whole interval stale | fixed |
-| [N87](N87-shortage-passes-the-envelope.md) | a lasting shortage drove a generator past its envelope and its fuse | fixed |
-| [N88](N88-one-host-makes-links-seem-lossy.md) | one host could make its cell's links count as lossy for a day | fixed |
-| [N89](N89-price-after-a-shortage.md) | the price that ends a shortage can be far from that of the whole offers | fixed |
-| [N90](N90-unknown-error-code.md) | a charger that answered with an error code of its own was never steered | fixed |
-| [N91](N91-limits-for-holding.md) | a stale generator moves though it could hold, and limits for holding were taken on trust | fixed by [steps in the record](design/steps-in-a-shortage.md) |
-| [N92](N92-note-lost-or-too-old.md) | a host's unit lost its note at each restart, and a note from another boot was believed | fixed |
-| [N93](N93-setpoints-of-another-chain.md) | devices were told the setpoints of an old chain, or of a fork | fixed |
-| [N94](N94-ended-call-keeps-a-lock.md) | ending a call of `act` could leave the equipment's lock taken for ever | fixed |
-| [N107](N107-a-late-report-brings-a-key.md) | an inspection can show operator and auditor the total of a few more homes | fixed |
-| [N110](N110-a-false-receipt-in-a-repair.md) | a false receipt in a repair now raises the alarm too | partly fixed |
-| [N115](N115-no-cover-again-and-again.md) | a home whose neighbours stayed down was left out of every interval | fixed |
-| [N120](N120-other-types-of-number.md) | bids in other types of number came back from the journal as other bids | fixed |
-| [N121](N121-take-outlook-hangs.md) | a `take_outlook` that hung stopped its host for good | fixed |
-| [N122](N122-retired-at-the-host-first.md) | an agent that its host had seen retired first took part with a bid of zero | fixed |
-| [N123](N123-offers-near-a-limit.md) | an offer just under the cap was not dispatched, and a false excess was recorded | fixed |
-| [N124](N124-generators-alone.md) | `hushgrid.clear` failed if every agent was a generator | fixed |
-| [N130](N130-curtailment-ends.md) | a new connection or a restart ended an inverter's curtailment | fixed |
-| [N131](N131-restart-forgets-the-envelope.md) | after a restart, a home's devices could pass its envelope | fixed |
-| [N132](N132-restart-frees-a-generator-that-is-out.md) | a restart handed back a generator that was out, if it was paused or silent | fixed |
-| [N133](N133-cut-setpoint-called-fresh.md) | a setpoint that was cut after a restart was called fresh | fixed by [limits and measured bids](design/limits-and-measured-bids.md) |
-| [N134](N134-damaged-choices-served.md) | a flipped bit in a home's choices was served with no report | fixed |
-| [N135](N135-repeated-names.md) | devices did not hold if custom equipment repeated a name | fixed |
-| [N140](N140-old-directory-has-no-witnesses.md) | a leader on an old directory took "no hosts" for proof, and wrote over confirmed records | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
-| [N141](N141-claims-in-a-key-change.md) | during a change of key a leader's claims counted for nothing, and two stores forked | fixed |
-| [N142](N142-standby-misses-the-directory.md) | a standby that missed one directory never got it, and could not take over | fixed |
-| [N143](N143-host-forgets-its-brokers.md) | after a change of brokers, a host that lost its `data_dir` never rejoined | partly fixed |
-| [N150](N150-old-readings.md) | a reading that was old, but not yet silent, took a device past its limits | fixed |
-| [N151](N151-meter-values.md) | lawful OCPP meter values held a car at 0 A, far short of its energy | fixed by [the new charger link](design/chargers.md) |
-| [N152](N152-clock-forward-at-the-act.md) | a clock that stepped forward just after the act lost the new command | fixed |
-| [N153](N153-mistyped-interval.md) | a mistyped `interval` column added up the rows of all intervals | fixed |
-| [N154](N154-blueprint-and-late-setpoints.md) | the Home Assistant blueprint followed a late setpoint past its end | fixed |
-| [N160](N160-damaged-posts.md) | one flipped bit beside the ledger became a fresh, wrong price | fixed |
-| [N161](N161-abandoned-posts.md) | a console that woke from a pause made abandoned posts, over newer ones | fixed |
-| [N162](N162-moved-posts.md) | moving the ledger dropped the posted prices, and moving back revived old ones | fixed |
-| [N163](N163-stream-of-a-new-chain.md) | after a new chain, a client that resumed the stream got no records | fixed |
-| [N164](N164-export-outlives-its-token.md) | an export went on after its token was revoked | fixed |
-| [N165](N165-token-opens-a-config.md) | `hushgrid token` made a private config readable by all | fixed |
-| [N170](N170-a-cut-hold-goes-back.md) | in an outage, a hold that was cut went back to the older setpoint | fixed |
-| [N171](N171-before-a-new-chains-first-gate.md) | before a new chain's first gate, the old setpoints never expired | fixed |
-| [N172](N172-thin-line-in-the-recovery.md) | a home on a thin line was left out in the recovery | partly fixed |
-| [N173](N173-rows-go-back-an-interval.md) | a wiped host's rows went back an interval | fixed |
-| [N180](N180-a-pass-for-each-cell.md) | one home with no neighbour in each of many cells made every interval stale | fixed |
-| [N181](N181-cell-cut-off-for-a-pass.md) | since sets only shrink, a cell that was cut off for one pass lost the interval | fixed |
-| [N190](N190-revoke-misses-a-new-key.md) | after `recover`, `revoke` missed a certificate for a new key | fixed by [counters and stated dates](design/counters-and-dates.md) |
-| [N191](N191-finished-without-its-keys.md) | `enroll list` finished an interrupted change without its keys | fixed |
-| [N192](N192-a-replica-with-a-log-of-its-own.md) | a replica of the auditor with a mistyped `[log]` served from a log of its own | fixed |
-| [N193](N193-five-weeks-of-log.md) | the auditor's log kept 10,000 intervals, and not five weeks | fixed |
-| [N194](N194-an-invitation-used-twice.md) | `recover --drop-unknown` made a used invitation usable again | fixed |
-| [N195](N195-another-chains-backup.md) | `ledger restore` accepted another chain's backup | fixed |
-| [N200](N200-retired-and-idle.md) | `not_acted` omitted a participant that had just been retired | fixed by [the lists of version 6](design/record-lists.md) |
-| [N210](N210-new-leader-and-a-cut-concentrator.md) | a new leader wrote no record while a concentrator was cut off from its brokers | fixed |
-| [N211](N211-cells-never-move.md) | with a deadline near the period, a concentrator that was cut off kept its cells | fixed |
-| [N212](N212-dead-cell-holds-up-the-gates.md) | with a short period, a cell whose hosts were all down made intervals stale | fixed |
-| [N213](N213-one-dead-aggregator.md) | one dead aggregator made every interval stale, for a few homes beside a generator | fixed |
-| [N214](N214-no-cover-in-cell-0.md) | homes beside a generator have no cover while the large hosts of cell 0 are down | fixed |
-| [N220](N220-restart-before-the-inverter-rises.md) | a restart just before a gate freed a curtailed inverter | fixed |
-| [N221](N221-restart-after-a-gate-frees-a-generator.md) | a restart after a gate with no record handed back a generator that was out | fixed |
-| [N222](N222-a-stations-own-meter.md) | a charging station's own meter was counted as the car's energy | fixed by [the new charger link](design/chargers.md), but for what no design can tell |
-| [N230](N230-a-body-after-its-token.md) | a request that held back its body outlived its token | fixed |
-| [N231](N231-restore-keeps-the-wrong-prices.md) | a restore kept the wrong posted prices | fixed |
-| [N232](N232-recover-revokes-a-renewal.md) | `recover` revoked the running auditor's certificate, unasked | fixed |
-| [N240](N240-a-host-that-the-directory-lacks.md) | a leader that had lost everything wrote over the records of hosts that its directory lacked | fixed by [the auditor's commit](design/commit.md), but for what no design can tell |
-| [N241](N241-a-granted-claim-in-a-key-change.md) | in a change of key, a new leader passed over a claim that most hosts had granted | fixed |
-| [N242](N242-made-up-homes-in-the-last-record.md) | a thief's last record can make the next leader wait for a directory that does not exist | fixed |
-| [N250](N250-a-start-by-a-wrong-clock.md) | the simulator's judge had no excuse for a host that started by a wrong clock | partly fixed |
-| [N251](N251-fresh-at-the-last-moment.md) | with a deadline of the whole period, a record that is committed at the last moment says fresh, and nobody acts on it | fixed |
-| [N252](N252-generators-out-leave-no-cover.md) | in a tiny fleet, generators that are taken out can leave the homes with no cover | fixed |
-| [N260](N260-late-record-without-its-envelope.md) | after a restart, a record of another interval was cut without the home's envelope | fixed |
-| [N261](N261-late-record-before-a-reading.md) | a late record just after a restart left devices unsteered for the interval | fixed |
-| [N262](N262-base-after-a-restart.md) | after a restart, `base` was given its newest reading as a fresh setpoint | fixed |
-| [N263](N263-slow-to-stop.md) | a charger that was slow to stop was held at zero for a day | fixed by [the new charger link](design/chargers.md) |
-| [N270](N270-one-host-down-in-a-cell-that-moves.md) | with a short deadline, one host that was down made an interval stale whenever its cell moved | fixed |
-| [N280](N280-the-end-of-a-body.md) | a chunked request that held back only its end outlived its token | fixed |
-| [N281](N281-recover-ends-a-renewed-key.md) | `recover` ended the key of a renewed coordinator or host, unasked | fixed |
-| [N290](N290-slow-to-report-in-an-outage.md) | after a restart in an outage, a device that is slow to report goes unsteered until the next deadline | fixed |
-| [N291](N291-restart-before-a-deadline-in-an-outage.md) | a home that restarts between a gate and its deadline holds nothing until that deadline | fixed |
-| [N292](N292-homes-that-sit-out-add-up.md) | homes that lack cover add up over an interval's openings, to more than 0.5% | open |
-| [N300](N300-late-sealed-totals.md) | a deposed leader's sealed totals could replace its successor's | fixed |
-| [N301](N301-slow-etcd-disks.md) | with slow disks, no write to etcd was ever confirmed | fixed |
-| [N302](N302-a-claim-signed-again.md) | one host and a replaced key could alter the details of a claim | fixed |
-| [N310](N310-old-journal-says-who-is-out.md) | a hold took from an old journal whether a generator was out | fixed |
-| [N311](N311-equipment-alters-its-arguments.md) | custom equipment that altered its setpoints in place changed what the host held | fixed |
-| [N340](N340-a-suspended-machine.md) | a host that had been suspended took an old record as fresh | fixed |
-| [N341](N341-a-suspended-home.md) | after a suspension, old setpoints stayed fresh, and bids were late or from old readings | fixed |
-| [N342](N342-left-out-after-a-suspension.md) | after a suspension, a host or a whole cell seemed to have a wrong clock | fixed |
-| [N343](N343-a-suspended-console.md) | a console that had been suspended kept the old time for two records | fixed |
-| [N344](N344-resumed-with-the-old-time.md) | a machine that resumes with its wall clock behind takes an old record as fresh | [fixed](design/what-devices-are-told.md), but for what no host can tell |
-| [N350](N350-a-line-swallows-a-row.md) | a damaged line in `bids.csv` swallowed the next agent's row | fixed |
-| [N351](N351-nulls-in-parquet.md) | a null in a dictionary column of `bids.parquet` was read as another row's value | fixed |
-| [N352](N352-told-in-other-types.md) | equipment whose `told` used other types of number kept its host from starting | fixed |
-| [N360](N360-revoked-on-a-new-cluster.md) | a new or rebuilt etcd cluster let a revoked coordinator back in | fixed by [signed posts](design/signed-posts.md) |
-| [N361](N361-an-excerpt-passes-for-a-record.md) | with cells, `verify` and `restore` passed a record whose lists had been emptied | fixed |
-| [N362](N362-damaged-lists-in-the-newest-record.md) | with cells, a flipped bit in the newest SQLite record's lists stopped the market | fixed |
-| [N363](N363-restore-into-a-damaged-ledger.md) | `restore` into a damaged ledger reported success | fixed |
-| [N364](N364-restore-under-another-zlib.md) | with cells, a restore that went on under another zlib said that the histories differ | fixed |
-| [N365](N365-a-backup-loses-its-posts.md) | some flipped bits in a backup dropped its posts without a word | fixed |
-| [N366](N366-a-lost-order-comes-back.md) | a lost control took effect when an old backup was restored, however late | fixed |
-| [N370](N370-new-terms-in-mid-clearing.md) | new terms in mid-clearing left every home of a fresh record without a setpoint | fixed |
-| [N371](N371-a-record-after-the-hold.md) | a record that came after the deadline's hold was cut to a second bid, and called fresh | fixed |
-| [N372](N372-a-transaction-that-outlives-the-stay.md) | a car that came back was held at 0 A, if its charger kept the transaction | fixed |
-| [N373](N373-solar-keeps-a-batterys-room.md) | after a restart, an inverter kept a battery's share of the envelope | fixed |
-| [N374](N374-a-lone-generators-envelope.md) | a home with only a generator was commanded past its envelope in a long shortage | fixed |
-| [N375](N375-a-cars-share-of-the-time.md) | a car below its least current had its share of the time again with each command | fixed |
-| [N376](N376-relays-open-without-a-broker.md) | an outage of the home's broker short-cycled an SG-Ready pump | fixed |
-| [N380](N380-a-restart-ends-sitting-out.md) | a home that sat out went back to its old setpoints when it restarted | fixed |
-| [N381](N381-equipment-says-who-is-out.md) | after a boot on an old disk, a hold started a generator that was out | [fixed](design/what-devices-are-told.md) |
-| [N382](N382-an-earlier-hold-undoes-a-cut.md) | after a restart in an outage, the hold of the interval before undid a gate's cut | fixed |
-| [N383](N383-erased-flash-swallows-a-row.md) | a block of 0xFF in `bids.csv` swallowed the next agent's row | fixed |
-| [N384](N384-recover-drops-a-repeated-option.md) | `recover` used only the last `--certificate` or `--directory` | fixed |
-| [N390](N390-a-revocation-dated-ahead.md) | after a revocation by a fast clock, the node could not come back | fixed |
-| [N391](N391-recover-reads-one-option.md) | `recover` read only the last of several `--certificate` options | fixed |
-| [N392](N392-a-slow-clock-ends-a-key-too-soon.md) | an authority whose clock was behind withdrew true records | fixed by [the auditor's commit](design/commit.md) |
-| [N400](N400-slow-disk-after-an-outage.md) | after a long outage, a host with a slow disk stayed out for up to an hour | fixed |
-| [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
-| [N402](N402-slewed-clocks.md) | after NTP slewed a clock, right clocks were called wrong for hours | fixed |
-| [N403](N403-a-long-wait-for-the-first-gate.md) | after a long wait for the first gate, hosts found its record too late | fixed |
-| [N410](N410-two-neighbours-share-a-lie.md) | two neighbours can get any lie through the inspection | partly fixed |
-| [N411](N411-a-slow-inspection.md) | nothing allowed for the time that the auditor's digests take | fixed |
-| [N412](N412-five-steps-in-the-time-for-three.md) | in an inspected cell, a very slow host of several agents is always left out | partly fixed |
-| [N420](N420-unplugged-at-a-limit-of-zero.md) | a car that was unplugged at a limit of zero was held there when it came back | fixed |
-| [N421](N421-a-clock-over-a-day-slow.md) | a charger whose clock was over a day slow ignored its profiles, and nothing said so | fixed |
-| [N422](N422-held-at-zero-through-sunset.md) | an inverter that is held at zero goes on offering sun that has gone | fixed by [limits and measured bids](design/limits-and-measured-bids.md) |
-| [N423](N423-a-model-that-hangs.md) | an owner's own model that hangs stops every device of its home | fixed by [limits and measured bids](design/limits-and-measured-bids.md), but for a limit that the manual states |
-| [N430](N430-a-slow-liar-beside-a-generator.md) | one slow liar got its whole cell left out, if that cell had a generator | fixed |
-| [N440](N440-a-clock-over-a-month-slow.md) | an authority whose clock was over a month slow still ended a key too soon | fixed |
-| [N441](N441-a-clock-that-keeps-jumping.md) | a leader whose clock keeps jumping stops the market | fixed |
-| [N445](N445-a-hidden-suspension.md) | after an earlier jump, an auditor's wrong clock could hide a leader's suspension | fixed |
-| [N450](N450-a-concentrators-moves.md) | one altered concentrator stopped the market, by what it said of the cells' moves | fixed |
-| [N451](N451-a-concentrators-votes.md) | the leader believes any concentrator's count of any cell's votes | fixed |
-| [N452](N452-a-column-twice.md) | a bid file with a column twice was misread, or failed with no `problems.txt` | fixed |
-| [N453](N453-told-names-a-device-twice.md) | a `told` that named a device twice was believed | fixed |
-| [N470](N470-a-sync-for-each-entry-at-a-restart.md) | after a catch-up, a host with a slow disk took minutes to restart | fixed |
-| [N500](N500-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock left its cells out of a fresh interval | fixed |
-| [N501](N501-late-orders.md) | late orders of an earlier leader ended a cell's pass | fixed |
-| [N502](N502-forgiven-too-soon.md) | a cell that had lost most of its hosts got backup neighbours only in the fourth pass | fixed |
-| [N503](N503-a-server-that-slept-too.md) | a server that resumed with its clock behind told a host that the old time was right | fixed |
-| [N504](N504-a-pump-whose-agent-slept.md) | a sleep of the agent's machine short-cycled an SG-Ready pump | fixed by [limits and measured bids](design/limits-and-measured-bids.md), but for a limit that the manual states |
-| [N505](N505-a-moment-of-wrong-time.md) | a host whose clock seemed wrong for a moment got no records for half a period | fixed |
-| [N510](N510-a-concentrator-vouches.md) | an altered concentrator vouched for a ledger that had lost records | fixed by [the auditor's commit](design/commit.md) |
-| [N511](N511-a-made-up-lost-record.md) | an altered concentrator put an unsigned record into the ledger | fixed |
-| [N512](N512-a-false-trace.md) | an altered concentrator had a record restored that was given up | fixed |
-| [N513](N513-a-concentrator-says-who-acted.md) | an altered concentrator said that other cells' agents had acted | fixed by [receipts](design/receipts.md) |
-| [N514](N514-a-concentrators-total.md) | an altered concentrator can change its cells' totals | partly fixed |
-| [N515](N515-no-device-and-a-restart.md) | after a restart, `not_acted` named an agent that has no device | fixed |
-| [N520](N520-recover-and-a-move-by-a-slow-clock.md) | by a slow clock, `recover` ended keys too soon, and a move the ledger's old place | fixed by [the auditor's commit](design/commit.md) |
-| [N521](N521-a-second-revocation-dated-too-early.md) | after a revocation by a fast clock, a restored authority's next one missed a certificate | fixed |
-| [N522](N522-a-false-override-withdraws-true-ones.md) | a thief's false override withdraws the true ones | fixed by [the auditor's commit](design/commit.md) |
-| [N540](N540-a-pass-for-a-retired-host.md) | in a cell with ratings, a host with no agent left crashed on an announcement | fixed |
-| [N541](N541-a-concentrators-clock-jumps.md) | one jump of a concentrator's clock could leave its cells out of an interval | fixed |
-| [N542](N542-a-jump-before-the-act.md) | a jump of a host's clock just as a record arrives costs it that setpoint | fixed |
-| [N550](N550-a-withdrawn-record-sends-devices-back.md) | revoking a coordinator sent devices back an interval, and started a generator that was out | fixed by [the auditor's commit](design/commit.md) |
-| [N551](N551-healing-past-an-ended-key.md) | after `--compromised-since`, hosts could no longer heal the ledger | fixed by [the auditor's commit](design/commit.md) |
-| [N552](N552-withdrawn-is-not-empty.md) | after `--compromised-since`, a restored ledger wrote over records that hosts held | fixed by [the auditor's commit](design/commit.md) |
-| [N560](N560-a-spike-makes-duties.md) | after a price spike, homes passed their envelope and main fuse | fixed |
-| [N561](N561-a-solar-plant-that-is-out.md) | a solar plant that was out gave power when the sun came back | fixed |
-| [N562](N562-an-absent-car-was-scheduled.md) | a car that had left was scheduled in every other interval | fixed |
-| [N563](N563-least-current-past-the-fuse.md) | a car's least current passed the main fuse for part of each interval | fixed by [limits and measured bids](design/limits-and-measured-bids.md) |
-| [N564](N564-a-second-meter-stood-in.md) | a home took part with a dead meter, if it had a second one | fixed |
-| [N565](N565-two-slips-with-the-fee.md) | with a fee, panels exported below their price, and a generator's battery bid too high | fixed |
-| [N566](N566-parquet-checksums.md) | a damaged page of bids.parquet cleared, though it had a checksum | fixed |
-| [N567](N567-a-price-after-its-gate.md) | a price that came after its gate was confirmed, and not used | fixed |
-| [N568](N568-a-new-generator-raised-an-alarm.md) | enrolling or retiring a generator raised `record_refused` on an honest record | fixed |
-| [N569](N569-overdue-after-a-pause.md) | a console that woke from a pause served an overdue schedule with no warning | fixed |
-| [N570](N570-a-silent-auditor-stopped-a-revocation.md) | a silent auditor stopped a revocation | fixed |
-| [N571](N571-terms-by-a-wrong-clock.md) | by a wrong clock, a new fee took the homes' envelopes away | fixed by [counters and stated dates](design/counters-and-dates.md) |
-| [N572](N572-members-that-knew-the-revocations-waited.md) | members that had lost only `data_dir` waited for a new `coordinators.crt` | fixed |
-| [N580](N580-a-moved-cell-had-acted.md) | when a cell moved at a gate, the record said that its homes had not acted | fixed |
-| [N581](N581-a-far-home-in-the-inspection.md) | a home with a round trip of 600 ms was left out in the inspection | fixed |
-| [N582](N582-a-far-home-in-gossip.md) | with gossip, one far home kept every device from working out the price | partly fixed |
-| [N590](N590-a-group-picks-its-lie.md) | sixteen homes could pick their lie after they had seen the trials | fixed |
-| [N600](N600-a-car-behind-another.md) | a car's least current still passed the main fuse, behind a second car | fixed |
-| [N601](N601-a-car-that-came-unheard.md) | a car that came while its charger's link was down was left at its least current | fixed |
-| [N602](N602-two-directories-in-a-row.md) | a concentrator waited up to 5 s for a directory that closely followed another | fixed |
-| [N610](N610-retired-first-in-a-cell.md) | in a fleet of cells, an agent that its host saw retired first still bid zero | fixed |
-| [N620](N620-a-large-claim-in-a-hello.md) | one host could silence its concentrator during a takeover | fixed |
-| [N621](N621-a-later-grant-lapsed.md) | an altered concentrator could still make hosts grant an interval twice | fixed |
-| [N622](N622-a-claim-in-the-leaders-term.md) | a thief's claim kept hosts from granting, even once its key was revoked | fixed |
-| [N630](N630-a-concentrators-folds.md) | a concentrator could have another cell's hosts blamed and left out | fixed |
-| [N631](N631-a-false-receipt-blamed-the-auditor.md) | a false receipt made the console say that the auditor was blocked | fixed |
-| [N640](N640-one-fast-clock-kept-a-host-out.md) | one fast clock, the auditor's or the leader's, kept out a healthy host that had slept | fixed |
-| [N641](N641-a-slow-clock-hid-a-suspension.md) | a host whose clock was far behind took an old record as fresh, after it slept with its leader | fixed |
-| [N642](N642-a-slow-auditor-cost-a-cell.md) | with a slow auditor, a jump of a concentrator's clock cost its cells again | fixed |
-| [N643](N643-a-replica-that-is-behind.md) | one replica of the auditor whose clock was behind hid a leader's suspension | fixed |
-| [N650](N650-an-older-certificate-counted-as-the-newest.md) | an older certificate that was given to a second `recover` counted as the newest | fixed by [counters and stated dates](design/counters-and-dates.md) |
-| [N651](N651-a-false-alarm-after-the-auditors-key-ends.md) | after the auditor's key had ended, hosts said that they refused a record which they had acted on | fixed |
-| [N652](N652-hosts-that-are-ahead-counted-as-empty.md) | with both keys ended, hosts that were ahead counted as empty, and confirmed records were written over | fixed |
-| [N660](N660-a-concentrator-spoke-ahead.md) | a concentrator that had gone could excuse homes in a later interval | fixed |
-| [N670](N670-a-concentrator-says-withdrawn.md) | one concentrator could stop the market by saying that records were withdrawn | fixed |
-| [N671](N671-every-replica-is-behind.md) | with every replica's clock behind, a host whose clock had jumped was never told the time | fixed |
-| [N672](N672-a-thief-sets-the-claim-back.md) | a thief could keep the market stopped after its key had ended | fixed by [the auditor's commit](design/commit.md) |
-| [N680](N680-a-hold-that-the-journal-lacks.md) | the judge blamed a generator for a hold that the saved rows did not show | [fixed](design/what-devices-are-told.md) |
-| [T1](T1-fuzzing-test-times-out.md) | the fuzzing test timed out now and then | fixed |
-| [T2](T2-damaged-pass-not-reported.md) | "host-0 never reported that passes/4 was damaged" | fixed |
-| [T3](T3-fragile-tests.md) | other tests that failed now and then | fixed |
-| [T4](T4-starved-etcd-runs.md) | two tests with etcd fail on a machine that is three times overloaded | open |
-| [T5](T5-flood-stalls-the-emulator.md) | a flood at one cell made every emulated home miss two gates | fixed |
-| [T6](T6-two-more-fragile-tests.md) | a test sent more than a guard allows, and another took a port too soon | fixed |
-| [T7](T7-a-suspended-machine.md) | CI's machine was suspended for 35 s under a fault test | fixed |
+| [design/](design/README.md) | One entry for each key decision: the problem, the options with their figures, and the wrong guesses. The index says which are superseded | before you change a part, or to learn why it is as it is |
+| [bugs/](bugs/README.md) | One file for each numbered bug: how it showed, its cause and its fix. The index says which are still open | when a test or an entry names an id such as N45 |
+| [tests-replaced/](tests-replaced/) | For each test that was deleted or changed, the promise that it guarded and the test that guards it now, with reviews of those claims | to find out where a test went |
 
-Suspected, and tried without harm: anonymous handshakes have no limit on CPU. Two processes replayed a TLS greeting as fast as they could, from one address or 5,000, at the coordinator, a host or the auditor of 300 homes
-on direct links. Clearing took up to 1.2 s instead of 0.2. Every interval was fresh with nobody left out, even when a host was restarted during the flood.
+Entries are not rewritten when the code changes, so they may name files, tests and flags that have gone. A commit that is marked
+"not in the repository" can't be checked out, so its figures can't be reproduced exactly. The testers and reviewers that the entries
+mention were models.
 
-## Earlier designs and measurements
-
-- [Attacks that won, and attacks that lost](attacks.md)
-- [Where the auditor keeps its log](auditor-log.md)
-- [What the auditor's log can show](auditor-warnings.md)
-- [One bad row, one agent](bad-bids.md)
-- [The baseline](baseline.md)
-- [The broker: homes that only dial out](broker.md)
-- [Cells](cells.md)
-- [Cheaper gossip](cheaper-gossip.md)
-- [Checking a run from outside](checking.md)
-- [Clocks](clocks.md)
-- [A console that can't slow clearing, or mislead](console.md)
-- [What the fixes cost in time](cost-of-the-fixes.md)
-- [The coordinator, when each home is a host](coordinator-scaling.md)
-- [Testing the defences](defences.md)
-- [Devices: who keeps them safe](devices.md)
-- [Emulating thousands of homes, each on its own connection](emulating-homes.md)
-- [etcd forgets, when a member does](etcd-data-loss.md)
-- [Breaking the real cluster](fault-campaign.md)
-- [Floods: a budget for each host](floods.md)
-- [Gathering in place of gossip](gather-or-gossip.md)
-- [The neighbour graph](graph.md)
-- [Getting readings and controls to the leader](grid.md)
-- [When the leader is the one that is cut off](handing-over.md)
-- [A thin uplink, a slow disk and a forgetful router](hard-homes.md)
-- [Herding: what makes a fleet of like devices misbehave](herding.md)
-- [The home's page, and its owner's controls](home-page.md)
-- [Where a host's time goes](host-hot-path.md)
-- [Identity: who may say who a node is](identity.md)
-- [Joining: from an invitation to a running home](joining.md)
-- [Playing large scenarios, and accounting for faults that nobody asked for](launcher.md)
-- [The lean pass](lean-pass.md)
-- [A flipped bit in the ledger](ledger-damage.md)
-- [Who may append](ledger-leadership.md)
-- [Links: how frames cross TLS](links.md)
-- [Lost, late and duplicated control messages](lost-control-messages.md)
-- [How masking and ratio consensus interact](masking-and-ratio-consensus.md)
-- [Is one exact set always enough?](never-stale.md)
-- [One home that hangs or lies](one-bad-home.md)
-- [One exact set an interval](one-exact-set.md)
-- [What the operator can put into a bid](outlook.md)
-- [Runs of the outside check](outside-check.md)
-- [Every device reaches the price](own-price.md)
-- [Plans, envelopes and the fee](planning.md)
-- [The price search: short ladders, and few openings](price-search.md)
-- [Real devices without glue](real-devices.md)
-- [Measuring on many machines](real-machines.md)
-- [Seals, against an operator that cheats](seals-under-attack.md)
-- [Seals, and an auditor with no leader](seals.md)
-- [Three secret rounds that never wait, on six edges](secret-rounds.md)
-- [The simulator, and what it found](simulator.md)
-- [Sizes: what one member can make another hold](sizes.md)
-- [Slow attacks: what a week of totals gives away](slow-attacks.md)
-- [How long to wait for a silent host](stalled-hosts.md)
-- [Phases in one table](state-machines.md)
-- [A stock machine](stock-machine.md)
-- [Tests that were replaced](tests-replaced.md)
-- [The published two-scalar method, and why hushgrid does not use it](two-scalar-method.md)
-- [Useless brokers, and idle traffic](useless-brokers.md)
+To add an entry, write one file in the right folder, and add a line to that folder's index. If it replaces an earlier decision, say
+so at the top of the earlier entry.

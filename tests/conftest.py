@@ -11,6 +11,8 @@ from hypothesis import settings
 from tests.ledger.support import Cluster
 from tests.steady_clock import sitecustomize as steady_clock
 
+pytest_plugins = ["pytester", "tests.tiers"]
+
 _CLOCK = steady_clock.SteadyClock()
 _CLOCK.install()
 

@@ -11,7 +11,7 @@ PATH=$PATH:/usr/sbin
 usage="usage: $0 SUITE FOLDER [COMMAND]"
 suite=${1:?$usage}
 root=$(realpath -m "${2:?$usage}")
-tests="tests/services/test_walkthrough.py tests/etcd tests/ledger tests/findings/test_w4_* tests/findings/test_s8_*"
+tests="tests/services/test_walkthrough.py tests/etcd tests/ledger tests/transport/test_loading_keys.py"
 everything="make demo PORT=8472 LINGER_S=0 && tools/system-packages.sh test && .venv/bin/pytest -n 2 $tests"
 command=${3:-$everything}
 cd "$(dirname "$0")/.."

@@ -2,9 +2,9 @@
 
     python -m benchmarks.alternatives.two_scalar_study STUDY...
 
-Each study prints one table of journal/two-scalar-method.md, in five to thirty minutes of one core. Doubts go
-the method's way: its step is tuned for each market with hindsight, and it starts a tenth above the right
-price, while hushgrid starts knowing nothing.
+Each study prints one table of journal/design/two-scalar-method.md, in five to thirty minutes of one core.
+Doubts go the method's way: its step is tuned for each market with hindsight, and it starts a tenth above the
+right price, while hushgrid starts knowing nothing.
 """
 
 import argparse

@@ -1,6 +1,8 @@
-"""Cures for P9, P10 and P14 that were tried in a model, and not built. Each bug's journal entry says why.
+"""Models of cures for three attacks: a chosen crowd, false prices and withheld setpoints.
 
-.venv/bin/python -m benchmarks.chosen_home.cures [HOMES]
+    .venv/bin/python -m benchmarks.chosen_home.cures [HOMES]
+
+The product has none of them. Each attack's entry in journal/bugs/ says why.
 """
 
 import argparse
@@ -26,7 +28,7 @@ _BEYOND_THE_CROWD = 250.0
 
 
 def a_share_of_each_device(bids: Bids, homes: int, device: int, rule: str) -> float:
-    """P9. The share of a device's honest owners that are alone, once all who may be are left out."""
+    """Returns the share of a device's honest owners that are alone, once all who may be are left out."""
     own = round(OWN_SHARE * homes)
     has_it = owners(bids, homes)[device]
     honest = np.flatnonzero(has_it[own:]) + own
@@ -42,7 +44,7 @@ def _is_alone(bids: Bids, crowd: np.ndarray, homes: int, victim: int) -> bool:
 
 
 def slow_outlooks(price: float, most_an_hour: float) -> Iterator[SignedOutlook]:
-    """P10. By hour, if every record has this price and each figure may grow only by that factor."""
+    """Yields each hour's outlook, if every record has this price and no figure may grow faster."""
     outlook = FIRST_OUTLOOK
     for hour in range(30 * 24):
         yield outlook
@@ -68,7 +70,7 @@ def hours_to_follow_a_crisis(most_an_hour: float) -> int:
 
 
 def fixed_loads_turned_on_the_crowd(market: drift.Market, victims: Index) -> float:
-    """P14. If any missed price makes a home bid a fixed load, the operator has all but the victim miss it."""
+    """If any missed price makes a home bid a fixed load, the operator has all but the victim miss it."""
     market = copy.deepcopy(market)
     market.play(1, missing=np.setdiff1d(np.arange(market.day.homes, dtype=np.int32), victims))
     bids = market.bids()
@@ -76,7 +78,7 @@ def fixed_loads_turned_on_the_crowd(market: drift.Market, victims: Index) -> flo
 
 
 class WithTwins(drift.Market):
-    """P14. A home bids its real limits, at the prices of a twin that has followed every record."""
+    """A home bids its real limits, at the prices of a twin that has followed every record."""
 
     def __init__(self, market: drift.Market) -> None:
         vars(self).update(vars(copy.deepcopy(market)))
@@ -97,7 +99,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("homes", type=int, nargs="?", default=5000)
     homes = parser.parse_args().homes
-    print("P10. Most growth an hour: hours of false prices needed, and hours to follow a real rise to 500")
+    print("Most growth an hour: hours of false prices needed, and hours to follow a real rise to 500")
     for factor in (1e6, 1.2, 1.05, 1.01):
         print(f"  {factor:g}: {hours_to_move_a_pump(factor)}, {hours_to_follow_a_crisis(factor)}")
     market = drift.Market(Day(homes=homes))
@@ -106,13 +108,13 @@ def main() -> None:
     alone: dict[str, list[float]] = {}
     for _ in range(8):
         found = {
-            f"P9, three quarters of the {rule}, {name}": a_share_of_each_device(market.bids(), homes, n, rule)
+            f"chosen crowd, 3/4 of the {rule}, {name}": a_share_of_each_device(market.bids(), homes, n, rule)
             for rule in ("homes", "owners", "claimed owners")
             for n, name in enumerate(DEVICES)
         }
-        found["P14, no cure"] = max(drift.shares_alone(market, trick, victims))
-        found["P14, fixed loads, turned on the crowd"] = fixed_loads_turned_on_the_crowd(market, victims)
-        found["P14, twins"] = max(drift.shares_alone(WithTwins(market), trick, victims))
+        found["drift, no cure"] = max(drift.shares_alone(market, trick, victims))
+        found["drift, fixed loads, turned on the crowd"] = fixed_loads_turned_on_the_crowd(market, victims)
+        found["drift, twins"] = max(drift.shares_alone(WithTwins(market), trick, victims))
         for name, share in found.items():
             alone.setdefault(name, []).append(100 * share)
         market.play(3 * HOUR)

@@ -9,7 +9,7 @@ variables buy any shortage at the cap and sell any surplus at the floor.
 
 It is the smallest general model: fixed rows are added up beforehand, a flexible row is one variable with two
 bounds, and the Hessian is diagonal. Shares and MW took Clarabel the fewest iterations of the scalings
-tried (journal/checking.md). It runs at its default settings.
+tried (journal/design/checking.md). It runs at its default settings.
 """
 
 import argparse

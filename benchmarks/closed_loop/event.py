@@ -8,7 +8,10 @@ code turns it into each gate's terms and each hour's forecast. A power flow give
 
 The guard is the highest quarter hour with no event. To find a cap that is feasible, the event is first played
 with a day's notice and a cap of 0, which gives the least mean import. The cap asks for 90% of the cut from
-the highest of those hours with no event down to that mean.
+the highest of those hours with no event down to that mean. A second cap asks for 99%.
+
+A cap *binds* while it holds the price above the wholesale price. Otherwise homes get all that they want,
+and the import may be well under it.
 """
 
 import argparse
@@ -41,7 +44,8 @@ FIRST, LAST = START - DAY, END + 2 * DAY
 _SEEDS = {"semiurb": 1, "rural": 2, "urban": 3}
 _RULES = EventRules(Programme(premium=400.0, events_a_month=4))
 _FLAT_PRICE = 60.0
-_SHARE_OF_THE_DEEPEST_CUT = 0.9
+_CASES = (0.9, 6), (0.9, 4), (0.99, 6)
+"""The share of the deepest cut that the cap asks for, and the hours of notice."""
 _QUARTER = HOUR // 4
 
 
@@ -60,6 +64,8 @@ class Market:
         self._draw = np.random.default_rng([network.seed, 12])
         self._posted, self._gate, self._setpoints, self._scheduled_kw = Posted(), AtGate(), None, None
         self._metered_kw: list[float] = []
+        self.over_wholesale: list[float] = []
+        """By interval: the price, less the wholesale price."""
         self.broken: set[str] = set()
         """The physical limits that any device has gone beyond."""
 
@@ -85,6 +91,7 @@ class Market:
         )
         homes.events = self._gate.controls.events if self._gate.controls else ()
         schedule = clear(interval, bids, left_out, self._gate.bid)
+        self.over_wholesale.append(schedule.price - price)
         self._setpoints = setpoints = dispatch(
             bids, schedule, left_out, self._setpoints, LIMITS, EXPIRE_AFTER
         )
@@ -101,7 +108,12 @@ class Market:
 def figures(market: Market, call: Call) -> dict[str, object]:
     before, after = market.means_kw(FIRST, START, _QUARTER), market.means_kw(END, LAST, _QUARTER)
     hours_kw = market.means_kw(START, END, HOUR)
+    binds = np.array(market.over_wholesale[START:END]) > 1e-3
     return {
+        "intervals of each hour in which the cap binds": binds.reshape(-1, HOUR).sum(axis=1).tolist(),
+        "those over the cap, %": round(
+            100 * (market.means_kw(START, END, 1)[binds].mean() / call.cap_kw - 1), 2
+        ),
         "hours over the cap, %": (100 * (hours_kw / call.cap_kw - 1)).round(2).tolist(),
         "worst quarter before, % over the guard": round(100 * (before.max() / call.guard_kw - 1), 2),
         "worst quarter after, % over the guard": round(100 * (after.max() / call.guard_kw - 1), 2),
@@ -109,19 +121,18 @@ def figures(market: Market, call: Call) -> dict[str, object]:
     }
 
 
-def play(grid: str, tariff: str, notices_h: tuple[int, ...] = (6, 5, 4)) -> None:
+def play(grid: str, tariff: str) -> None:
     network = Network(grid, _SEEDS[grid])
     a_day_before = Market(network, tariff).until(FIRST)
-    morning = a_day_before.until(START - max(notices_h) * HOUR)
+    morning = a_day_before.until(START - max(notice_h for _, notice_h in _CASES) * HOUR)
     usual = morning.until(LAST)
     usual_kw, guard_kw = usual.means_kw(START, END, HOUR), round(usual.means_kw(FIRST, LAST, _QUARTER).max())
     least_kw = a_day_before.until(END, Call(START, END, 0.0, guard_kw)).means_kw(START, END, HOUR).mean()
-    cap_kw = round(usual_kw.max() - _SHARE_OF_THE_DEEPEST_CUT * (usual_kw.max() - least_kw))
-    call = Call(START, END, cap_kw, guard_kw)
     case = {"grid": grid, "homes": network.district().day.homes, "prices": tariff}
     case |= {"hours with no event, kW": usual_kw.round().tolist(), "least mean, kW": round(least_kw)}
-    case |= {"cap, kW": cap_kw, "guard, kW": guard_kw}
-    for notice_h in notices_h:
+    for share, notice_h in _CASES:
+        call = Call(START, END, round(usual_kw.max() - share * (usual_kw.max() - least_kw)), guard_kw)
+        case |= {"share of the deepest cut": share, "cap, kW": call.cap_kw, "guard, kW": guard_kw}
         played = morning.until(START - notice_h * HOUR).until(LAST, call)
         print(json.dumps(case | {"notice, h": notice_h} | figures(played, call)), flush=True)
 

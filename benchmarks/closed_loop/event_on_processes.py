@@ -1,15 +1,17 @@
 """One peak event on real processes: a supplier calls it over OpenADR, and the leader is killed in the middle.
 
     .venv/bin/pip install -e '.[simbench]'
-    .venv/bin/python -m benchmarks.closed_loop.event_on_processes      eight minutes
+    .venv/bin/python -m benchmarks.closed_loop.event_on_processes [--period-s 10]      25 minutes
 
 `init` and `enroll` make the deployment: two coordinators with a VEN each, three etcd members, a broker, an
-auditor, and two hosts whose equipment is the closed-loop town. An interval of five minutes is played in 3 s.
+auditor, and two hosts whose equipment is the closed-loop town. An interval of five minutes is played in 10 s.
+A killed leader is replaced in about 3 s, so at a period as short as that its interval is stale.
 The supplier's server is the tests' stand-in. The meter reads what the devices drew, and a fixed other load.
 
 The event is from 18:00 to 21:00, and is called at noon. Its cap and guard are found as in `event`.
 """
 
+import argparse
 import contextlib
 import json
 import os
@@ -36,15 +38,16 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.files import replace_file
+from tests.authority.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.console.support import bearer
 from tests.console.vtn import serving_vtn, supplier_event
-from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.ledger.support import Cluster
 from tests.support import eventually, free_port
 
 _DAY = Day(homes=1000, generators=0)
 _START, _END, _LAST = 6 * HOUR, 9 * HOUR, 12 * HOUR
-_PERIOD_S, _PRICE, _OTHER_KW, _PREMIUM = 3, 60.0, 200.0, 400.0
+_KILLED_IN = (_START + _END) // 2
+_PRICE, _OTHER_KW, _PREMIUM = 60.0, 200.0, 400.0
 _TERMS = Terms(1e4, 1e4, 1e4, peak_price=400.0, export_spread=5.0)
 _DAY_AHEAD = dict.fromkeys(range(0, 48 * HOUR, HOUR), _PRICE)
 _HOSTS, _COORDINATORS = ("host-0", "host-1"), ("coordinator-0", "coordinator-1")
@@ -105,10 +108,10 @@ def _central_import_kw(*events: Event) -> Floats:
     return _drawn_kw(street) + _OTHER_KW
 
 
-def _deploy(folder: Path, etcd: Cluster, ven: dict) -> tuple[Enrolled, list[httpx.Client]]:
+def _deploy(folder: Path, etcd: Cluster, ven: dict, period_s: int) -> tuple[Enrolled, list[httpx.Client]]:
     """Also returns a client of each console."""
     options = [f"--etcd={url}" for url in etcd.ledger.endpoints] + [f"--etcd-ca={etcd.ledger.ca_file}"]
-    options += ["--ledger=etcd", f"--coordinator=127.0.0.1:{free_port()}", f"--period-s={_PERIOD_S}"]
+    options += ["--ledger=etcd", f"--coordinator=127.0.0.1:{free_port()}", f"--period-s={period_s}"]
     options += [f"--first-gate-at={int(time.time()) + 45}", f"--wholesale-price={_PRICE}", "--limit-kw=1e4"]
     site, clients = Enrolled(folder, 0, *options, broker=True, island=False), []
     site.enroll(f"hosts --count {len(_HOSTS)} --homes {_DAY.homes // len(_HOSTS)}")
@@ -153,7 +156,7 @@ def _play(site: Enrolled, clients: list[httpx.Client]) -> httpx.Client:
     """Posts each interval's reading, and kills the leader at a gate. Returns the console that is left."""
     console, timetable = clients[0], site.config(AUDITOR).timetable
     for interval in range(_LAST):
-        if interval == (_START + _END) // 2:
+        if interval == _KILLED_IN:
             leader = [each.get("health").json()["coordinator"]["leading"] for each in clients].index(True)
             time.sleep(max(0.0, timetable.gate_at(interval) + 0.05 - time.time()))
             site.stop(_COORDINATORS[leader])
@@ -165,6 +168,9 @@ def _play(site: Enrolled, clients: list[httpx.Client]) -> httpx.Client:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--period-s", type=int, default=10)
+    period_s = parser.parse_args().period_s
     os.environ["PYTHONPATH"] = str(Path(__file__).parents[2])
     usual_kw = _central_import_kw()
     guard_kw, highest_kw = round(_means(usual_kw, 3).max()), _means(usual_kw[_START:_END], HOUR).max()
@@ -176,8 +182,8 @@ def main() -> None:
             stack.enter_context(serving_vtn()),
             stack.enter_context(contextlib.closing(Cluster(folder))),
         )
-        site, clients = _deploy(folder, etcd, vtn.settings | {"guard_kw": guard_kw, "poll_s": 1})
-        gate_at, hour_s = site.config(AUDITOR).timetable.gate_at, HOUR * _PERIOD_S
+        site, clients = _deploy(folder, etcd, vtn.settings | {"guard_kw": guard_kw, "poll_s": 1}, period_s)
+        gate_at, hour_s = site.config(AUDITOR).timetable.gate_at, HOUR * period_s
         too_long = supplier_event(gate_at(2 * _LAST), hour_s, *[cap_kw] * 4)
         vtn.events = [supplier_event(gate_at(_START), hour_s, *[cap_kw] * 3), too_long]
         etcd.heal()
@@ -187,6 +193,7 @@ def main() -> None:
         records = list(records_at(site.machine(_COORDINATORS[0]) / "node.toml"))[:_LAST]
         outside_kw = np.delete(metered_kw, range(_START, _END))
         found = {
+            "period, s": period_s,
             "hours with no event, kW": _means(usual_kw[_START:_END], HOUR).round().tolist(),
             "cap, kW": cap_kw,
             "hours, kW": _means(metered_kw[_START:_END], HOUR).round(1).tolist(),
@@ -196,6 +203,9 @@ def main() -> None:
                 name for host in _hosts_say(site) for name, by in host["worst"].items() if by > 1e-6
             ],
             "stale": {record.interval: record.reason for record in records if record.status == "stale"},
+            "gate to commit as the leader was killed, s": round(
+                records[_KILLED_IN].committed_at - gate_at(_KILLED_IN), 2
+            ),
             "first record of each leader": {each.coordinator: each.interval for each in reversed(records)},
             "changes": [(change.number, change.by, change.what) for change in records[-1].controls.changes],
             "called in": records[-1].events[0].called_in,

@@ -2,7 +2,7 @@
 
     python -m benchmarks.field.bad_homes [--homes 3000] [--cell-hosts 750] [--period-s 30] [CASE...]
 
-In a flood, one home of cell 1 runs `tests.findings.flooder` against both its brokers, aimed at its cell and
+In a flood, one home of cell 1 runs `tests.transport.flooder` against both its brokers, aimed at its cell and
 the concentrators. It starts just before a gate, and never stops dialling; `none` is the control.
 In `lies`, one home in every cell plays each of the `MISDEEDS` for an interval.
 Odd and even cells are on different pairs of brokers. Prints a JSON line for each case.
@@ -134,7 +134,7 @@ def flood(
         ExitStack() as stack,
     ):
         home = launcher.prepared.provisioned.directory.fleet.cell(1).host_numbers[-1]
-        argv = [sys.executable, "-m", "tests.findings.flooder", launcher.run.config(f"host-{home}"), kind]
+        argv = [sys.executable, "-m", "tests.transport.flooder", launcher.run.config(f"host-{home}"), kind]
         launcher.start()
         flooder = stack.enter_context(
             subprocess.Popen([*argv, "concentrator", "host", "--when-told"], cwd=ROOT, stdin=subprocess.PIPE)

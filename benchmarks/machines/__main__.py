@@ -147,7 +147,7 @@ def assemble(given: argparse.Namespace) -> int:
     return 0 if sound and not missing else 1
 
 
-def _parser() -> argparse.ArgumentParser:
+def make_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="machines", description=__doc__)
     commands = parser.add_subparsers(required=True)
 
@@ -208,7 +208,7 @@ def _parser() -> argparse.ArgumentParser:
 
 
 if __name__ == "__main__":
-    arguments = _parser().parse_args()
+    arguments = make_parser().parse_args()
     try:
         sys.exit(arguments.action(arguments))
     except BadInput as error:

@@ -23,7 +23,7 @@ from benchmarks.machines.layout import AUTHORITY_KEY_FILE, FILE, STORE_PORTS, La
 from benchmarks.machines.logbook import Logbook, append, entries
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
-from hushgrid.fleet.directory.files import read_directory
+from hushgrid.fleet.directory.files import PARTS_FOLDER, read_directory
 from hushgrid.fleet.identity import read_key
 from hushgrid.ledger.audit.location import open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
@@ -68,6 +68,7 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
         layout = read_layout(run.setup)
         machine = layout.machines[index]
         own = [
+            PARTS_FOLDER,
             *machine.names,
             *(STORE_PORTS if machine.coordinator is not None or machine.ledger is not None else []),
         ]

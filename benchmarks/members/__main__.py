@@ -2,7 +2,7 @@
 
     python -m benchmarks.members FOLDER [--members 10000] [--moves 500] [--boxes 200] [--running N]
 
-The broker, auditor, coordinator and enrolment service start once, away from the authority's folder. Each
+The servers, with a concentrator for each cell, start once, away from the authority's folder. Each
 member joins through the broker with the code of `hushgrid join`, and then runs on its own connection, unless
 `--running` says how many do. Give each of the `--emulators` a core, and at most 2,000 homes.
 Those who move get a new home. `tools/check-credits.py` then checks `hushgrid settle` by the export.
@@ -15,6 +15,7 @@ import contextlib
 import csv
 import io
 import json
+import math
 import multiprocessing
 import random
 import subprocess
@@ -29,6 +30,7 @@ import tomlkit
 from benchmarks.field.joining import COMMAND, PATIENCE_S
 from benchmarks.members.boxes import serve
 from hushgrid.cli.join import join_into
+from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.invitations import Invitation
 from hushgrid.market.outlook import HOUR
 from hushgrid_testbed.cluster.ports import Ports
@@ -59,6 +61,11 @@ class Cooperative(contextlib.ExitStack):
         hushgrid("init", self.grid, "--wholesale-price", 100, "--period-s", self._period_s, *servers)
         hushgrid("enroll", self.grid, "rules", "--min-share", min_share)
         hushgrid("enroll", self.grid, "programme", "--premium", 400, "--events-a-month", 4)
+        concentrators = [f"concentrator-{number}" for number in range(math.ceil(self.running / CELL_HOSTS))]
+        for _ in concentrators:
+            hushgrid("enroll", self.grid, "concentrator", "--address", f"127.0.0.1:{self._ports.reserve()}")
+        for name in concentrators:
+            (self.grid / "nodes" / name).rename(self.folder / name)
         for role in roles:
             (self.grid / f"nodes/{role}-0").rename(self.folder / role)
         config = self.folder / "coordinator/node.toml"
@@ -76,6 +83,7 @@ class Cooperative(contextlib.ExitStack):
         starts = [
             [role, self.folder / role / ("nats.conf" if role == "broker" else "node.toml")] for role in roles
         ]
+        starts += [["concentrator", self.folder / name / "node.toml"] for name in concentrators]
         self.servers = []
         for words in (*starts, ["enroll", self.grid, "serve"]):
             self.servers.append(self.enter_context(subprocess.Popen([*COMMAND, *words], stderr=log)))
@@ -205,8 +213,8 @@ def main() -> None:
         "members": 10_000,
         "moves": 500,
         "boxes": 200,
-        "period-s": 30,
-        "emulators": 2,
+        "period-s": 60,
+        "emulators": 5,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=usual)
     parser.add_argument("--running", type=int, help="default: all")

@@ -1,7 +1,6 @@
 """What a week, or a year, of openings that are all aimed at one home gives away about it.
 
-    .venv/bin/python -m benchmarks.privacy.chosen                                 five minutes
-    cd OLD && PYTHONPATH=. .venv/bin/python NEW/benchmarks/privacy/chosen.py      OLD is at commit 567e67d
+    .venv/bin/python -m benchmarks.privacy.chosen      five minutes
 
 A town is played for a week. Each of 10,000 of its homes is then the only victim, in turn. Every attack gives
 the operator that home's mean power at 16 prices in each two hours of the day, plus an error. Errors are sums
@@ -17,7 +16,6 @@ import argparse
 import itertools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -187,10 +185,6 @@ def left_out(week: Week, homes: int, churn: float, absence: Absence, opened: sli
 def two_sets(week: Week, homes: int) -> Floats:
     """In each interval, totals of the same homes with the victim and without, as well as the rules allow."""
     intervals, firsts = week.intervals / SLOTS, len(PRICES) * np.arange(SLOTS)
-    if hasattr(rules, "bench_size"):  # at 567e67d both were exact, but a bench of homes left with the victim
-        opened = np.add.outer(firsts, _bench_columns(homes)).ravel()
-        bench = (1 - OWN_SHARE) * rules.bench_size(homes) * week.spread[np.ix_(opened, opened)]
-        return week.mean_kw[:, opened] @ to_errors(bench / intervals)
     opened = firsts + week.spread.diagonal().reshape(SLOTS, -1).argmax(axis=1)  # where homes differ most
     error_kw = _BEST_ERROR * blurs_kw(homes).std() / np.sqrt(intervals * rules.MAX_BLURRED)
     return week.mean_kw[:, opened] / error_kw
@@ -204,19 +198,6 @@ def blurs_kw(homes: int, intervals: int = 200) -> Floats:
         auditor.begin_pass(PRICES, fleet.active, np.zeros(len(GRID)))
         blurs += [auditor.open(price, exact=False) for price in PRICES[: rules.MAX_BLURRED]]
     return np.array(blurs)
-
-
-def _bench_columns(homes: int) -> Floats:
-    """At 567e67d. Its rules raise `Refused` unless they grant both sets at all of these."""
-    fleet = plain_sums.plain_fleet(homes, GENERATORS)
-    auditor = plain_sums._Audit(fleet, Random(0))
-    columns = np.linspace(0, len(PRICES) - 1, rules.MAX_OPENINGS // 2).astype(int)
-    for number in (1, 2):
-        present = auditor.allowed()
-        present[present.argmax()] = number == 1
-        for column in columns:
-            auditor.open(plain_sums._announce(fleet, number, PRICES), present, column)
-    return columns
 
 
 def attacks(week: Week, homes: int, churns: list[float]) -> Iterator[tuple[str, str, Floats]]:

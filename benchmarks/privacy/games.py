@@ -1,4 +1,4 @@
-"""An operator that cheats, against the real devices and auditor: see journal/seals-under-attack.md.
+"""An operator that cheats, against the real devices and auditor: see journal/design/seals-under-attack.md.
 
     .venv/bin/python -m benchmarks.privacy.games                      every study: an hour of CPU
     .venv/bin/python -m benchmarks.privacy.games --scale 0.05 --cells 3 random

@@ -2,7 +2,7 @@
 
     python -m benchmarks.transport.broker_memory [--seconds 60] [--connections 4] [--mbit-s 20] [KIND...]
 
-Each kind of `tests.findings.hoarder` gets a new server. Prints a JSON line for each.
+Each kind of `tests.transport.hoarder` gets a new server. Prints a JSON line for each.
 """
 
 import argparse
@@ -37,7 +37,7 @@ def measure(folder: Path, kind: str, connections: int, seconds: float, mbit_s: f
         hoarders = []
         for home in [HOST_0, HOST_1] if kind == "accomplice" else [HOST_0]:
             words = made.config_path(home), kind, connections, seconds, mbit_s
-            argv = [sys.executable, "-m", "tests.findings.hoarder", *map(str, words)]
+            argv = [sys.executable, "-m", "tests.transport.hoarder", *map(str, words)]
             hoarders.append(subprocess.Popen(argv, cwd=Path(__file__).parents[2]))
         assert {hoarder.wait() for hoarder in hoarders} == {0}
         log_mb = (folder / "log").stat().st_size // 10**6

@@ -2,7 +2,7 @@
 
     python -m benchmarks.transport.fuzz_member [--seeds 20] [--frames 5000] [--direct]
 
-They send what `tests.findings.fuzzer` and `tests.findings.hoarder` draw, and last of all oversized frames.
+They send what `tests.transport.fuzzer` and `tests.transport.hoarder` draw, and last of all oversized frames.
 Prints a JSON line for each seed, and exits 1 if anything went wrong.
 """
 
@@ -23,9 +23,9 @@ from hushgrid.ledger.source import records_at
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.transport.config import write_config
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
-from tests.findings.fuzzer import OVERSIZE_FILE, SENT_FILE
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually
+from tests.transport.fuzzer import OVERSIZE_FILE, SENT_FILE
 
 ROOT = Path(__file__).parents[2]
 HOSTS = 7
@@ -55,7 +55,7 @@ class Outcome:
 class Fuzzed(Enrolled):
     def launch(self, name: str, module: str, *words: object) -> None:
         with (self.machine(name) / "log").open("a") as log:
-            command = [sys.executable, "-m", f"tests.findings.{module}", *map(str, words)]
+            command = [sys.executable, "-m", f"tests.transport.{module}", *map(str, words)]
             self._running[name] = subprocess.Popen(command, cwd=ROOT, stdout=log, stderr=log)
 
     def run(self, name: str, *words: str) -> None:

@@ -175,7 +175,7 @@ class Trial:
         await self._flood(HOST_1, "crowd")
 
     async def _flood(self, home: Peer, kind: str) -> None:
-        argv = [sys.executable, "-m", "tests.findings.flooder", str(self._made.config_path(home))]
+        argv = [sys.executable, "-m", "tests.transport.flooder", str(self._made.config_path(home))]
         with psutil.Popen([*argv, kind, "host", "--when-told"], cwd=ROOT, stdin=subprocess.PIPE) as flooder:
             await asyncio.sleep(_START_S)
             self._began_at = time.time()

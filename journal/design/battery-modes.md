@@ -10,7 +10,7 @@ From its source and its documentation. No real one was run: Debian and conda-for
 
 - A mode takes effect at the next update, every 30 s, just after the meters are read. So a reading stands for the 30 s before it, and a decision is up to a minute late. The reserve has that margin.
 - A mode is dropped after 60 s with no message. That is the only thing that lets a battery go when the agent dies.
-- `hold` became `holddischarge` in 7ae9deb2, with no alias. Published pages have both. A setting would have been wrong after each upgrade, so the agent tries each until evcc echoes one.
+- `hold` became `holddischarge` in evcc's commit 7ae9deb2, with no alias. Published pages have both. A setting would have been wrong after each upgrade, so the agent tries each until evcc echoes one.
 
 ## The bid
 
@@ -43,6 +43,23 @@ It has no setting for the sun: 2 kW of it moves a room less in an interval than 
 
 ## A fleet in an event
 
-With flat prices, four modes keep 96% of the cut, and three keep 65%. With hourly prices the event's own cut is 0.97 MW against 0.86, but the fleet imports 1.5 MW more in those hours either way.
-The cause was not found. The likeliest is that a whole `max_kw` seldom fits an envelope beside a heat pump, so batteries start the evening emptier.
+A first run kept 96% of the cut with four modes and 65% with three, and under hourly prices the fleet imported 1.5 MW more in the event's hours, with or without an event.
+The cause is the envelope. On the rural grid only 26% of the batteries have a `max_kw` that fits it, since the median envelope is 3.3 kW. The others began the evening 25% full, where with setpoints they were 94% full.
+With no envelopes they were 78% full. Their plan still counted on charging, and their page had nothing to say but that they waited for cheaper power.
+
+Now the plan knows, the page says so, and `charge_kw` states a lower power that the inverter is set to. Lowering `max_kw` instead would have understated the discharge too.
+These are single runs of `benchmarks.devices.fleet rural 2`, with a cap of 0 ([raw results](../../benchmarks/results/battery-modes.jsonl)). The plan's change was not measured by itself.
+
+| batteries | flat prices: cut, kW | hourly: cut | hourly: mean import in the event |
+|---|---:|---:|---:|
+| setpoints | 3,233 | 439 | 3,546 |
+| four modes | 2,886 | 723 | 4,965 |
+| four modes, with `charge_kw` | 3,311 | 461 | 3,577 |
+| no discharge | 1,994 | 456 | 5,565 |
+| setpoints, no export | 2,006 | 391 | 5,507 |
+
+So a battery with no discharge mode loses its 38% because it can supply only its own house. It keeps 99% of what setpoints give under that limit.
+
+The benchmark once clamped a battery's power, to stop a finding of "above full". That hid no fault of the product. The plant was given each interval's mean power, and so missed the losses of charging and discharging in turn.
+It now counts those, has no clamp, and finds no limit broken.
 The first run also showed batteries below their reserve. Holding them there, even in sunshine, and giving the stand-in each battery's own losses ended that.

@@ -73,3 +73,90 @@ From the code, a thief of both an ended key of the auditor and a coordinator's c
 
 **A replica that was not asked.** A replica noted the log's end only when it was asked something. A thief that held the term had one replica sign a record, and another sign a second once their log was put back.
 Each now notes the end at its read of every second. That leaves a replica that was stopped or cut off from the record until the restore. Only the hosts' signatures for every record would close that.
+
+## Who counts as a witness
+
+These are the cases of [the third rule of wholeness](../../docs/commit.md#is-the-ledger-whole).
+
+| in rule 3 | counts as |
+|---|---|
+| a host on another chain, or one that says it is ahead and can't show it | silent |
+| a host that holds a record of version 6, if the ledger ends with a later one of versions 1 to 5, which anyone can make up | silent |
+| agents that the ledger's newest record counts, and the leader's directory lacks | silent |
+| a host with an empty journal | holding nothing newer, if the auditor's log reached the ledger's end or every host has answered |
+| the largest silent host | not needed, if over two thirds of the other agents' hosts vouch, and could clear without it |
+| a caller that the directory lacks | a reason to wait for a newer directory. With an empty log and a record overdue, such hosts get up to 10 s to call |
+| a concentrator's count, and at the auditor the leader's | no greater a share of the fleet than has signed of a fixed *sample*: every host up to 256, and otherwise the hosts of about 256 agents |
+
+The auditor takes a record under an ended key, or of an earlier release, only if that gate has closed, its log is in doubt, and the log's own newest record has no better proof.
+
+## How it was tested
+
+    hushgrid simulate --restores ledger --seeds 5000    # restores, copied stores, partitions, crashes in mid-commit
+    hushgrid simulate --restores log --seeds 5000       # the auditor's log is put back too
+
+The first fails on any fork, or a market that does not go on. The second fails on a fork that the fault model does not excuse.
+At commit 8292dcc, seeds 20000 to 24999 of the first all passed, under 17,616 faults.
+At b52f754, so did seeds 40000 to 41199 of the second, with 8 forks that were M1.
+
+## Closing those two
+
+Both had a strict xfail, and neither was M1, since hosts in reach held the true record.
+
+### A head that nobody has signed
+
+The cause was that a host that is behind vouched for any longer chain. That is sound only if the head is known to be true.
+
+| option | |
+|---|---|
+| The authority pins the old head at `migrate` | The market runs on after that step, and the authority would read the head from the store that is in question |
+| Only hosts that hold that very head vouch | Rejected above, since an upgrade in mid-commit would need an override |
+| The same, unless the auditor's old log has that record | Chosen. `2374d0c` kept its newest claim, fresh or stale, in the log's head. We had been dropping it as an unknown field |
+
+The rule covers a thief of an ended key too, and made the hosts' `is_head_signed` needless. An unproved head lasts for one term and is never noted, so a forged one no longer costs the auditor its log and a boot.
+A claim that a store had confirmed becomes the auditor's head, so a ledger that was cut short at the upgrade is refused too.
+
+Our first version let no host with an empty journal vouch. Five tests of old ledgers then waited for ever, and they were right: if neither the log nor any host holds a record, it is M1, and the market must start.
+So the empty count, but only if the log knows no record and every host of the sample vouches.
+
+It costs an override in one honest case: most hosts lack the last record of the old release or the ended key, and the auditor was away for it or has lost its log. A forger can make exactly that state.
+
+### A replica that was away
+
+The cause was that a replica believed the log across a time in which it had not watched it.
+
+| option | |
+|---|---|
+| Hosts sign before every record | It adds a round trip to each clearing. A thief would gather the signatures first, and use them twice |
+| Only one replica signs in a term | The copy of the log can be from that replica's own term |
+| A gap of some seconds between reads counts as a boot | A quick restore fits under any limit, and a replica that is busy with seals passes it |
+| etcd's Raft term must not have changed | A copy from one term earlier comes back with the same number |
+| A new connection to etcd counts as a boot | Chosen. A member that keeps running never goes back, so every restore ends every connection. It needs no timeout |
+
+A head that is written back into a running etcd ends no connection. So the head counts its writes, and a replica holds that count against etcd's own version of the key. Either is a *break*.
+An append is no longer sent again on a new connection, where it could land on a restored log before the break was seen.
+
+A break can hide only a record whose gate had closed, with 10 s for another replica's clock. So one between two intervals costs nothing. Otherwise the replica signs no head for that interval, and if it is asked for the record, it first ends the term.
+It waits to be asked, so a standby that restarts costs the leader nothing. A clearing with no break has no new message or write. One in which the replica in use reconnects has one takeover.
+
+What is left:
+
+- A thief can leave out the few hosts that the first record had reached, as above. That is M1.
+- A replica that is frozen between its read of the log and its write, or an etcd that is put back with its memory, is M2.
+- Whoever can write what they like to the auditor's etcd is the auditor, and can give an override.
+
+### The same rule does not close H11
+
+For a record, the hosts can say what the log has lost. For an opening, only the operator knows. A replica that opened nothing after a break would lose an interval whenever an etcd member died in mid-clearing, which a promise forbids.
+Each replica now notes the interval's entries at its read of every second, where it used to note only the chain's end. That leaves one that did not read the log between the opening and the restore.
+
+### What was run
+
+All at the commit "State the commit's two new rules, and drop the forks from the known issues", but for the last row, which ran just before appends stopped being sent again.
+
+| run | result |
+|---|---|
+| `hushgrid simulate --restores`, seeds 810000 to 814999: `log` for the first 50 of each 250, and `ledger` for the rest | All passed, under 17,627 faults. The 1,000 of `log` had 7 forks, all M1 |
+| Those stories have a lone auditor. So 80 more, by a script that was not kept, had two replicas, outages of their log, and restores with no boot | No fork, and no stop in the 40 whose log was unharmed |
+| The lanes `auditor`, `failover` and `upgrade`, seed 4172 | The first was kept. The others found no breach, but are `ERROR`, since the cores were full. In `failover` the new rule struck once in 47 intervals, when the log's Raft leader was cut off. That interval was fresh in 3.2 s, and the next in 1.5 s |
+| `upgrade_append`, `upgrade_opened`, `upgrade_behind` and `forged_history`, seed 4171 | Kept |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The authority's clock decided three things, and each had a known issue: where a key's records end ([N392](../N392-a-slow-clock-ends-a-key-too-soon.md)), which certificate is a node's newest after a restore (N650), and the midnight of new terms (N571). Asking the auditor for the time helped only while it answered, and its silence must not keep a stolen key in use.
+The authority's clock decided three things, and each had a known issue: where a key's records end ([N392](../bugs/N392-a-slow-clock-ends-a-key-too-soon.md)), which certificate is a node's newest after a restore (N650), and the midnight of new terms (N571). Asking the auditor for the time helped only while it answered, and its silence must not keep a stolen key in use.
 
 ## Decisions
 

@@ -79,3 +79,9 @@ Such a fleet has at most 4,000 hosts, unless its links are imposed, and they hel
 - **Every live session is still held against each directory,** whether or not its cell has changed.
 - **A change to every cell** is parsed and saved on the node's own thread, in the seconds that the table gives.
 - **Without `enroll serve`,** somebody still copies the file to the coordinators. The auditor could pass on each offer, but boards rely on holding back a change until new hosts or brokers are running.
+
+## How a server fetches a change
+
+A server is sent only the index. It asks the sender for the parts that it lacks, by hash, and gets at most 1 MiB for each question. It adopts the index once it has them all.
+A sender that is silent for 2 s gives way to any other that has sent an index. The sender's later messages wait for the fetch, for 1 s at most.
+If the sender lacks a part, or sends a wrong one, the server counts `incomplete_directory` among its drops, and waits for the next index.

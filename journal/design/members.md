@@ -36,4 +36,11 @@ enrolled a second home. One more crashed under an ASCII locale.
 
 The benchmark first joined homes from threads, and got four joins a second. That looked like the disk, and was the broker client's receive buffer, which one process shares. On one event loop it is 66.
 Running all 10,000 homes in two processes, on a machine with a load of 90, never got past 6,000 started. Hence `--running`.
+In five processes all started, but at a period of 30 s no interval was fresh in five minutes. The benchmark had no concentrator, so the leader ran four cells on one saturated core, and counted half of the hosts as slow.
+The machine's load also passed 300 for part of that run. It showed a `KeyError` too, 16 times: a beacon came between a home's move to a new cell and its next tick. That is mended.
+
+With that mend, a concentrator for each cell and a period of 60 s, on four cores, [about 9,700 homes took part](../../benchmarks/results/members.jsonl), as 3% are made to sit out. Three fresh intervals had only 9,097 to 9,256.
+The three intervals after the 700 changes were stale, with too few homes. A quarter of that fleet at 15 s lost one interval, and there the change cost each emulated home about 16 ms more CPU.
+For 10,000 homes that is 160 s, so the shared cores may explain it. But the emulators were not shown to be saturated, and the commonest complaint was "refused", so a fault in taking up a large change is not ruled out.
+It has not been run at the real period, or with cores to spare.
 In a trial of 300 homes in one process at a period of 4 s, the interval just after ten new boxes was stale. Their directory came 0.8 s before the gate. The cause was not traced.

@@ -49,6 +49,16 @@ The guess was that a year's ledger would be the cost. It is not: the console hol
 The live view asked for whole pages of history, and so for up to 288 older records. And a console that had just started took 6.8 s to show figures with 2,000,000 homes,
 because four threads each read the directory (0.55 s of CPU) while the scrub read old lists. With one read, and the scrub waiting, that was 1.6 s, and the process answered 0.7 s later.
 
-What is left is the charting library: 5 MB to parse, and then the drawing. It is loaded apart, so figures, alarms and cells do not wait for it. [The manual](../../docs/console.md#how-it-is-checked) has the times.
+What is left is the charting library: 5 MB to parse, and then the drawing. It is loaded apart, so figures, alarms and cells do not wait for it. [The manual](../../docs/console.md#the-page) has the times.
+
+`python -m benchmarks.screenshots FOLDER` keeps a picture of each state of the pages on a real deployment. With `--stay` it only runs that deployment, and prints its links.
 Wider fixed margins, to spare the charts a second layout, showed no gain and were dropped: at a load of 80 to 90 on 32 cores, figures took 0.3 to 1.5 s and charts 2.2 to 3.5 s.
 A starting process still reads the directory, and the lists of those 288 records (0.5 s of CPU).
+
+Just after a start, the first answer has no record, and the page began to load the library only at its next poll. Loading it at once took the last chart from 2.56 to 1.66 s, in one run each, at loads of 29 and 24.
+
+## 800 cells that really run
+
+Made-up reports had shown one bad cell among 800. A running fleet whose concentrators had all stopped showed three more faults.
+A cell with "2 gone" said "No host is missing", since only its concentrator names hosts. The services listed 800 cells. And on a phone the troubled cells made the page 9,374 px long, against 4,630.
+The test uses cells of two homes and prices from 78 to 82, which takes about 40 s of CPU. With the usual prices, two stand-ins could not sum 400 cells each within a period of 8 s.

@@ -14,7 +14,7 @@ with a flat price and an event from 17:00 to 20:00, compared ways of calling one
 | that, with the 400 in the forecast | 4.4, 5.6, 6.0 | 17.0 |
 | that, with a guard | 4.4, 5.6, 6.0 | 13.2 |
 
-So an event needs all three: a cap, a premium in the forecast, and a guard. But the forecast was kept from the operator on purpose: see [planning](../planning.md#one-forecast-from-the-auditor).
+So an event needs all three: a cap, a premium in the forecast, and a guard. But the forecast was kept from the operator on purpose: see [planning](planning.md#one-forecast-from-the-auditor).
 
 ## What was chosen
 
@@ -52,11 +52,19 @@ That also raised two of the six guards, which are the highest quarter hour of th
 The middle hour was 927 kW in the first run, for a cap of 931, and **959 kW in the second, 3.0% over**. A host holds 2 s after a deadline, which with a period of 3 s is after the next gate.
 The model sent devices that had been told nothing to their defaults. A central run with just that interval on defaults gives the same 959.2 kW.
 The model's devices now keep their last setpoint, as promise 4 has it, and the timing is unchanged. The third run gave 927 kW.
+That interval was stale because its deadline, 2.4 s, is shorter than a failover. At a period of 10 s the new leader committed it 3.14 s after the gate, none of the 144 was stale, and each hour was 931.0 kW.
 
 ## What is not met
 
-**With hourly prices, the last hour is 4 to 13% under the cap.** Nothing makes homes import up to a cap.
+**With hourly prices, the last hour is 4 to 13% under the cap.** The cap binds in only 10, 4 and 6 of that hour's 12 intervals, on the semi-urban, rural and urban grids.
+In the others the price is the wholesale price, so nobody is held back, and only a subsidy would raise the import. While it binds, the mean import is within 0.4% of it.
+A cap that asks for 99% of the deepest cut, in place of 90%, binds in all 36 intervals, and each hour is then within 0.81%. The semi-urban grid with flat prices was not run at 99%.
 
 **An event widens an attack that was already open.** Showing one home a forecast without the event, or a forged one, reads nobody, as before. But the premium spreads the prices at which homes respond.
 Of 5,000 homes, 2.5 are alone at some price in an average hour around an event, against 1.4, and 9 at worst, against 2. Of homes kept from their setpoints for an event's three hours,
-12% then stand out, against 11%, but 71% at the worst time of day, against 46%. An operator chooses the time. We found no cure, beyond the programme's limit on how often.
+12% then stand out, against 11%, but 71% at the worst time of day, against 46%. An operator chooses the time. The programme limits only how often.
+The rise is all in heat pumps, from 20% of the victims to 54%. Batteries and cars stay at 8% and 22%. At two other times of day the event lowers the share, from 13% and 22% to none.
+
+- *A wrong guess: the operator could do as much before, by setting the price.* With no event, a price of 0 for those three hours exposes 44% at worst, and for six hours 26%. So the gain is real.
+- *Decoys.* In each interval 2% of the homes bid the prices of a room and a battery in a random state, within their true limits. The worst share is then 19% with an event, and 20% without.
+  It was not built. It may defeat only our measure, since decoys change in every interval while a victim's kink stays. And a decoy's battery may charge in an event, at its owner's cost.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A concentrator told the leader which of its cells' agents had acted, and was believed ([N513](../N513-a-concentrator-says-who-acted.md)). In the simulator, one that named everybody hid a host that had died before the record.
+A concentrator told the leader which of its cells' agents had acted, and was believed ([N513](../bugs/N513-a-concentrator-says-who-acted.md)). In the simulator, one that named everybody hid a host that had died before the record.
 Members are now paid by that list. The leader must do nothing for each home, and the record must not wait.
 
 ## Options

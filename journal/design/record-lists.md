@@ -4,7 +4,7 @@
 
 A record named the agents that were left out, but not those that were enrolled. So it did not say who took part, and the next record's `not_acted` needs that.
 The leader looked for the list in its memory, the sealed totals, the auditor's claim and the hosts' grants. With all of those gone it read the last agent from the low bits of `pass_id`, and guessed.
-The guess omitted homes that had just retired ([N200](../N200-retired-and-idle.md)), and misread an older release's random id ([W22](../W22-false-statements.md)).
+The guess omitted homes that had just retired ([N200](../bugs/N200-retired-and-idle.md)), and misread an older release's random id ([W22](../bugs/W22-false-statements.md)).
 
 The format should also last to 4,000,000 homes in 1,600 cells. The plan was a leaf for each cell, with its enrolled, absent and idle agents as runs of numbers.
 

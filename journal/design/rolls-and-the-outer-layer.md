@@ -1,6 +1,8 @@
 # The roll's format, and the layer that will be frozen
 
-**This is the plan. [The outer layer](outer-layer.md) and [the directory](directory-by-cell.md), as built, have their own pages.** The pass and the directory are both to be rewritten, side by side. This page fixes what they share, so that neither waits for the other.
+> **Superseded in part** by [directory-by-cell.md](directory-by-cell.md) and [outer-layer.md](outer-layer.md). This is the plan, and what was built differs in places.
+
+The pass and the directory are both to be rewritten, side by side. This page fixes what they share, so that neither waits for the other.
 
 ## The problem
 

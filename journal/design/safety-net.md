@@ -63,7 +63,7 @@ They hold today's waits, and should fall with the new pass. The ninth planted bu
 |---|---|---|
 | 10037, 11012 | the product's | The auditor signed a record and died before it answered. Its log was put back, and it then logged only that record's header. A blackout took the last whole copy, and the market stopped for good |
 | 12015 | the product's | The ratio is passed along two edges only. Both of a home's came from a generator that was taken out |
-| 11094, 12028 | the product's | Under 30% churn, the passes outlasted a deadline of 25 or 15 s, as in [N20](../N20-small-cells-run-out-of-passes.md) |
+| 11094, 12028 | the product's | Under 30% churn, the passes outlasted a deadline of 25 or 15 s, as in [N20](../bugs/N20-small-cells-run-out-of-passes.md) |
 | 12055 | the check's | A damaged disk had lost an earlier own price. Such an agent is now not counted, as in `hushgrid check` |
 
 Scripting an old seed found one more: a host with half of the homes that sends its neighbours nothing gets most of them named as isolated. It was not traced further.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Prices, controls and readings in the store had only a CRC, and the coordinators' notices had a digest or nothing. So etcd's list of revoked keys was their only guard, and three known issues were ways round that list: a key that all coordinators share ([H2](../H2-revoked-leader.md)), new members with an old list ([N360](../N360-revoked-on-a-new-cluster.md)), and a certificate that a restored authority had forgotten ([N190](../N190-revoke-misses-a-new-key.md)). Each had an xfail test that asked etcd to know what it had never been told. In N360 a thief's price was cleared with no warning.
+Prices, controls and readings in the store had only a CRC, and the coordinators' notices had a digest or nothing. So etcd's list of revoked keys was their only guard, and three known issues were ways round that list: a key that all coordinators share ([H2](../bugs/H2-revoked-leader.md)), new members with an old list ([N360](../bugs/N360-revoked-on-a-new-cluster.md)), and a certificate that a restored authority had forgotten ([N190](../bugs/N190-revoke-misses-a-new-key.md)). Each had an xfail test that asked etcd to know what it had never been told. In N360 a thief's price was cleared with no warning.
 
 What the leader reads from its store: `grid` (prices, orders, the reading), `notice` (the election), `sealed_totals` and `override`. Consoles also read `acknowledged`. Records carry their own signatures. The keys `leader` and `head` are unsigned, and harming them only stops the market.
 

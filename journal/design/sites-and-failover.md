@@ -29,7 +29,7 @@ Nodes find out whether their first broker is back by trying it, between gates, a
 
 ## Figures
 
-[The manual](../../docs/field.md#failures) has them. Two things were learnt on the way.
+[The manual](../../docs/performance.md#failures-of-servers) has them. Two things were learnt on the way.
 
 - A cell that had moved waited 10 s for its last homes to dial, and some home is always down. Its first total came 14.3 s after the move. It now begins once 95% have answered and a second has brought no more, which took 7.0 s. The first run had twice the load, so that is not the change's gain alone.
 - That first run had a period of 15 s and clearings of 20. Emulated homes restart only after the record, so they missed the next gate, and `check` failed promise 5 in ten intervals. The later runs have periods that are longer than their clearings, as the manual of the testbed asks.

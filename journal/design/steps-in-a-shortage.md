@@ -2,7 +2,7 @@
 
 ## The problem
 
-From the third shortage or surplus running, a generator moves by half a ramp, but the record repeated its old line ([N91](../N91-limits-for-holding.md)). The fault model's M5 excuses the move, and not the ledger's silence.
+From the third shortage or surplus running, a generator moves by half a ramp, but the record repeated its old line ([N91](../bugs/N91-limits-for-holding.md)). The fault model's M5 excuses the move, and not the ledger's silence.
 The step depends on limits that are in no row of the pass, so only the generator's host knows it.
 
 ## Options
@@ -11,7 +11,7 @@ Only the last was built.
 
 | option | why not |
 |---|---|
-| Move it to its offer at the cap, which the auditor has proved | a whole ramp can overshoot, and departs further from promise 4 ([N10](../N10-shortage-of-ramp.md)) |
+| Move it to its offer at the cap, which the auditor has proved | a whole ramp can overshoot, and departs further from promise 4 ([N10](../bugs/N10-shortage-of-ramp.md)) |
 | Report it afterwards, in the next record | a host that moves and then dies leaves the ledger wrong |
 | Send it with the generator's row | every pass would carry it through the cells and the sealed totals, for a rare case |
 | Ask the generators' hosts once the imbalance is found | one more round trip, only then. It keeps no state, so a new leader just asks again |

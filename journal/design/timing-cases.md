@@ -24,7 +24,7 @@ A host of several agents now has as long for them as for its work. It could alre
 | A home that answers but never pays costs 3.9 s in every interval (N45). It was under 3.6 s | It looks just like a slow disk, which must take part. Only a history could tell them apart, and a liar would defeat that by paying at the last moment |
 | One large host that stalls for 3 s is left out (S26). The old pass waited, if a third of the hosts had stalled in earlier intervals | To wait would double the cost of every dead or stalled host, from 1.5 s. Hosts that stall together stop the echo clock, and stay in. With 5% loss on every link, the old limit of one host in twenty still holds |
 | Homes without cover can add up to over 0.5% across two opened passes (N292), if each has its own host | Sets only shrink, so the first ones can't come back. The only other outcome is a stale interval for everybody |
-| A leader whose large packets to etcd are lost loses one interval, under a deadline of seconds (N401) | The pass plays no part in it. [Its entry](../N401-large-packets-to-the-ledger.md) says why the lead must not move sooner |
+| A leader whose large packets to etcd are lost loses one interval, under a deadline of seconds (N401) | The pass plays no part in it. [Its entry](../bugs/N401-large-packets-to-the-ledger.md) says why the lead must not move sooner |
 | A host that may write only in its `data_dir`, and loses that after its brokers have changed (N143) | Every address that it still has is dead, and nobody dials a host behind brokers |
 
 ## What costs more than it did

@@ -61,9 +61,38 @@ That is one run, at a load that fell from 75 to 18. It is still over the 30 s th
 - **Taking back what an edge has carried** needs no cell, but that is as large as a mask, so it is a restart in disguise. It was not tried.
 - **Going on without a host whose shares are late** failed a test. Its shares were rubbish, so was its mass, and each host that was given that was lost in turn. That case starts again, and an impossible mass ends gossip.
 
+## Later seeds
+
+Nine more failed, of about 2,300 from 200000 on. None had a wrong price. Each has a scripted test.
+
+| seeds | cause | rule |
+|---|---|---|
+| 200147 | A plan counted a host's enrolled homes. One of two had crashed, so the other needed edges that it lacked, and its host dropped it without a word | The host says so, and the next plan treats it as a single home. Waiting for every host's seeds was simpler, but costs a second whenever one is lost |
+| 200305 | A reordered branch is up to 0.3 s late, and a parent waited 0.25 s | It waits 0.33 s. A pass that loses a branch can take 0.16 s longer |
+| 212379 | A home's only edge was to a generator, and the other homes shared hosts. So it passed for the mainland, and a branch held its sealed input alone. Only a directory that lets a total hold one home allows such an edge | Such a home lacks cover, so the plan waits for its seeds. The tally does not check this again after a death |
+| `--grid` 214072 | A directory came 5 ms before the plan, so the old one's keys were gone, and no liar was named | A cell keeps the keys when it takes up a directory |
+| `--grid` 214379 | A deposed leader woke and began a plan, whose sync held up a slow disk in the true one | A cell does no work for 0.3 s after a pause |
+| `--cells` 213108, 213243 | A pass began 8 s and 0.6 s before its deadline, and healthy cells were late after 70% of that | No cell is late within 11 s of the first ask, or 70% of the whole deadline. We first gave every ask that, and a cell that never answers then cost the interval |
+| `--cells` 213173 | The only host of cell 0 stalled two plans. A debt had no share of the time if all hosts owed | It has if they were all silent in an earlier plan |
+| `--cells` 216088 | The auditor lost a cell's proofs, and said so only after cells were late. So that cell was never asked again | The first unproved total of a pass starts that time again |
+
 ## What stays
 
 **A large host that alone stalls for 3 s is left out.** The old pass kept it if a third of the hosts had lately stalled. Until the stall ends it looks like a death, which must cost under 2 s.
 No rule without a history can do both, and a higher `silence_s` chooses the other way.
 
 A host that says it is at work, and claims a slow disk, still gets 6 s more in a pass that begins within 6 s of the last record. With a period of minutes that happens only after an outage.
+
+## The last 2,000 seeds
+
+Five of 300000 to 302499 failed at f76e22d3.
+
+| seed | cause | now |
+|---|---|---|
+| `--cells` 301314 | A home got a fresh record too late, saved held setpoints for it, and lost power before it saved the record. At its start it took the pass to be open, so the record took effect, marked stale | Mended: saved setpoints close a pass, as a hold does |
+| 300684 | A generator of 1.6 W lost its bid. Its next bid gave 0.8 W at the record's prices, which passes for its line of 0, since lines are rounded | Open |
+| `--cells` 301072 | The host of all three generators answers and never bids, and every interval waits 21 s for it | Open |
+| `--cells` 301307 | 15% of hosts crash and 20% of messages are lost, and no pass had enough homes within 15 s. We did not trace it further | Open |
+| `--grid` 302404 | The only home that stayed up was left out, probably for want of cover. We did not trace it further | Open |
+
+`--grid` 53 had failed just before: a pass that was due in a second dropped a live home after 0.6 s. A host that has answered now gets `silence_s`.

@@ -4,7 +4,7 @@
 |---|---|---|
 | `test_redialling_a_sunspec_device_does_not_renew_its_old_setpoint` waited for a trial of the timeout on each new connection | An old setpoint is not renewed by a redial | The same test. The timeout is now tried once, to spare flash, so it checks that the device's own deadline has not moved, and that a fault is shown |
 | `test_trouble_is_reported_and_ends_by_itself` expected "neither model 704 nor 124" from an inverter that is listed as a battery | Trouble is reported | The same test. Reading comes first, so the message names the missing state of charge. `test_an_inverter_that_cannot_be_steered_is_still_read` has the missing control |
-| `test_n422_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps` called private methods | As its name says | The same test, through the running adapter |
+| `test_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps` called private methods | As its name says | The same test, through the running adapter |
 | `test_the_bodys_register_counts_though_nothing_says_where_it_began`, two cases that were expected to fail | A car gets `energy_kwh`, and no more than it need | `test_if_nothing_says_where_it_began_the_car_gets_no_less_and_is_still_metered`. No design passes the old one: `test_nor_is_other_load_if_the_whole_stations_register_is_the_only_one` has the same kind of messages, and needs the opposite |
 | `test_a_new_chargers_readings_count_though_they_come_at_once_from_its_queue`, with 3 kWh an hour, and `test_so_do_those_of_a_register_that_moves_less_often_than_it_is_sent`, with 3 kWh each half hour | Queued and coarse readings count | The same tests and totals, with steps that five minutes could have given. A larger step now gives the car more, never less: `test_a_step_that_five_minutes_could_not_have_given_costs_the_car_nothing`. The old steps can't be told from `test_a_change_of_register_across_a_long_silence_is_not_counted`, which now passes unchanged |
 | `test_a_charger_that_has_just_booted_is_steered_until_it_charges_with_no_time_told` | A charger whose clock is unknown is not bid as steerable while it charges | `test_nor_after_a_boot_which_its_transaction_may_outlive`, which also covers a suspended one |

@@ -7,12 +7,12 @@ Paths are under `tests/`. `S` is `protocol/simulated`.
 | `S/test_claims.py`: a thief's claim or word of an override holds nothing up and gives nothing up (8 tests, N522) | a stolen coordinator's key loses no record, and stops nothing once it is ended | `S/test_commit.py::test_a_thief_of_a_coordinators_key_holds_nothing_up_once_it_is_shut_out`; `S/test_lost_records.py::test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back`. The auditor keeps no overrides to falsify |
 | the same file: a slow auditor, and a host that refuses (3) | no one host stops records | `S/test_commit.py::test_an_auditor_with_a_slow_disk_keeps_its_leader_and_signs_every_record`. Hosts are not asked |
 | the same: a fresh record that missed its deadline gives way to a stale one (3) | no device takes a late record as fresh | `S/test_commit.py::test_a_record_whose_leader_died_before_the_append_is_appended_however_late_and_moves_nobody`. The record itself now stands |
-| the same: claims under replaced keys (5); `findings/test_n141_claims_in_a_key_change.py` | a change of key forks nothing and stops nothing | `S/test_ended_keys.py`; `findings/test_s1_key_rotation.py`; `protocol/test_signing.py` |
+| the same: claims under replaced keys (5); `findings/test_n141_claims_in_a_key_change.py` | a change of key forks nothing and stops nothing | `S/test_ended_keys.py`; `authority/test_key_rotation.py`; `protocol/test_signing.py` |
 | `S/test_lost_records.py`: `nor_by_most_hosts_if_the_auditor_knows_better`, `..._none_of_them_took_part`, `nor_by_every_host_if_the_auditor_knows_of_stale_records`, `one_fresh_record_that_every_host_has_lost` | no interval is written twice | `test_the_auditor_alone_gives_back_fresh_and_stale_records`: it heals, where it waited |
 | the same: hosts wiped or put back while the auditor is away (2), `nor_one_that_hosts_granted` | the same | `test_nothing_is_written_while_the_auditor_is_away` |
 | the same: `a_failover_with_no_auditor_goes_on`; `S/test_two_stores.py`: `no_auditor_stops_stale_records`, `a_host_that_refuses`; `test_n451_stale_records_go_on` | every interval gets a record, and devices hold on time | `S/test_commit.py::test_while_the_auditor_is_away_devices_hold_on_time_and_stale_records_come_afterwards`. **Changed by design:** they come afterwards |
 | `S/test_two_stores.py`: `..._or_makes_one_up` | the auditor can't make up a record | `S/test_lost_records.py::test_the_auditor_cannot_make_up_a_lost_record` |
-| the same: which records are believed, by key and by number of hosts (5); `findings/test_w5_revoked_key.py` | a thief and a host add no record, and stop none | `test_a_coordinators_key_and_a_few_hosts_neither_reach_the_ledger_nor_stop_it`, `test_one_host_is_enough_to_give_records_back`, `S/test_ended_keys.py::test_a_thief_of_both_keys_gets_no_record_in_once_they_have_ended`, `findings/test_f8_replaced_key.py` |
+| the same: which records are believed, by key and by number of hosts (5); `findings/test_w5_revoked_key.py` | a thief and a host add no record, and stop none | `test_a_coordinators_key_and_a_few_hosts_neither_reach_the_ledger_nor_stop_it`, `test_one_host_is_enough_to_give_records_back`, `S/test_ended_keys.py::test_a_thief_of_both_keys_gets_no_record_in_once_they_have_ended`, `authority/test_replaced_keys.py` |
 | the same: the xfail `one_stale_record_that_only_a_few_absent_hosts_hold[True]` (F2) | none: it is M1 | `test_if_every_copy_in_reach_is_put_back_the_fork_is_named_and_its_hosts_hold`, and `test_an_auditor_that_has_kept_running_does_not_go_back_with_its_log` |
 | `S/test_old_directory.py`: the xfail `[60.0]` (N240) | none on the first day: it is M1 | the same case once the first day is over, which passes |
 | `S/test_two_stores.py`: grants that lapse, different witnesses, races (8, with F3's two xfails) | two stores never fork | `test_nor_do_they_fork_if_they_reach_different_nodes`, `test_nor_if_one_is_paused_in_mid_commit`, `test_a_copy_that_is_made_in_mid_commit_gets_the_same_record`, the random stories |

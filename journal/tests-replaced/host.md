@@ -19,7 +19,7 @@ A test that is not listed is unchanged, but for its xfail mark.
 | `test_an_old_disk_with_no_leader_in_reach_gives_no_older_setpoint`, `test_nor_does_a_host_that_is_killed_while_its_disk_is_full`, `test_n93_a_new_chain_that_begins_in_an_outage_*`, `test_those_of_another_chain_are_never_fresh_*` | No going back. They expected expired or stale rows | The same tests expect no act at all. The first also checks what comes once the leader is back |
 | `test_devices_keep_their_fresh_setpoints_and_then_hold_them`, `test_w16_a_disk_that_was_copied_between_*` and `test_w16_nor_does_an_old_disk_with_a_clock_as_old`, each with the gateway's file and no leader | The same. They expected a hold from the file | The same tests expect the file to be left alone. Their cases with the note or with a coordinator are unchanged |
 | `test_a_host_whose_journal_shows_every_gate_holds_on_after_a_restart` | Devices hold through a boot | `test_a_host_whose_journal_has_the_newest_record_holds_on_after_a_boot_with_the_ledger_down` |
-| `test_n170_a_host_that_has_booted_cuts_it_at_each_gate_that_it_saved`, `test_n170_and_repeats_a_cut_*`, `test_n170_a_saved_hold_ends_with_the_next_record`, `test_n381_*[by its file]` | A cut stays cut, and a generator that is out stays out, through a boot | The same tests, with the ledger down in place of the only coordinator. In the third the boot comes after the next gate, where the old host gave up |
+| `test_a_host_that_has_booted_cuts_it_at_each_gate_that_it_saved`, `test_n170_and_repeats_a_cut_*`, `test_a_saved_hold_ends_with_the_next_record`, `test_n381_*[by its file]` | A cut stays cut, and a generator that is out stays out, through a boot | The same tests, with the ledger down in place of the only coordinator. In the third the boot comes after the next gate, where the old host gave up |
 | `test_a_disk_that_was_not_old_is_held_again_once_the_leader_says_so` | The hold comes back after a gap | `test_a_disk_that_was_not_old_is_held_without_a_break` |
 | `test_what_is_taken_up_ages_and_expires_like_a_hold[*-True]` | After a boot, a home's setpoints age and expire | `test_after_a_boot_it_takes_up_nothing_but_is_told_once_the_head_has_come` |
 | `test_it_keeps_the_cut_of_the_gate_that_has_just_closed`, `test_nor_is_anything_taken_up_by_a_clock_that_is_behind` | As named | The same tests, with a note, since nothing is taken up without one |
@@ -52,4 +52,4 @@ A test that is not listed is unchanged, but for its xfail mark.
 | `device/test_records.py::test_no_device_acts_on_a_forged_record`, `test_devices_hold_unless_the_auditor_countersigned_the_record` | Devices act only on committed records | `test_no_device_acts_on_a_record_that_lacks_either_signature`. A later `committed_at` is now refused too |
 | `test_a_host_lets_go_of_a_record_whose_key_a_new_directory_revokes` | A thief's record was withdrawn. Now no record is, since a thief can't make one | `test_a_host_keeps_its_record_although_a_new_directory_ends_the_keys_that_signed_it` |
 | `test_a_restarted_host_does_not_build_on_a_forged_record_in_its_journal` | A record in the journal had to be signed, in case its key had ended | None: a host keeps what it holds. Damage is caught by `test_w3_damaged_journal.py`, and a record that is not the auditor's newest moves nothing, by `test_signed_head.py` |
-| `test_n170_a_hold_that_was_cut_stays_cut`, `test_it_holds_that_line_if_the_records_since_are_stale` | As named. They got stale records by killing the auditor, which now writes none | The same tests get them from a shortage |
+| `test_a_hold_that_was_cut_stays_cut`, `test_it_holds_that_line_if_the_records_since_are_stale` | As named. They got stale records by killing the auditor, which now writes none | The same tests get them from a shortage |

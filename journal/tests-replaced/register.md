@@ -14,4 +14,4 @@ All are in tests/authority/ unless a folder is given.
 | test_revocations.py, the case cut short at `nats.conf`, and test_enroll.py `test_a_real_broker_refuses_the_token_of_a_revoked_certificate_and_takes_its_successors` | a revoked token stops working at the brokers | a revocation writes no config now: see brokers.md in this folder |
 | test_enroll.py `test_ratings_and_the_least_share_reach_the_nodes` removed a rating | ratings reach the nodes | the same test, and `test_no_option_leaves_an_agent_without_a_rating` |
 | test_enroll.py, the three tests of formats 1 and 2, which upgraded by any command | older registers open whole | the same tests through `migrate`, and test_migrate.py |
-| findings/test_n213_homes_beside_a_generator.py `cells_by_the_authority` divided a divided fleet again | a farm with few homes is not put in cell 0 | the same tests, with a fleet that is divided for the first time |
+| protocol/simulated/test_homes_beside_a_generator.py `cells_by_the_authority` divided a divided fleet again | a farm with few homes is not put in cell 0 | the same tests, with a fleet that is divided for the first time |

@@ -42,7 +42,7 @@ It made 21 breaks, one at a time, and ran the nearest test files. 17 were caught
 | `attack/test_active.py`: a mute reader | The judge misses no masked input | There is no reader |
 | `benchmarks/test_studies.py`: two on gossip's rounds | Gossip has enough rounds under loss | The cell runs it until it converges: `simulated/test_examination.py`, `test_own_price.py` |
 | `findings/test_w20_*`: over 80 rounds | Gossip really ran | The same, with over 50 |
-| `findings/test_s9_sizes.py`: `Shares` | No uncounted bytes | The same, with `Seed` |
+| `protocol/test_message_sizes.py`: `Shares` | No uncounted bytes | The same, with `Seed` |
 
 ## Expected failures and known issues
 

@@ -31,6 +31,8 @@ class SimulatedEvcc:
     soc_percent: float = 50.0
     least_percent: float = 5.0
     """The inverter's own reserve."""
+    charge_kw: float = math.inf
+    """The inverter's own setting for a forced charge."""
     hold: str = "holddischarge"
     can_discharge: bool = True
     can_be_controlled: bool = True
@@ -45,7 +47,9 @@ class SimulatedEvcc:
     @property
     def power_kw(self) -> float:
         """Returns what the battery draws."""
-        wanted_kw = {"charge": math.inf, "discharge": -math.inf}.get(self.applied, self.sun_kw - self.home_kw)
+        wanted_kw = {"charge": self.charge_kw, "discharge": -math.inf}.get(
+            self.applied, self.sun_kw - self.home_kw
+        )
         may_give = self.soc_percent > self.least_percent and self.applied != self.hold
         return min(max(wanted_kw, -self.max_kw * may_give), self.max_kw * (self.soc_percent < 100))
 

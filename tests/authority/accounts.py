@@ -10,8 +10,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.cli.main import main
 from hushgrid.fleet.invitations import Invitation
+from tests.authority.enrolled import AUDITOR
 from tests.authority.joining import Board, answer
-from tests.findings.enrolled import AUDITOR
 from tests.support import eventually
 
 

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.authority.answers import Answerer
 from hushgrid.authority.register import Register
 from hushgrid.fleet.invitations import Invitation, Request, invited_name, open_answer
-from tests.findings.enrolled import Enrolled
+from tests.authority.enrolled import Enrolled
 from tests.support import eventually
 
 SERVICE = "enrolment"

@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.invitations import Credentials
 from tests.authority.accounts import invite, table, use, with_an_auditor
+from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Board
-from tests.findings.enrolled import hushgrid
 
 SHEET = "account,name,bus,enrolled_kw\nA-1,Ann Oakley,17,5\n007,Bo Lindqvist,18,2.5\n"
 
@@ -32,6 +32,7 @@ def states(grid):
     return {account: row["state"] for account, row in table(grid, "member").items()}
 
 
+@pytest.mark.processes
 def test_a_member_who_is_invited_twice_enrols_one_home(board):
     first, second = invite(board.grid, SHEET), invite(board.grid, SHEET.replace("007", "7.0"))
     assert use(board.grid, second["007"]).host == 2
@@ -46,6 +47,7 @@ def test_a_member_who_is_invited_twice_enrols_one_home(board):
     assert others and not any(b"Lindqvist" in path.read_bytes() for path in others)
 
 
+@pytest.mark.processes
 def test_a_new_box_keeps_the_number_and_the_envelope_and_cuts_off_the_old_one(board, tmp_path):
     old_key, first = Ed25519PrivateKey.generate(), invite(board.grid, SHEET)["A-1"]
     old = use(board.grid, first, old_key)
@@ -63,6 +65,7 @@ def test_a_new_box_keeps_the_number_and_the_envelope_and_cuts_off_the_old_one(bo
     assert board.register.hosts.count == 3 and "revoked" not in shown
 
 
+@pytest.mark.processes
 def test_a_stolen_box_is_revoked_first_and_replaced_later(board):
     use(board.grid, invite(board.grid, SHEET)["A-1"])
     board.enroll("revoke host-2")
@@ -73,6 +76,7 @@ def test_a_stolen_box_is_revoked_first_and_replaced_later(board):
     assert newest.signed_at >= register.directory.revoked_before["host-2"] and not register.is_revoked(newest)
 
 
+@pytest.mark.processes
 def test_moving_out_ends_the_box_and_every_invitation_and_an_old_sheet_does_not_undo_it(board, tmp_path):
     key, invited = Ed25519PrivateKey.generate(), invite(board.grid, SHEET)
     use(board.grid, invited["A-1"], key)
@@ -90,6 +94,7 @@ def test_moving_out_ends_the_box_and_every_invitation_and_an_old_sheet_does_not_
     assert (listed["agent"], listed["earlier_agents"]) == ("12", "11")
 
 
+@pytest.mark.processes
 def test_an_authority_that_is_restored_without_the_accounts_finds_their_homes_again(board, tmp_path):
     backup = shutil.copytree(board.grid, tmp_path / "backup")
     for row in invite(board.grid, SHEET).values():

@@ -8,9 +8,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.authority.answers import Answerer
 from hushgrid.authority.deployment import opened
 from hushgrid.fleet.invitations import Credentials, Invitation, Request, invited_name, open_answer
-from tests.authority.joining import Board, answer
-from tests.findings.enrolled import AUDITOR, hushgrid
-from tests.support import eventually
+from tests.authority.accounts import with_an_auditor
+from tests.authority.enrolled import hushgrid
+from tests.authority.joining import answer
+
+pytestmark = pytest.mark.processes
 
 new_key = Ed25519PrivateKey.generate
 
@@ -18,9 +20,7 @@ new_key = Ed25519PrivateKey.generate
 @pytest.fixture
 def board(tmp_path):
     """No leader passes anything on to its auditor."""
-    with Board(tmp_path, 2, broker=True) as board:
-        board.start(AUDITOR)
-        eventually(lambda: "Warning" not in board.enroll("rules --min-share 0.5"))
+    with with_an_auditor(tmp_path) as board:
         yield board
 
 

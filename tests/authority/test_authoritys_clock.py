@@ -11,7 +11,7 @@ import pytest
 from hushgrid.authority.register import Register
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_genuine, was_genuine
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually
 
 DAY_S = 86_400
@@ -99,6 +99,7 @@ def test_with_no_auditor_new_terms_need_their_day_and_then_start_on_it(enrolled,
     assert [terms_in(later, enrolled) for later in (0, 0.9, 2.1)] == [(0, []), (0, []), (0, [2])]
 
 
+@pytest.mark.processes
 def test_they_start_at_the_next_midnight_only_by_a_clock_that_the_auditor_confirms(enrolled):
     with start_the_auditor(enrolled):
         for days in (-2, 1):
@@ -108,6 +109,7 @@ def test_they_start_at_the_next_midnight_only_by_a_clock_that_the_auditor_confir
     assert [terms_in(later, enrolled)[0] for later in (-0.01, 1.1)] == [0, 10]
 
 
+@pytest.mark.processes
 def test_nor_by_one_so_slow_that_the_auditors_certificate_is_not_yet_valid(enrolled):
     """TLS reads the true clock. So here that is the slow one, and the certificate is signed 60 days later."""
     off_by(60, enrolled, f"renew {AUDITOR}")

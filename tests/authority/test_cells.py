@@ -157,6 +157,7 @@ def test_a_host_takes_all_that_is_its_own_to_another_cell():
     ]
 
 
+@pytest.mark.slow
 def test_a_cell_that_grew_by_joins_and_splits_is_few_runs_of_numbers_and_the_sample_is_of_them_all():
     register = town(1, usual=1000)
     for _ in range(600):

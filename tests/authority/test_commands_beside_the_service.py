@@ -9,13 +9,14 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.directory.index import unchecked_index
 from hushgrid.fleet.invitations import Credentials, Invitation
 from hushgrid.market.timetable import Timetable
+from tests.authority.enrolled import Enrolled, hushgrid
 from tests.authority.joining import HOSTS, PERIOD_S, answer, running
-from tests.findings.enrolled import Enrolled, hushgrid
 from tests.support import eventually, free_broker, free_port
 
 ALL_KW = 10 * HOSTS
 
 
+@pytest.mark.processes
 def test_a_new_pair_and_the_first_concentrator_get_cells_only_once_they_run(tmp_path):
     def runners():
         return {cell["concentrator"] for cell in board.health()["cells"] if cell["hosts"]}
@@ -46,6 +47,7 @@ def test_a_new_pair_and_the_first_concentrator_get_cells_only_once_they_run(tmp_
         assert joins()
 
 
+@pytest.mark.processes
 def test_a_lowered_share_ends_an_outages_stale_intervals_and_then_ends_by_itself(tmp_path):
     def is_stale():
         return board.generator().get("stale_for", "0") != "0"

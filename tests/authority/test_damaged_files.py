@@ -11,7 +11,7 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
 from hushgrid.system.errors import BadInput
-from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 
 _HOST = Peer("host", 0)
 
@@ -67,6 +67,7 @@ def test_a_backup_restores_and_none_is_made_of_a_damaged_register(enrolled, tmp_
     assert enrolled.enroll("list") == listed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("file", ["register.db", "authority.key", "authority.crt"])
 def test_the_authority_names_a_damaged_file(enrolled, file):
     def loaded():

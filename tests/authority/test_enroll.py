@@ -21,7 +21,7 @@ from hushgrid.services.host.config import HostConfig
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
-from tests.findings.enrolled import CONFIGS
+from tests.authority.enrolled import CONFIGS
 from tests.support import eventually
 from tests.transport.support import free_addresses
 
@@ -103,6 +103,7 @@ def cells(hushgrid):
     return hushgrid("enroll grid hosts --count 120")
 
 
+@pytest.mark.slow
 def test_hosts_in_bulk_get_their_cells_directory_and_a_change_is_news_to_one_cell(cells, hushgrid, node):
     assert "now has 4 cells" in cells and "with no concentrator" in cells
     before, host = node("coordinator-0").directory, node("host-7")
@@ -397,6 +398,7 @@ def start(tmp_path):
         process.wait()
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("direct", [True, False], ids=["direct", "broker"])
 def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, tmp_path, direct):
     addresses, nodes = free_addresses(9), tmp_path / "grid/nodes"
@@ -438,6 +440,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
     assert [process.wait(60) for process in running] == [0] * 8
 
 
+@pytest.mark.processes
 def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, start, tmp_path):
     address, console = free_addresses(2)
     hushgrid(f"init grid --limit-kw 500 --coordinator {address}")
@@ -455,6 +458,7 @@ def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, st
     assert coordinator.wait(60) == 0 and not second.is_running()
 
 
+@pytest.mark.processes
 def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp_path):
     coordinator, host = free_addresses(2)
     hushgrid(f"init grid --limit-kw 500 --coordinator {coordinator}")
@@ -470,6 +474,7 @@ def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp
     assert (tmp_path / "host-0.log").read_text().count("`equipment`") == 2
 
 
+@pytest.mark.slow
 def test_the_operator_proposes_envelopes_and_the_board_signs_them_from_midnight(
     grid, hushgrid, node, tmp_path, monkeypatch
 ):

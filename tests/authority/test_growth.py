@@ -3,9 +3,13 @@
 import json
 import re
 
+import pytest
+
 from hushgrid.transport.membership import KEPT_FILE
-from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_broker, free_port
+
+pytestmark = pytest.mark.processes(minutes=1)
 
 HOST_KW = 10
 AWAY_FROM_THE_START, AWAY_ONCE_IN_A_CELL = "host-5", "host-8"

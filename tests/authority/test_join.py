@@ -29,8 +29,8 @@ from hushgrid.transport.enrolment import Visit
 from hushgrid.transport.nats import trusting
 from hushgrid.transport.parts import Parts, split
 from hushgrid.transport.session import PART_BYTES
+from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Board, Crash, answer, crashing, running
-from tests.findings.enrolled import hushgrid
 from tests.support import PATIENCE_S, eventually
 
 replace = msgspec.structs.replace
@@ -100,6 +100,7 @@ def from_another_board(board, folder):
     ).text()
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("spoil", "said"),
     [
@@ -121,6 +122,16 @@ def test_a_bad_invitation_gets_a_clear_error_and_changes_nothing(board, tmp_path
     assert board.books == before and not (tmp_path / "new").exists()
 
 
+@pytest.mark.processes
+def test_an_invitation_is_found_in_a_members_row_but_none_is_picked_from_several(board):
+    first, second = board.invite("--count 2")
+    sheet = f'"account","name","invitation"\n"A-1","Ann","{first}"\n'
+    assert Invitation.parse(sheet) == Invitation.parse(first)
+    with pytest.raises(BadInput, match="not one invitation"):
+        Invitation.parse(f'{sheet}"A-2","Bob","{second}"\n')
+
+
+@pytest.mark.processes
 def test_no_change_of_one_character_makes_another_invitation(board):
     (text,) = board.invite()
     assert Invitation.parse(f" {text[:70]}\r\n{text[70:]}\n") == Invitation.parse(text)
@@ -131,6 +142,7 @@ def test_no_change_of_one_character_makes_another_invitation(board):
             )
 
 
+@pytest.mark.processes
 def test_a_folder_that_has_joined_is_kept_and_so_is_the_second_invitation(board, tmp_path):
     first, second = board.invite("--count 2")
     (tmp_path / "letter").write_text(first)
@@ -145,6 +157,7 @@ def test_a_folder_that_has_joined_is_kept_and_so_is_the_second_invitation(board,
     assert f"by invitation {Invitation.parse(first).grant.number}" in board.enroll("list")
 
 
+@pytest.mark.processes
 def test_of_four_that_use_one_invitation_at_once_one_joins(board, tmp_path):
     (invitation,) = board.invite()
     hosts = board.register.directory.fleet.hosts
@@ -160,6 +173,7 @@ def test_of_four_that_use_one_invitation_at_once_one_joins(board, tmp_path):
     assert board.register.directory.fleet.hosts == hosts + 1
 
 
+@pytest.mark.processes
 def test_a_home_that_crashes_at_each_write_in_turn_joins_once(board, tmp_path):
     (invitation,) = board.invite()
     hosts = board.register.directory.fleet.hosts
@@ -176,6 +190,7 @@ def test_a_home_that_crashes_at_each_write_in_turn_joins_once(board, tmp_path):
     assert board.register.directory.fleet.hosts == hosts + 1
 
 
+@pytest.mark.processes
 def test_a_service_that_crashes_at_any_write_enrols_the_home_once(board):
     for write in itertools.count():
         invitation, key = Invitation.parse(board.invite()[0]), Ed25519PrivateKey.generate()
@@ -198,6 +213,7 @@ def test_a_service_that_crashes_at_any_write_enrols_the_home_once(board):
     assert write > 5
 
 
+@pytest.mark.processes
 def test_an_operator_that_sees_every_message_enrols_nobody_and_reads_no_credentials(board):
     invitation, key = Invitation.parse(board.invite()[0]), Ed25519PrivateKey.generate()
     name, real = invited_name(invitation.grant.number), Request.make(key, invitation)
@@ -230,6 +246,7 @@ def test_an_operator_that_sees_every_message_enrols_nobody_and_reads_no_credenti
         open_answer(invitation.authority_key, Request.make(key, invitation), signed, key)
 
 
+@pytest.mark.processes
 def test_only_a_home_that_joined_and_still_stands_is_renewed(board, tmp_path):
     def renew(key_file: Path, days: float = 1000):
         key = read_key(key_file)
@@ -258,6 +275,7 @@ def own_board(tmp_path):
         yield board
 
 
+@pytest.mark.processes
 def test_a_restored_service_signs_nothing_until_it_has_relearnt_what_is_used(own_board, tmp_path):
     board, backup = own_board, tmp_path / "backup"
     shutil.copytree(board.grid, backup)
@@ -275,6 +293,7 @@ def test_a_restored_service_signs_nothing_until_it_has_relearnt_what_is_used(own
     assert isinstance(answer(backup, invitation, read_key(tmp_path / "first/node.key")), Credentials)
 
 
+@pytest.mark.processes
 def test_only_one_service_runs(board, monkeypatch):
     monkeypatch.setattr("hushgrid.system.process._PREDECESSOR_EXIT_S", 0.0)
     assert "running already" in hushgrid("enroll", board.grid, "serve")[1]
@@ -285,6 +304,7 @@ def visit(invitation: Invitation, inbox: str, token: str | None = None) -> Visit
     return Visit(invitation.brokers, lambda: (context, token or invitation.token), inbox)
 
 
+@pytest.mark.processes
 def test_an_invitation_reads_and_writes_nothing_else_at_the_broker(board):
     invitation, other = map(Invitation.parse, board.invite("--count 2"))
     name, others = invited_name(invitation.grant.number), invited_name(other.grant.number)
@@ -318,6 +338,7 @@ def test_an_invitation_reads_and_writes_nothing_else_at_the_broker(board):
     asyncio.run(try_all())
 
 
+@pytest.mark.processes
 def test_a_flood_with_a_used_invitation_is_cut_off_and_costs_its_home_and_the_others_nothing(board, tmp_path):
     text = used(board, tmp_path)
     invitation = Invitation.parse(text)

@@ -21,8 +21,8 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.directory import open_directory
 from hushgrid.fleet.identity import read_key
 from hushgrid.fleet.invitations import Invitation
+from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Crash, answer, crashing
-from tests.findings.enrolled import hushgrid
 
 MADE = Path(__file__).with_name("format_8")
 RATINGS = "--rating-kw", 50, "--generator-rating-kw", 3000

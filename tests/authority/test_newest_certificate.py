@@ -9,7 +9,7 @@ import pytest
 from hushgrid.authority.register import Register
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.identity import read_certificate
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 
 HOUR_S = 3600
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tests.findings.enrolled import Enrolled, hushgrid
+from tests.authority.enrolled import Enrolled, hushgrid
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 import pytest
 
 from hushgrid.market.events import Programme
-from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, Enrolled, hushgrid
 
 
 @pytest.mark.parametrize("hosts", [0, 40], ids=["one cell", "several"])

@@ -11,7 +11,7 @@ import pytest
 from hushgrid.authority.register import Register
 from hushgrid.fleet.directory import ConflictingDirectory
 from hushgrid.transport.membership import KEPT_FILE
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
 
 _RULES = "--period-s", 3, "--min-share", 0
@@ -64,6 +64,7 @@ def _newest(enrolled):
     return enrolled.membership(COORDINATOR).directory
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("broker", [False, True], ids=["direct", "broker"])
 def test_a_restored_authority_signs_nothing_until_it_has_recovered(tmp_path, broker):
     with Enrolled(tmp_path, 4, *_RULES, broker=broker) as enrolled:
@@ -84,6 +85,7 @@ def test_a_restored_authority_signs_nothing_until_it_has_recovered(tmp_path, bro
         assert not _alarm(enrolled)
 
 
+@pytest.mark.processes
 def test_nodes_refuse_what_it_signed_while_none_answered_and_raise_an_alarm(tmp_path):
     with Enrolled(tmp_path, 4, *_RULES) as enrolled:
         restore = _back_up(enrolled)
@@ -113,6 +115,7 @@ def test_nodes_refuse_what_it_signed_while_none_answered_and_raise_an_alarm(tmp_
         assert not _alarm(enrolled)
 
 
+@pytest.mark.processes
 def test_a_conflict_that_only_the_auditor_can_see_reaches_the_console(tmp_path):
     with Enrolled(tmp_path, 2, *_RULES) as enrolled:
         restore = _back_up(enrolled)

@@ -14,7 +14,7 @@ from hushgrid.ledger.signer import Signer
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.transport.config import load_config
 from hushgrid.transport.peers import objection
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
 
 CONCENTRATOR = "concentrator-0"
@@ -157,14 +157,14 @@ def test_what_is_posted_under_it_is_void_too(enrolled, options):
     assert leader.judge("grid", post) == "revoked"
 
 
-def test_n242_each_version_of_the_directory_is_dated(enrolled):
+def test_each_version_of_the_directory_is_dated(enrolled):
     began_at = time.time()
     enrolled.enroll(f"revoke {COORDINATOR} --compromised-since 0")
     enrolled.copy("directory.signed")
     assert began_at <= enrolled.membership(COORDINATOR).directory.index.signed_at <= time.time()
 
 
-def test_n384_every_file_counts_when_an_option_is_given_twice(enrolled):
+def test_every_file_counts_when_an_option_is_given_twice(enrolled):
     for name in (COORDINATOR, "host-1"):
         enrolled.enroll(f"renew {name}")
         enrolled.enroll(f"revoke {name} --superseded")

@@ -11,7 +11,7 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.identity import Identity, date_problem, read_certificate, read_credential
 from hushgrid.fleet.names import parse_peer
 from hushgrid.transport.peers import objection
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 
 DAY_S = 86_400
 
@@ -38,7 +38,7 @@ def _put_back(enrolled, backup):
 
 @pytest.mark.parametrize("name", [AUDITOR, COORDINATOR, "host-0"])
 @pytest.mark.parametrize("days_fast", [60, 3650])
-def test_n390_a_node_comes_back_once_the_clock_is_right(tmp_path, name, days_fast):
+def test_a_node_comes_back_once_the_clock_is_right(tmp_path, name, days_fast):
     enrolled = Enrolled(tmp_path, 1)
     _by_a_clock(enrolled, days_fast, f"revoke {name}")
     enrolled.enroll(f"renew {name} --new-key")
@@ -49,7 +49,7 @@ def test_n390_a_node_comes_back_once_the_clock_is_right(tmp_path, name, days_fas
     assert read_credential(as_tls_shows_it) == identity.credential
 
 
-def test_n390_a_renewal_that_is_then_forgotten_is_still_revoked_with_its_node(tmp_path):
+def test_a_renewal_that_is_then_forgotten_is_still_revoked_with_its_node(tmp_path):
     enrolled = Enrolled(tmp_path, 1)
     _by_a_clock(enrolled, 10, f"revoke {AUDITOR}")
     enrolled.enroll(f"renew {AUDITOR} --new-key")
@@ -61,7 +61,7 @@ def test_n390_a_renewal_that_is_then_forgotten_is_still_revoked_with_its_node(tm
 
 
 @pytest.mark.parametrize("name", [AUDITOR, COORDINATOR, "host-0"])
-def test_n521_so_is_a_new_key_if_the_backup_knows_only_of_the_revocation(tmp_path, name):
+def test_so_is_a_new_key_if_the_backup_knows_only_of_the_revocation(tmp_path, name):
     enrolled = Enrolled(tmp_path, 1)
     _by_a_clock(enrolled, 10, f"revoke {name}")
     backup = shutil.copytree(enrolled.grid, tmp_path / "backup")
@@ -73,7 +73,7 @@ def test_n521_so_is_a_new_key_if_the_backup_knows_only_of_the_revocation(tmp_pat
     assert objection(_directory(enrolled), _identity(lost, name).credential) == "revoked"
 
 
-def test_n391_recover_reads_every_certificate_that_it_is_given(tmp_path):
+def test_recover_reads_every_certificate_that_it_is_given(tmp_path):
     enrolled = Enrolled(tmp_path, 1)
     backup, names = shutil.copytree(enrolled.grid, tmp_path / "backup"), (AUDITOR, COORDINATOR)
     for name in names:

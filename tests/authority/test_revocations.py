@@ -9,7 +9,7 @@ import pytest
 
 from hushgrid.cli import token
 from hushgrid.cli.main import main
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 
 
 @pytest.fixture
@@ -72,6 +72,7 @@ def test_list_leaves_the_newer_directories_beside_a_restored_authority(enrolled,
     assert (enrolled.grid / "directory.signed").read_bytes() == newer
 
 
+@pytest.mark.slow
 def test_two_token_commands_at_once_both_have_their_effect(enrolled, monkeypatch):
     config = enrolled.machine(COORDINATOR) / "node.toml"
     hushgrid("token", config, "thief")

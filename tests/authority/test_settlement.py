@@ -15,8 +15,8 @@ from hushgrid.market.controls import Change, Controls
 from hushgrid.market.events import Event
 from hushgrid.protocol.record import Record
 from tests.authority.accounts import invite
+from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Board
-from tests.findings.enrolled import hushgrid
 from tests.records import with_lists
 from tests.signed import committed
 
@@ -82,6 +82,7 @@ def checked(board, month, *zone):
     return subprocess.run([sys.executable, "-I", "-S", script, *words]).returncode == 0
 
 
+@pytest.mark.processes
 def test_each_account_is_paid_its_share_and_a_script_that_shares_no_code_agrees(board):
     owed = {"always": "22.50", "absent": "13.50", "idle": "13.50", "mover": "6.75", "never": "0.00"}
     assert credits("2024-12") == owed and checked(board, "2024-12")
@@ -92,12 +93,14 @@ def test_each_account_is_paid_its_share_and_a_script_that_shares_no_code_agrees(
     assert "exists already" in settle("2024-12")[1]
 
 
+@pytest.mark.processes
 def test_a_change_of_kw_leaves_earlier_months_as_they_were(board):
     invite(board.grid, "account,enrolled_kw\nalways,10\n", "--kw-from", "2025-01")
     assert credits("2024-12")["always"] == "22.50" and checked(board, "2024-12")
     assert credits("2025-01", "--so-far")["always"] == "45.00" and checked(board, "2025-01")
 
 
+@pytest.mark.processes
 def test_a_month_goes_by_the_zone_and_one_with_no_event_pays_nothing(board):
     assert set(credits("2024-12", "--zone", "Europe/Berlin").values()) == {"0.00"}
     assert credits("2025-01", "--zone", "Europe/Berlin", "--so-far")["always"] == "23.14"

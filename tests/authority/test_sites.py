@@ -5,7 +5,7 @@ import re
 import pytest
 
 from hushgrid.authority.register import Register
-from tests.findings.enrolled import hushgrid
+from tests.authority.enrolled import hushgrid
 
 THREE_SITES = {
     "a": "coordinator-0,auditor-0,broker-0,http://a:1,http://a:2",

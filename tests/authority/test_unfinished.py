@@ -10,7 +10,7 @@ from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
 from hushgrid.authority.storage import Store
 from hushgrid.fleet.identity import read_certificate, read_key, read_key_of
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import free_broker, free_port
 
 
@@ -103,6 +103,7 @@ with opened(pathlib.Path(sys.argv[1])) as deployment:
 """
 
 
+@pytest.mark.processes
 def test_a_kill_while_the_registers_file_is_half_written_undoes_that_change_alone(enrolled):
     path, before = enrolled.grid / "authority/register.db", enrolled.enroll("list")
     whole = path.read_bytes()

@@ -5,10 +5,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from hushgrid.authority.register import Register
 from hushgrid.fleet.names import Peer
 
 
+@pytest.mark.processes
 def test_it_leaves_a_deployment_with_the_homes_those_that_joined_and_one_revoked(tmp_path):
     command = [
         sys.executable,

@@ -19,6 +19,7 @@ def test_a_blur_is_as_large_as_the_study_needs() -> None:
     assert chosen.blurs_kw(50_000).std() == pytest.approx(blur_kw(50_000) / 3, rel=0.05)
 
 
+@pytest.mark.slow
 def test_a_second_set_tells_much_if_exact_and_next_to_nothing_if_blurred(day: chosen.Week) -> None:
     exact, blurred = (
         chosen.judge(rows, day.truth_kw, KNOWN) for rows in (100 * day.mean_kw, chosen.two_sets(day, 400_000))
@@ -27,19 +28,22 @@ def test_a_second_set_tells_much_if_exact_and_next_to_nothing_if_blurred(day: ch
     assert all(abs(tally.gain) < 0.01 for tally in blurred)
 
 
+@pytest.mark.slow
 def test_the_crowds_error_is_as_large_as_that_of_real_sums(day: chosen.Week) -> None:
     real_kw = chosen_sums.real_errors_kw("closed loop", HOMES, INTERVALS_A_DAY, [0.02], times=20)[0]
     expected = np.trace(chosen.crowd_error(day, HOMES, 0.02, chosen.OFTEN))
     assert np.mean(np.sum(real_kw**2, axis=1)) == pytest.approx(expected, rel=0.3)
 
 
+@pytest.mark.slow
 def test_half_of_the_fleet_is_no_cover_and_nine_tenths_is() -> None:
     alone = {(share, device): last for share, device, *_, last in thin_sets.study(HOMES, range(100, 101))}
     assert alone["50%", "battery"] == "100.0 / 100.0"
     assert alone["90%", "battery"] == "0.0 / 0.0"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P11: blurs average away, slowly")
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blurs average away, slowly")
 def test_a_week_of_blurred_second_sets_gains_under_a_point_in_a_small_fleet(day: chosen.Week) -> None:
     week_of_blurs = chosen.two_sets(day, HOMES) * np.sqrt(7)
     assert all(tally.gain < 0.01 for tally in chosen.judge(week_of_blurs, day.truth_kw, KNOWN))

@@ -5,7 +5,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 
+
+@pytest.mark.processes
 def test_a_real_home_takes_part_and_the_brokers_count_what_homes_send(tmp_path: Path) -> None:
     street = "--homes 24 --generators 6 --intervals 2 --emulators 2 --slow-hosts 0 --far-homes 0 --idle-s 0"
     command = [sys.executable, "-m", "benchmarks.field", *street.split(), "--save", tmp_path / "figures"]

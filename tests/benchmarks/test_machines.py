@@ -10,9 +10,12 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from benchmarks.machines.__main__ import make_parser, provision
 from benchmarks.machines.clocks import ahead_s
 from benchmarks.machines.layout import SITES, place_sites
 from benchmarks.machines.parcel import unpack
+from benchmarks.machines.play import unpack as unpack_kit
+from hushgrid.fleet.directory import files
 from hushgrid_testbed.cluster.provision import site_of
 
 COMMAND = [sys.executable, "-m", "benchmarks.machines"]
@@ -46,6 +49,7 @@ def play(tmp_path: Path, count: int, *fleet: object) -> None:
     assert [player.wait() for player in players] == [0] * count
 
 
+@pytest.mark.processes(minutes=2)
 def test_homes_in_cells_make_their_own_keys_and_all_connect(tmp_path: Path) -> None:
     cells = ["--field", "--cell-hosts", 100, "--emulators", 1, "--tuning", "silence_s=4.0"]
     play(tmp_path, 7, "--homes", 200, "--intervals", 1, *cells)
@@ -53,6 +57,7 @@ def test_homes_in_cells_make_their_own_keys_and_all_connect(tmp_path: Path) -> N
     assert (code, figures["agents_connected"]) == (0, 260)
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) -> None:
     play(tmp_path, 9, "--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2)
     code, figures = assemble(tmp_path)
@@ -80,3 +85,14 @@ def test_each_server_is_on_a_machine_at_the_site_that_the_index_gives_it_and_no_
     homes = {f"host-{n}": None for n in range(1 + 3 * 4)}
     assert len(sites) == 4 * SITES + 14 + 30 + len(homes)
     assert sites == {name: site_of(name, SITES) for name in sites} | homes
+
+
+def test_every_machine_gets_the_parts_of_a_directory_that_is_too_large_for_one_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(files, "MOST_BYTES_IN_ONE_FILE", 0)
+    addresses = tmp_path / "machines.txt"
+    addresses.write_text("\n".join(f"127.0.0.{n}" for n in range(1, 8)))
+    fleet = "--field --servers-a-site 1 --homes 120 --cell-hosts 40 --generators 2 --intervals 1"
+    command = f"provision {tmp_path}/big --addresses {addresses} --kits {tmp_path} {fleet}"
+    provision(make_parser().parse_args(command.split()))
+    unpack_kit(tmp_path / "big.kit", 6, tmp_path / "work", tmp_path / "disks")
+    assert any((tmp_path / "work" / "setup" / files.PARTS_FOLDER).iterdir())

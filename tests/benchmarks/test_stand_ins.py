@@ -4,7 +4,10 @@ import json
 import subprocess
 import sys
 
+import pytest
 
+
+@pytest.mark.processes
 def test_stand_ins_are_cleared_while_homes_join_and_renew_and_workers_are_killed_and_paused(tmp_path):
     options = "--homes 360 --cell-hosts 30 --intervals 3 --period-s 10 --start-s 18 --stand-ins 1"
     options += " --workers 2 --lose-workers"

@@ -5,6 +5,7 @@ import pytest
 from benchmarks.privacy.week import HEADING, Study, rows
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("operator", "town"),
     [

@@ -5,7 +5,7 @@ import math
 import pandapower as pp
 import pytest
 
-from tests.findings.enrolled import hushgrid
+from tests.authority.enrolled import hushgrid
 
 HOMES, USABLE_KW = 25, 237.5
 HIGH, LOW = 0, 1

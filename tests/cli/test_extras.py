@@ -2,38 +2,15 @@
 
 import subprocess
 import sys
-import tomllib
-from collections.abc import Iterable
-from functools import cache
 from importlib import metadata
-from pathlib import Path
 
 import pytest
-from packaging.requirements import Requirement
-from packaging.utils import canonicalize_name
 
 from hushgrid.cli.main import COMMANDS
+from tests.cli.support import HOME, PROJECT, installed_by, modules_beyond
 
-PROJECT = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
-HOME = tuple(PROJECT["dependencies"])
 OPERATOR = (*HOME, *PROJECT["optional-dependencies"]["operator"])
 HOME_BYTES = 150e6
-
-
-def installed_by(requirements: Iterable[str]) -> set[str]:
-    names = set()
-    for requirement in map(Requirement, requirements):
-        if requirement.marker is None or requirement.marker.evaluate({"extra": ""}):
-            names.add(canonicalize_name(requirement.name))
-            names |= installed_by(metadata.requires(requirement.name) or [])
-    return names
-
-
-@cache
-def modules_beyond(requirements: tuple[str, ...]) -> list[str]:
-    present = {"hushgrid", *installed_by(requirements)}
-    owners = metadata.packages_distributions()
-    return [module for module, names in owners.items() if present.isdisjoint(map(canonicalize_name, names))]
 
 
 def ask_for_help(command: str, requirements: tuple[str, ...]) -> subprocess.CompletedProcess[str]:
@@ -44,6 +21,7 @@ def ask_for_help(command: str, requirements: tuple[str, ...]) -> subprocess.Comp
     return subprocess.run([sys.executable, "-c", script, command, "--help"], capture_output=True, text=True)
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("command", COMMANDS)
 def test_a_home_runs_its_own_commands_and_is_told_what_the_others_need(command):
     done = ask_for_help(command, HOME)
@@ -54,6 +32,7 @@ def test_a_home_runs_its_own_commands_and_is_told_what_the_others_need(command):
         assert f"pip install 'hushgrid[{COMMANDS[command].extra}]==" in done.stderr
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("command", ["init", "coordinator", "ledger", "status", "token"])
 def test_an_operator_needs_no_testbed(command):
     done = ask_for_help(command, OPERATOR)

@@ -16,10 +16,12 @@ from hushgrid.services.home.config import load_home
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.sunspec import SimulatedBattery
 from tests.authority.accounts import invite, table
+from tests.authority.enrolled import COORDINATOR, hushgrid
 from tests.authority.joining import HOSTS, PERIOD_S, running
-from tests.findings.enrolled import COORDINATOR, hushgrid
-from tests.services.test_walkthrough import committed_kw
+from tests.cli.support import committed_kw
 from tests.support import PATIENCE_S, eventually, free_broker, free_port
+
+pytestmark = pytest.mark.processes(minutes=1)
 
 HOMES_COMMAND = os.environ.get("HUSHGRID_AT_HOME") or Path(sys.executable).with_name("hushgrid")
 AGENT = 5 * HOSTS + 1
@@ -131,6 +133,7 @@ def test_a_new_box_takes_over_a_running_home_and_then_its_member_moves_out(tmp_p
         start("new", table(board.grid, "member", "A", "--replace-box")["A"], new)
         assert load_home(board.machine("new") / "home.toml").host.renews
         eventually(lambda: "STALE" in status("old") and "STALE" not in status("new"))
+        eventually(lambda: "replaced by a new one" in status("old"))
         board.enroll("member A --move-out")
         board.await_fresh(10 * HOSTS)
         eventually(lambda: "STALE" in status("new"))

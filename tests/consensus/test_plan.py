@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from hushgrid.consensus.cover import cover_in
 from hushgrid.consensus.masks import ends_of
+from hushgrid.consensus.plan import with_cover
 from hushgrid.fleet.wiring import host_edges
 from tests.consensus.support import examples, fleet_of, plan_of, seeds
 
@@ -47,6 +48,15 @@ def test_trees_follow_edges_carry_most_hosts_and_leave_the_slow_alone(homes):
 def test_generators_are_cover_only_where_a_total_may_hold_one_home(min_homes, takes_part):
     fleet = fleet_of(5, 5, min_homes=min_homes)
     assert (0 in plan_of(fleet, absent=range(1, 5)).roles) == takes_part
+
+
+@pytest.mark.parametrize("is_apart", [False, True])
+def test_generators_are_no_cover_for_a_home_that_has_no_path_to_the_totals_other_homes(is_apart):
+    """Host 1 has five homes, so it needs no edge."""
+    fleet = fleet_of(2, 5, min_homes=1)
+    edges, homes = host_edges(fleet), np.array([1, 5, 0, 0, 0, 0, 0])
+    edges = edges.take((edges.src != 1) & (edges.dst != 1)) if is_apart else edges
+    assert with_cover(edges, np.ones(7, np.bool_), homes, cover_in(fleet))[0] != is_apart
 
 
 def test_only_a_home_that_is_alone_on_its_host_and_not_in_its_fleet_needs_cover():

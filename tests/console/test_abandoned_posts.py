@@ -51,6 +51,7 @@ def post_to_another_console(site: Site) -> Posted:
     return site.posted()
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("is_closed", [True, False])
 def test_what_waited_through_a_pause_is_not_posted(site, is_closed):
     """A client that has given up may leave its connection open, as a proxy or a cut line does."""

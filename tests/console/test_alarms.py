@@ -1,18 +1,28 @@
 """An alarm names what failed, what that costs and what to do. An acknowledgement covers only what it saw."""
 
+import time
 from typing import get_args
+from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from hushgrid.console import board as boards
 from hushgrid.console.layout import missing_hosts
 from hushgrid.console.problems.advice import ADVICE, ProblemCode
 from hushgrid.console.problems.generators import lost_generators
 from hushgrid.fleet.directory.roll import Roll
 from hushgrid.market.controls import Change, Controls
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.health import CellHealth
 from hushgrid.protocol.messages import HostHealth
+from hushgrid.protocol.record import parse_record
 from tests.console.support import Site
+from tests.protocol.support import LEADER, health, sending_through
+from tests.services.host.one_street import GENERATOR, Street
+from tests.signed import committed
 
 
 def alarm(site: Site, board, code: str):
@@ -101,8 +111,35 @@ def test_a_cells_missing_hosts_are_those_left_out_or_in_trouble(site):
     hosts, agents, host = (np.array(each, np.int32) for each in ([7, 8, 9], [20, 21, 30, 40], [0, 0, 1, 2]))
     columns = {"generator": host < 0, "active": host >= 0, "cohort": host, "rating_kw": None}
     roll = Roll(cell=1, hosts=hosts, agents=agents, host=host, **columns)
-    found = missing_hosts(roll, board.records.recent, board.live_report)
+    found = missing_hosts(1, roll, board.records.recent, board.live_report)
     assert [(each.host, each.agents_left_out, each.why) for each in found] == [
         (9, 0, "can't reach its neighbours"),
         (7, 2, None),
     ]
+
+
+def test_a_pass_that_knew_nothing_of_a_hosts_generator_raises_no_alarm(monkeypatch):
+    """Its host gets what such a pass gives: one that it never joined, with no line and no place."""
+
+    def send(world, peer, message):
+        if isinstance(message, m.Commit) and peer.number == 0 and street.cluster.interval == 2:
+            record = parse_record(message.records[-1])
+            homes_kw = record.homes_kw + record.generators[GENERATOR]
+            other = replace(record, generators={}, homes_kw=homes_kw, pass_id=record.pass_id + 1)
+            forged = committed(other)
+            message = replace(message, records=[forged.body])
+        world.send([peer], message)
+
+    street = Street(monkeypatch, wrap=sending_through(LEADER, send))
+    street.play_through(1)
+    assert health(street.cluster).price_checks.holding == {}
+
+
+def test_a_request_that_comes_before_the_first_poll_after_a_pause_is_warned(tmp_path, monkeypatch):
+    site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 301))
+    site.commit(2)
+    client = site.client(site.board())
+    assert client.get("/api/schedule").json()["warnings"] == []
+    monkeypatch.setattr(boards, "time", mock.Mock(time=lambda: time.time() + 1500))
+    assert client.get("/api/schedule").json()["warnings"] == ["overdue"]
+    assert "overdue" in [problem["code"] for problem in client.get("/api/health").json()["problems"]]

@@ -1,13 +1,18 @@
+import asyncio
 import csv
 import io
 import json
 import sqlite3
 from contextlib import closing
+from types import SimpleNamespace
 
 import msgspec
 import pyarrow.parquet as pq
 import pytest
+from starlette.exceptions import HTTPException
 
+from hushgrid.console.records import Records
+from hushgrid.console.replies import LongResponse, Slots
 from hushgrid.ledger.chain import BrokenChain
 from tests.console.support import LEFT_OUT, Site
 
@@ -39,6 +44,7 @@ def test_a_stale_schedule_says_why_and_claims_no_participation(site: Site) -> No
     assert schedule["homes"] is schedule["unscheduled_kw"] is None
 
 
+@pytest.mark.slow
 def test_history_pages_through_old_and_recent_records_without_rereading(site: Site, monkeypatch) -> None:
     site.commit(450)
     board = site.board()
@@ -87,3 +93,29 @@ def test_verification_rereads_the_ledger_and_finds_an_altered_record(site: Site)
     with pytest.raises(BrokenChain):  # which makes the server cut the connection
         client.get("/api/export")
     assert site.client(site.board()).get("/api/schedule").status_code == 424, "a broken chain is not served"
+
+
+def test_a_head_that_was_read_in_the_middle_of_a_restore_is_not_shown_as_the_newest(site):
+    chain = [site.commit() for _ in range(3)]
+    heads = iter([chain[2], chain[1], chain[2]])
+    records = Records(SimpleNamespace(head=lambda: next(heads), read=lambda at, most: chain[at : at + most]))
+    for _ in range(3):
+        records.poll()
+        assert (records.recent.head, records.recent.lost_interval) == (chain[2], None)
+
+
+def test_a_slot_is_held_while_sending_and_free_before_the_client_sees_the_end() -> None:
+    slots, free = Slots(1, "exports"), []
+
+    async def chunks():
+        yield b"a"
+
+    async def send(_message) -> None:
+        try:
+            with slots.take():
+                free.append(True)
+        except HTTPException:
+            free.append(False)
+
+    asyncio.run(LongResponse(chunks(), "text/csv", slots)({"type": "http"}, asyncio.Event().wait, send))
+    assert free == [False, False, True]

@@ -9,6 +9,7 @@ from hushgrid.market.timetable import Timetable
 from tests.console.support import Site
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fast_s", [3600, -3600])
 def test_a_console_with_a_wrong_clock_goes_by_the_records(tmp_path: Path, fast_s: float) -> None:
     market_at = time.time() - fast_s
@@ -46,6 +47,7 @@ def test_a_record_that_was_there_at_its_start_and_one_that_is_appended_late_do_n
     assert board.records.clock.now() == pytest.approx(time.time(), abs=60)
 
 
+@pytest.mark.slow
 def test_lost_records_that_come_back_at_their_own_pace_do_not_set_its_clock(tmp_path: Path) -> None:
     site = Site(tmp_path, Timetable(first_gate_at=time.time() - 2000))
     records = [site.commit(committed_at=time.time() - 600 + 2 * n) for n in range(3)]

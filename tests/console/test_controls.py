@@ -109,6 +109,7 @@ def test_a_change_names_its_maker_and_waits_for_a_record(site: Site) -> None:
     assert (gate.bid.terms, gate.generators_out) == (GRID.terms, (HOMES,))
 
 
+@pytest.mark.slow
 def test_two_consoles_lose_none_of_each_others_changes_up_to_the_limit(site: Site) -> None:
     generators = range(HOMES, HOMES + MOST_CHANGES + 2)
     site.report(generators=list(generators))

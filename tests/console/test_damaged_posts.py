@@ -15,8 +15,7 @@ from hushgrid.ledger.sqlite import SqliteLedger
 from hushgrid.market.controls import Order, Posted, Reading, Span
 from hushgrid.protocol.ledger import Unavailable
 from tests.console.support import GRID, Site, command
-from tests.findings.test_w4_damaged_replica import database, held_by
-from tests.ledger.support import ALL, Cluster, chain, eventually, fill
+from tests.ledger.support import ALL, Cluster, chain, database, eventually, fill, held_by
 
 POSTED = Posted((Order("ana", 1.0, {120: True}),), Reading(3, 20.0), (Span(0, 9, 60.5),))
 PRICE = struct.pack(">d", 60.5)
@@ -96,6 +95,7 @@ def test_no_flipped_bit_gives_another_acknowledgement() -> None:
         assert not acknowledgements((int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)))
 
 
+@pytest.mark.processes
 def test_one_members_damage_does_not_spread(tmp_path) -> None:
     with closing(Cluster(tmp_path / "etcd", tls=False)) as cluster:
         cluster.heal()

@@ -131,6 +131,7 @@ def test_a_rollback_is_reported_until_the_same_record_is_back(site: Site, healed
     assert problems(site, board) == ([] if healed else ["ledger_diverged"])
 
 
+@pytest.mark.slow
 def test_the_scrub_reports_an_old_damaged_record_until_it_is_mended(site: Site, monkeypatch) -> None:
     monkeypatch.setattr(scrub, "_STEP_EVERY_S", 0.0)
     monkeypatch.setattr(scrub, "_REST_S", 0.0)
@@ -330,3 +331,24 @@ def test_a_lowered_share_is_shown_until_it_ends(site: Site):
     assert "fewer than 2,500" in board.health.problems[0].message
     site.commit()
     assert problems(site, board) == []
+
+
+@pytest.mark.parametrize(("needed", "words"), [(5000, "hosts back"), (5040, "more homes: at least 40")])
+def test_more_homes_are_the_cure_if_all_that_are_enrolled_are_too_few(site: Site, needed, words):
+    site.commit(reason="too_few_homes")
+    board = site.board()
+    site.report(homes_needed=needed)
+    assert problems(site, board) == ["stale"]
+    assert words in board.health.problems[0].action
+
+
+@pytest.mark.parametrize(
+    ("complaint", "is_an_offence"),
+    [("no_bids", False), ("missed_the_gate", False), ("wrong_clock", False), ("false_power", True)],
+)
+def test_revoking_a_host_is_advised_only_for_an_offence(site: Site, complaint, is_an_offence):
+    site.commit()
+    board = site.board()
+    site.report(listed=[HostHealth(3, 1, "up", complaint)])
+    assert problems(site, board) == ["hosts_misbehaving"]
+    assert ("revoke" in board.health.problems[0].action) == is_an_offence

@@ -96,6 +96,7 @@ def test_a_call_that_the_store_loses_raises_an_alarm_which_only_that_call_ends(e
     assert "control_failed" not in alarms(site, board)
 
 
+@pytest.mark.slow
 def test_how_an_event_went_is_read_from_the_records_even_once_the_newest_has_dropped_it(tmp_path) -> None:
     site = Site(tmp_path, Timetable(first_gate_at=datetime.fromisoformat("2025-01-30T22:00Z").timestamp()))
     event = Event(DAY, DAY + HOUR, 3000.0, 5000.0, 400.0, called_in=DAY - 6)

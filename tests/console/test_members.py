@@ -105,6 +105,7 @@ def test_an_interval_with_no_record_is_reviewed_once_when_the_next_begins(audito
     assert [log.interval for log, _ in review.unfinished] == [45]
 
 
+@pytest.mark.processes
 def test_the_same_is_served_to_whoever_has_a_token(auditor, shown, capsys):
     assert command("token", auditor.config, "members") == 0
     client = httpx.Client(base_url=auditor.url, headers=bearer(capsys.readouterr().out.strip()))
@@ -127,6 +128,7 @@ def test_the_same_is_served_to_whoever_has_a_token(auditor, shown, capsys):
             console.kill()
 
 
+@pytest.mark.processes
 def test_a_running_auditor_logs_its_warnings_and_serves_its_log(tmp_path):
     assert command("init", tmp_path / "grid", "--island", "--auditor", f"127.0.0.1:{free_port()}") == 0
     path, listen = tmp_path / "grid/nodes/auditor-0/node.toml", f"127.0.0.1:{free_port()}"

@@ -2,6 +2,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.console.support import Site
@@ -22,6 +23,7 @@ def promtool(*arguments: str, text: str = "") -> None:
     assert done.returncode == 0, done.stdout + done.stderr
 
 
+@pytest.mark.processes
 def test_the_leader_has_every_metric_that_the_alerts_use(site: Site) -> None:
     site.commit(reason="deadline")
     head = site.commit(2)
@@ -50,6 +52,7 @@ def test_what_a_follower_does_not_know_is_absent(site: Site) -> None:
     assert ("hushgrid_price_per_mwh",) not in values
 
 
+@pytest.mark.processes
 def test_the_alert_rules_fire_when_they_should() -> None:
     promtool("check", "config", "--syntax-only", "prometheus.yml")
     promtool("test", "rules", "alerts_test.yml")

@@ -14,6 +14,7 @@ from tests.console.support import Site
 from tests.support import eventually
 
 
+@pytest.mark.processes
 def test_the_openadr3_client_reads_the_committed_prices(tmp_path: Path) -> None:
     first_gate_at = int(time.time()) - 60 * 300
     site = Site(tmp_path, Timetable(first_gate_at=first_gate_at), currency="AUD")
@@ -47,6 +48,7 @@ def test_the_openadr3_client_reads_the_committed_prices(tmp_path: Path) -> None:
     assert payloads(events[-1]) == {"HUSHGRID_STALE": "too_few_homes"}
 
 
+@pytest.mark.processes
 def test_the_forecast_is_a_program_of_its_own_and_never_hides_the_price_in_force(tmp_path: Path) -> None:
     first_gate_at = int(time.time()) - 14 * 300
     site = Site(tmp_path, Timetable(first_gate_at=first_gate_at))

@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+import pytest
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
@@ -14,6 +15,8 @@ from hushgrid.protocol.messages import PriceChecks, Releases
 from tests.console.browser import open_browser
 from tests.console.support import GRID, HOMES, Site, importing
 from tests.support import eventually
+
+pytestmark = pytest.mark.processes
 
 
 def posted_controls(site: Site) -> Controls:

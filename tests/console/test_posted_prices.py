@@ -2,6 +2,7 @@
 
 import time
 from datetime import UTC, datetime
+from unittest import mock
 
 import pytest
 
@@ -48,3 +49,38 @@ def test_prices_that_look_per_kwh_need_their_unit(tmp_path):
         assert client.post("/api/prices", json=body | {"per": per}).is_success
         assert client.get("/api/controls").json()["wholesale_price"] == price
     assert client.post("/api/prices", json=body | {"per": "kWh", "prices": [1e8]}).status_code == 400
+
+
+def test_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
+    site.commit(2)
+    meter = site.client(site.board(), "meter")
+    post = {"first_interval": 2, "step_s": 300}
+    assert meter.post("/api/prices", json=post | {"prices": [900]}).status_code == 400
+    filed = meter.post("/api/prices", json=post | {"prices": [900, 900]})
+    assert filed.json() == {"first_interval": 3, "last_interval": 3}
+
+
+def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
+    site.commit(3)
+    board = site.board()
+    change, late_s = board._store.change, []
+
+    def slowly(name, edit):
+        def then_the_gate_closes(data):
+            edited = edit(data)
+            late_s.append(300)
+            return edited
+
+        return change(name, then_the_gate_closes)
+
+    with (
+        mock.patch.object(board._store, "change", slowly),
+        mock.patch.object(
+            board.records.clock, "now", lambda: site.timetable.first_gate_at + 601 + sum(late_s)
+        ),
+    ):
+        post = {"first_interval": 3, "step_s": 300, "prices": [900]}
+        filed = site.client(board, "meter").post("/api/prices", json=post)
+    assert filed.status_code == 400

@@ -8,9 +8,9 @@ import pytest
 import tomlkit
 
 from hushgrid.ledger.source import records_at
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.console.support import answers, bearer
 from tests.devices.support import MqttPeer, mosquitto
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
 
 GENERATOR = 5
@@ -29,6 +29,7 @@ def give_each_home_a_battery(host: Path) -> None:
         bids.writelines(f"{row['agent']},battery,0,-1,600,900\n" for row in agents if row["role"] == "home")
 
 
+@pytest.mark.processes
 def test_the_meter_the_prices_and_the_controls_reach_the_ledger(tmp_path: Path) -> None:
     """Ten homes draw 20 kW. The generator gives 1 kW for each unit of the price."""
     mqtt_port, url = free_port(), f"http://127.0.0.1:{free_port()}"

@@ -1,39 +1,23 @@
 """The console beside real coordinators."""
 
 import io
-import random
 import re
 from pathlib import Path
 
 import httpx
 import numpy as np
 import pyarrow.parquet as pq
+import pytest
 
-from hushgrid.market.bids import Row
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
-from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.console.support import answers
+from tests.privacy.telltale import GENERATOR, HOMES, INTERVALS, telltale_market
 from tests.support import eventually, free_port
 from tests.testbed.check.correct_run import write_market
 
-HOMES, INTERVALS = 40, 3
-GENERATOR = HOMES
-
-
-def telltale_market() -> Market:
-    """Every number in a home's bid is its own, and far above any count of seconds. The last is a shortage."""
-    draw = random.Random(1).uniform
-    intervals = []
-    for supply_kw in (1e5, 1e5, 1e3):
-        rows = [Row(GENERATOR, "unit", 0.0, -supply_kw, 1000.0, 2000.0)]
-        for home in range(HOMES):
-            base_kw = draw(300, 900)
-            rows.append(Row(home, "base", base_kw, base_kw, 0.0, 0.0))
-            rows.append(Row(home, "ev", draw(700, 900), draw(300, 500), draw(900, 1100), draw(1900, 2100)))
-        intervals.append(rows)
-    return Market(("home",) * HOMES + ("generator",), intervals)
+pytestmark = pytest.mark.processes
 
 
 def everything_served(client: httpx.Client) -> str:

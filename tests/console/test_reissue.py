@@ -69,6 +69,7 @@ def test_a_market_that_has_finished_reissues_nothing(tmp_path):
     assert site.client(site.board()).get("/api/schedule").json()["hash"] == last.hash
 
 
+@pytest.mark.processes
 def test_the_stream_reissues_it_with_no_id_and_then_sends_the_records(tmp_path):
     site, _ = site_at(tmp_path, 300 + 245)
     url, headers = f"{site.http.url}/api/stream", bearer(site.secrets["viewer"])
@@ -95,6 +96,7 @@ def test_the_stream_reissues_it_with_no_id_and_then_sends_the_records(tmp_path):
         assert next((n, each["hash"]) for n, each in seen if n) == ("1", record.hash)
 
 
+@pytest.mark.slow
 def test_the_feed_lists_only_the_newest_day_but_gives_any_event_by_its_id(site):
     site.commit(400)
     feed = site.client(site.board(), "openadr")

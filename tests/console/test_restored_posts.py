@@ -53,6 +53,7 @@ def test_posts_move_with_the_ledger_and_back(sites):
     assert (first.posted().wholesale_price(2), first.posted().orders) == (77, moved.orders)
 
 
+@pytest.mark.processes
 def test_posts_move_to_etcd_and_back(sites, cluster, tmp_path):
     first, second = sites
     post_price(first, 55)
@@ -118,6 +119,7 @@ def test_without_a_coordinators_key_it_says_how_to_add_those(sites, capsys):
     assert "--into a coordinator's config" in capsys.readouterr().out and not new.posted().wholesale
 
 
+@pytest.mark.processes
 def test_no_backup_gets_a_thiefs_unsigned_price_signed(sites, cluster, tmp_path):
     write_table(tmp_path / "etcd.toml", LedgerFile(cluster.ledger))
     with closing(open_notices(cluster.ledger)) as thief:

@@ -1,42 +1,29 @@
 """The real process, over real sockets."""
 
-import datetime
-import json
 import os
 import socket
 import ssl
 import subprocess
 import sys
-from collections.abc import Iterator
-from contextlib import ExitStack
-from ipaddress import ip_address
+import time
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import httpx
 import psutil
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from hushgrid.console.server import serve
 from hushgrid.console.settings import split_listen
 from hushgrid.console.stream import MAX_STREAMS
+from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
-from tests.console.support import Site, answers, bearer, command
-from tests.support import eventually
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.console.support import Site, answers, bearer, command, records_in, write_certificate
+from tests.support import eventually, free_port
 
 
-def records_in(response: httpx.Response) -> Iterator[dict]:
-    event = None
-    for line in response.iter_lines():
-        field, _, value = line.partition(": ")
-        if field == "event":
-            event = value
-        elif field == "data" and event == "record":
-            yield json.loads(value)
-
-
+@pytest.mark.processes
 def test_the_stream_resumes_is_limited_and_ends_with_its_token(site: Site) -> None:
     site.commit(5)
     limits = httpx.Limits(max_connections=None)
@@ -61,6 +48,7 @@ def test_the_stream_resumes_is_limited_and_ends_with_its_token(site: Site) -> No
         assert client.get("/api/health").status_code == 401
 
 
+@pytest.mark.processes
 def test_schemathesis_finds_nothing(site: Site, tmp_path: Path) -> None:
     site.commit(reason="deadline")
     site.commit(300)
@@ -79,17 +67,7 @@ def test_schemathesis_finds_nothing(site: Site, tmp_path: Path) -> None:
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-def write_certificate(folder: Path) -> None:
-    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=console")
-    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
-    names = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
-    certificate = builder.add_extension(names, critical=False).sign(key, hashes.SHA256())
-    pem, plain = serialization.Encoding.PEM, serialization.NoEncryption()
-    (folder / "tls.crt").write_bytes(certificate.public_bytes(pem))
-    (folder / "tls.key").write_bytes(key.private_bytes(pem, serialization.PrivateFormat.PKCS8, plain))
-
-
+@pytest.mark.processes
 def test_tls_and_status_over_it(tmp_path: Path, capsys) -> None:
     site = Site(tmp_path, cert_file="tls.crt", key_file="tls.key")
     site.commit()
@@ -109,6 +87,7 @@ def test_tls_and_status_over_it(tmp_path: Path, capsys) -> None:
     assert "does not answer" in capsys.readouterr().err
 
 
+@pytest.mark.processes
 def test_it_listens_on_loopback_at_low_priority_and_dies_with_its_parent(site: Site) -> None:
     console = [sys.executable, "-m", "hushgrid.console", str(site.config_file)]
     parent = psutil.Popen([sys.executable, "-c", f"import subprocess; subprocess.run({console})"])
@@ -140,3 +119,43 @@ def test_a_bad_http_table_is_refused_by_name(site: Site, table: str, complaint: 
     site.config_file.write_text(f"number = 0\n[ledger]\n[http]\n{table.replace('TAKEN', str(port))}\n")
     with socket.create_server((host, port)), pytest.raises(BadInput, match=f"coordinator.toml.*{complaint}"):
         serve(site.config_file)
+
+
+@pytest.mark.processes
+def test_an_id_from_the_future_gets_all_records_and_one_that_is_only_ahead_of_this_console_none(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 5.5 * 300))
+    site.commit(3)
+    client = httpx.Client(base_url=site.http.url, headers=bearer(site.secrets["viewer"]), timeout=120)
+
+    def ids_after(last: int) -> list[str]:
+        """Records come before the first health event."""
+        with client.stream("GET", "/api/stream", headers={"Last-Event-ID": str(last)}) as stream:
+            lines = stream.iter_lines()
+            return [line[4:] for line in iter(lines.__next__, "event: health") if line.startswith("id: ")]
+
+    with closing(site.ledger), site.served(), client:
+        eventually(lambda: client.get("/api/schedule").is_success)
+        assert ids_after(13) == ["0", "1", "2"]
+        assert ids_after(5) == []
+        assert ids_after(1) == ["2"]
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("name", [AUDITOR, COORDINATOR])
+def test_a_console_runs_no_file_from_the_folder_that_its_node_was_started_in(tmp_path, name):
+    config, port = Enrolled(tmp_path, 0).machine(name) / "node.toml", free_port()
+    config.write_text(f'{config.read_text()}\n[http]\nlisten = "127.0.0.1:{port}"\n')
+    (shared := tmp_path / "shared").mkdir()
+    (shared / "uvicorn.py").write_text("open('ran', 'w').close()\n")
+
+    def is_serving():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    command = [sys.executable, "-P", "-m", "hushgrid.cli", name.split("-")[0], config]  # as `hushgrid` runs
+    with subprocess.Popen(command, cwd=shared) as node:
+        try:
+            eventually(lambda: (shared / "ran").exists() or is_serving())
+        finally:
+            node.terminate()
+    assert not (shared / "ran").exists()

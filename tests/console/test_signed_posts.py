@@ -119,6 +119,7 @@ def test_a_post_to_a_store_that_lost_the_others_loses_none_of_them(sites):
     assert [other.posted().wholesale_price(interval) for interval in (1, 5)] == [60, 70]
 
 
+@pytest.mark.slow
 def test_a_revoked_coordinators_posts_are_void_until_they_are_made_again(sites):
     """Later posts of others lend them no signature."""
     leader, stolen = sites

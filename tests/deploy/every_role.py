@@ -19,8 +19,8 @@ from hushgrid.system.config import read_toml
 from hushgrid.system.release import RELEASE
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.sunspec import SimulatedBattery
+from tests.authority.enrolled import BID_HEADER
 from tests.deploy.support import ADD_ON, ROOT, build_image, check_dashboard, compose_services
-from tests.findings.enrolled import BID_HEADER
 from tests.support import eventually, free_broker, free_port
 from tests.upgrades.releases import web_server
 

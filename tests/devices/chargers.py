@@ -8,8 +8,10 @@ import json
 import subprocess
 import threading
 import time
+from pathlib import Path
 from unittest import mock
 
+import pytest
 from websockets import WebSocketException
 from websockets.headers import build_authorization_basic
 from websockets.sync.client import connect
@@ -17,8 +19,8 @@ from websockets.sync.client import connect
 from hushgrid.devices.adapters import charger, charger_clock
 from hushgrid.devices.adapters.charging_session import ChargingSession
 from hushgrid.devices.adapters.port import Command
-from tests.devices.test_adapters import PASSWORD, reading
-from tests.devices.test_other_charger import PEER, car
+from hushgrid.devices.adapters.settings import parse_device
+from tests.devices.adapters import PASSWORD, reading
 from tests.support import eventually
 
 EVENING = datetime.datetime(2027, 1, 4, 22).timestamp()
@@ -225,3 +227,12 @@ class Garage:
             total_s += [each["limit"] for each in periods if each["startPeriod"] <= into_s][-1] > 0
             self.now_s += 1
         return total_s
+
+
+PEER = Path(__file__).parent / "ocpp_peer"
+needs_peer = pytest.mark.skipif(not (PEER / "node_modules").exists(), reason="run `make ocpp-peer` first")
+
+
+def car(**more):
+    ocpp = {"id": "garage", "password": PASSWORD, "energy_kwh": 20, "departure": "07:00:00", **more}
+    return parse_device("car", {"ocpp": ocpp}, "test")

@@ -5,6 +5,7 @@ import time
 from unittest import mock
 
 import numpy as np
+import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.household import Household
@@ -12,6 +13,7 @@ from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS
+from hushgrid.market.timetable import Timetable
 from hushgrid.services.home import home as homes
 from hushgrid.services.home.config import load_home
 from hushgrid.services.host.journal import FileJournal
@@ -96,3 +98,19 @@ class Home:
 
 def envelope(limit_kw):
     return NO_TERMS.with_envelopes(np.full(1, limit_kw), np.full(1, limit_kw))
+
+
+SOLAR = "[devices.solar]\npeak_kw = 6\n"
+BATTERY = "[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5\n"
+PLUGGED_IN = {"power_kw": 0, "needed_kwh": 10, "leaves_in_h": 8}
+ENVELOPE = NO_TERMS.with_envelopes(np.array([2.0]), np.array([2.0]))
+
+
+each_restart = pytest.mark.parametrize("when", ["acted on before", "the record comes later"])
+
+
+def restarted(folder, devices, gates_later):
+    agent = Agent(folder, devices)
+    first_gate_at = agent.home._timetable.first_gate_at - 300 * gates_later
+    agent.home._timetable = Timetable(first_gate_at=first_gate_at, period_s=300)
+    return agent

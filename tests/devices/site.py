@@ -11,8 +11,8 @@ import httpx
 import pytest
 import tomlkit
 
+from tests.authority.enrolled import BID_HEADER, hushgrid
 from tests.devices.support import MqttPeer, mosquitto
-from tests.findings.enrolled import BID_HEADER, hushgrid
 from tests.support import PATIENCE_S, free_port
 
 CHEAP, DEAR, NEGATIVE = 5, 600, -200

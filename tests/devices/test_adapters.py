@@ -18,16 +18,22 @@ from websockets.sync.client import connect
 from hushgrid.devices.adapters import central_system, charger
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.adapters.charging_session import ChargingSession
-from hushgrid.devices.adapters.port import Command, DeviceProblem
-from hushgrid.devices.adapters.settings import MqttConfig, OcppConfig, parse_device
+from hushgrid.devices.adapters.settings import OcppConfig, parse_device
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.cluster.ports import Ports
+from tests.devices.adapters import (
+    AVAILABILITY,
+    PASSWORD,
+    POWER,
+    SETPOINT,
+    SOC,
+    command,
+    problem,
+    reading,
+    running,
+)
 from tests.devices.support import MqttPeer, Wallbox, mosquitto
 from tests.support import eventually
-
-PASSWORD = "correct horse battery"
-SOC, POWER = "inverter/soc", "hushgrid/home/battery/power_kw"
-SETPOINT, AVAILABILITY = "hushgrid/home/battery/setpoint", "hushgrid/home/availability"
 
 
 @pytest.fixture
@@ -47,35 +53,7 @@ def car():
     return parse_device("car", {"ocpp": ocpp}, "test")
 
 
-@contextlib.contextmanager
-def running(device, port, tick=lambda: b"{}"):
-    mqtt = None if device.wiring.ocpp else MqttConfig(port=port)
-    adapters = Adapters(mqtt, OcppConfig(port=port), [device], tick)
-    adapters.start()
-    try:
-        yield adapters
-    finally:
-        adapters.close()
-    assert not adapters.failed
-
-
-def reading(device):
-    with contextlib.suppress(DeviceProblem):
-        return device.port.reading()
-
-
-def problem(device):
-    try:
-        device.port.reading()
-    except DeviceProblem as found:
-        return str(found)
-    return ""
-
-
-def command(power_kw, lasts_s=300):
-    return Command(power_kw, False, time.time() + lasts_s, time.time() + lasts_s + 20)
-
-
+@pytest.mark.processes
 def test_mqtt_carries_readings_in_and_setpoints_out(tmp_path, port, battery):
     with mosquitto(tmp_path, port), MqttPeer(port, {SOC: 55, POWER: -1.5}) as peer:
         with running(battery, port):
@@ -94,6 +72,7 @@ def test_mqtt_carries_readings_in_and_setpoints_out(tmp_path, port, battery):
         assert json.loads(peer.last(SETPOINT)) == {"setpoint_kw": None}
 
 
+@pytest.mark.processes
 def test_readings_that_came_during_a_pause_are_taken_in_before_the_next_tick(tmp_path, port, battery):
     seen = []
 
@@ -114,6 +93,7 @@ def test_readings_that_came_during_a_pause_are_taken_in_before_the_next_tick(tmp
     assert seen[:2] == [55, 20]
 
 
+@pytest.mark.processes
 def test_a_fresh_setpoint_is_not_repeated_once_its_period_is_over(tmp_path, port, battery, monkeypatch):
     monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.0)
     battery.port.command = command(2.5, lasts_s=-1)
@@ -124,6 +104,7 @@ def test_a_fresh_setpoint_is_not_repeated_once_its_period_is_over(tmp_path, port
     assert len(peer.heard[SETPOINT]) == 1
 
 
+@pytest.mark.processes
 def test_a_retained_reading_is_not_believed(tmp_path, port, battery):
     with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 1.0}) as peer:
         eventually(lambda: peer.last(POWER))
@@ -135,6 +116,7 @@ def test_a_retained_reading_is_not_believed(tmp_path, port, battery):
             assert problem(battery) == "silent: no soc_percent reading yet"
 
 
+@pytest.mark.processes
 def test_the_bridge_outlives_a_missing_a_frozen_and_a_killed_broker(tmp_path, port, battery):
     with running(battery, port) as adapters:
         eventually(lambda: "refused" in adapters.broker_problem)

@@ -12,9 +12,8 @@ from hushgrid.devices.adapters import charger_clock
 from hushgrid.devices.adapters.charger_clock import ChargerClock
 from hushgrid.devices.adapters.charging_session import ChargingSession
 from hushgrid.devices.adapters.port import Command
-from tests.devices.chargers import FLAT_OUT, Box, Garage, Relay, dial
-from tests.devices.test_adapters import command, reading, running
-from tests.devices.test_other_charger import car, needs_peer
+from tests.devices.adapters import command, reading, running
+from tests.devices.chargers import FLAT_OUT, Box, Garage, Relay, car, dial, needs_peer
 from tests.support import eventually, free_port
 
 
@@ -321,6 +320,7 @@ def test_a_charger_that_speaks_before_it_boots_and_ignores_calls_until_then_is_s
     eventually(lambda: box.amps(time.time()) == 10)
 
 
+@pytest.mark.slow
 def test_a_charger_that_never_answers_what_it_does_not_know_is_steered(box, device):
     device.port.command = command(2.3)
     box.ignored = ("TriggerMessage",)
@@ -330,7 +330,7 @@ def test_a_charger_that_never_answers_what_it_does_not_know_is_steered(box, devi
 
 @pytest.mark.parametrize("code", ["NotImplemented", "RpcFrameworkError"])
 def test_a_charger_that_has_any_error_for_a_composite_schedule_is_steered(box, device, code):
-    """N90. The second code is not among those of OCPP 1.6."""
+    """The second code is not among those of OCPP 1.6."""
     device.port.command = command(2.3)
     box.errors = {"GetCompositeSchedule": code}
     box.boot()
@@ -357,3 +357,19 @@ def test_the_first_timestamp_of_a_queue_is_not_believed_for_an_earlier_one_that_
         clock.connect()
     clock.learn(3310.0, 310.0)
     assert clock.fast_by_s == 3600.0
+
+
+def fault_after(garage, status, hours_ago):
+    stamp = datetime.datetime.fromtimestamp(garage.now_s - 3600 * hours_ago, datetime.UTC)
+    garage.say(status, timestamp=stamp.isoformat())
+    garage.charger.report()
+    return garage.device.port.fault
+
+
+def test_a_charge_by_a_clock_that_is_over_a_day_slow_is_reported(garage):
+    assert "set its clock" in (fault_after(garage, "Charging", hours_ago=25) or "")
+    assert fault_after(garage, "Charging", hours_ago=23) is None
+
+
+def test_an_old_message_from_its_queue_does_not_free_a_car_that_waits(garage):
+    assert fault_after(garage, "SuspendedEVSE", hours_ago=25) is None

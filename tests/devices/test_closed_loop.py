@@ -12,6 +12,7 @@ from hushgrid_testbed.check.central import Curves, solve
 from hushgrid_testbed.check.clearing import BID_RESOLUTION_KW, price_tolerance
 
 
+@pytest.mark.processes
 def test_a_day_on_real_processes_keeps_every_limit_and_matches_the_central_solver(tmp_path):
     """Each interval is judged on its own bids, which follow from the records before it.
 
@@ -37,6 +38,7 @@ def test_a_day_on_real_processes_keeps_every_limit_and_matches_the_central_solve
         assert ours.total(name) == pytest.approx(twin.trace.sums[name], abs=0.001), name
 
 
+@pytest.mark.slow
 def test_bidding_cuts_cost_and_peak_day_after_day_and_the_price_does_not_oscillate():
     day = Day(homes=1000, generators=20)
     days, uncoordinated = play_centrally(day, Street, 2), play_centrally(day, Uncoordinated, 1)[0]

@@ -12,6 +12,8 @@ from tests.devices.site import CHEAP, DEAR, NEGATIVE, PASSWORD, TOPIC, Site, car
 from tests.devices.support import Wallbox
 from tests.support import eventually
 
+pytestmark = pytest.mark.processes(minutes=3)
+
 DOES_NOT_FOLLOW = "PROBLEM: does not follow its setpoint"
 
 

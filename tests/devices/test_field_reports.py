@@ -281,6 +281,7 @@ def site(tmp_path):
         yield site
 
 
+@pytest.mark.processes
 def test_the_ledger_counts_chargers_that_stop_oddly_and_their_cars_charge_afterwards(site):
     quirks = {
         "ends": {"ends_at_zero": True},
@@ -304,6 +305,7 @@ def test_the_ledger_counts_chargers_that_stop_oddly_and_their_cars_charge_afterw
         site.set_price(CHEAP)
 
 
+@pytest.mark.processes
 def test_the_ledger_counts_a_meter_in_parts_a_backup_heater_and_inverters_on_poor_lines(site):
     site.readings |= {"import": "1000 W", "export": '{"kw": 2.2}'}
     meter = '{ topic = "import", unit = "W" }, { topic = "export", path = "kw", unit = "kW", sign = -1 }'

@@ -16,11 +16,10 @@ from hushgrid.devices.adapters import central_system
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.adapters.settings import OcppConfig, parse_device
 from hushgrid.services.home.page import server
-from tests.devices.chargers import Box, dial
+from tests.devices.adapters import PASSWORD, POWER, problem, reading, running
+from tests.devices.chargers import Box, car, dial
 from tests.devices.support import MqttPeer, mosquitto
-from tests.devices.test_adapters import PASSWORD, POWER, problem, reading, running
-from tests.devices.test_other_charger import car
-from tests.services.page.test_access import Home
+from tests.services.page.support import Home
 from tests.support import PATIENCE_S, eventually, free_port
 
 MOST_STRANGERS = 64
@@ -67,6 +66,7 @@ def warnings(caplog):
     return [record for record in caplog.records if record.levelno >= logging.WARNING]
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("serves", ["chargers", "page"])
 def test_silent_callers_are_limited_before_tls(tmp_path, pem, stack, peak_mb, monkeypatch, serves):
     monkeypatch.setattr(central_system, "_HANDSHAKE_S", 600)
@@ -96,6 +96,7 @@ def test_strangers_neither_lock_a_charger_out_nor_push_it_out(monkeypatch):
         assert eventually(lambda: reading(device))["needed_kwh"] == 20
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("has_tls", [False, True])
 def test_strangers_at_many_addresses_do_not_lock_the_owner_out_of_the_page(
     tmp_path, pem, stack, monkeypatch, has_tls
@@ -121,6 +122,7 @@ def test_rubbish_and_wrong_passwords_do_not_fill_the_log(caplog):
     assert 1 <= len(warnings(caplog)) < 40
 
 
+@pytest.mark.slow
 def test_answers_that_nobody_asked_for_are_not_kept(peak_mb):
     port = free_port()
     with running(car(), port), contextlib.ExitStack() as stack:
@@ -167,6 +169,7 @@ def test_a_charger_cannot_pack_many_messages_into_one_packet():
         assert link.protocol.extensions == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("topic", [b"a/#", b"\xff\xff\xff"], ids=["wildcard", "not_text"])
 def test_a_bad_mqtt_packet_costs_a_connection_and_no_more(caplog, monkeypatch, topic):
     monkeypatch.setattr("hushgrid.devices.adapters.mqtt._TIMEOUT_S", 2.0)
@@ -185,6 +188,7 @@ def test_a_bad_mqtt_packet_costs_a_connection_and_no_more(caplog, monkeypatch, t
     assert len(warnings(caplog)) < 10
 
 
+@pytest.mark.slow
 def test_a_huge_mqtt_packet_is_not_read_whole(peak_mb):
     port = free_port()
     with socket.create_server(("127.0.0.1", port)) as broker, running(parse_device("base", {}, "test"), port):
@@ -199,6 +203,7 @@ def test_a_huge_mqtt_packet_is_not_read_whole(peak_mb):
     assert peak_mb() < 20
 
 
+@pytest.mark.processes
 def test_a_huge_mqtt_payload_is_nonsense_and_is_not_queued_whole(tmp_path, monkeypatch):
     port = free_port()
     device = parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test")

@@ -23,6 +23,7 @@ BATTERY = "[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5\n"
 SHED = BATTERY.replace("battery]", 'shed]\nkind = "battery"')
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("market", ["hourly prices", "always dear", "always cheap", "fickle"])
 def test_a_summer_week_breaks_no_comfort_limit(market):
     week = play(20, market, seed=1)
@@ -76,6 +77,7 @@ def test_a_file_that_cannot_work_is_refused_with_the_cause(tmp_path, devices, sa
         Agent(tmp_path, devices)
 
 
+@pytest.mark.processes
 def test_a_real_agent_steers_a_tank_a_cooler_and_a_battery_behind_evcc(tmp_path):
     devices = f"""{BATTERY}evcc = {{}}
         [devices.water_heater]

@@ -152,3 +152,16 @@ def test_a_generator_that_is_out_stays_at_zero_below_its_minimum_and_through_a_r
     home.report()
     home.clear(fresh=True, switched_off=(1,))
     assert home.port.command.setpoint_kw == -9
+
+
+@pytest.mark.parametrize("trouble", ["paused", "silent"])
+def test_a_generator_that_is_out_keeps_its_zero_through_a_restart(trouble):
+    home = Home("generator")
+    home.report()
+    home.port.paused = trouble == "paused"
+    home.port.fault = "silent" if trouble == "silent" else None
+    home.clear(fresh=True, switched_off=(0,))
+    for switched_off, command in ((0,), (0, False)), ((1,), None):
+        port = parse_device("generator", home.settings, "test").port
+        Household({"generator": port}, 300).resume(replace(home.saved, switched_off=switched_off), 100)
+        assert (port.command and port.command[:2]) == command

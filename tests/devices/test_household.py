@@ -255,7 +255,7 @@ def test_an_idle_device_does_not_stand_in_for_a_meter_that_has_been_silent_for_a
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N12: with no meter, an idle charger's zero counts as cover"
+    strict=True, raises=AssertionError, reason="with no meter, an idle charger's zero counts as cover"
 )
 def test_a_home_whose_only_device_is_an_idle_charger_does_not_count_as_cover():
     port = Port(Car(), 600)

@@ -1,12 +1,15 @@
 """The market counts what a home really draws, though its devices misbehave or its meter includes them."""
 
 import random
+from dataclasses import replace
 from functools import partial
 
 import pytest
 
 from hushgrid.devices.adapters.sunlight import Sunlight
-from tests.devices.homes import envelope
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.terms import NO_TERMS
+from tests.devices.homes import AGENT, Agent, Home, base, envelope
 from tests.devices.simulated_home import (
     CHEAP,
     DEAR,
@@ -205,6 +208,7 @@ def busy_house(seed):
     return home, dict.fromkeys(range(300), second)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_in_a_busy_house_the_meter_is_known_within_an_hour_and_no_device_is_blamed(seed, monkeypatch):
     monkeypatch.setattr("tests.devices.simulated_home.PERIOD_S", 300)
@@ -269,3 +273,22 @@ def test_a_restart_frees_no_inverter_that_is_held_and_its_sun_is_measured_again(
     assert not any(interval.devices_kw[:30])
     home.run(NEGATIVE)
     assert home.run(CHEAP)[0].counted_kw == pytest.approx(0.5 - 5)
+
+
+@pytest.mark.parametrize("name", ["base", "house"])
+def test_a_second_meter_does_not_stand_in_for_the_houses(name):
+    home = Home(roof=base(0), **{name: ({"kind": "base"}, {})})
+    assert len(home.household.bids(0, AGENT).unsound_agents())
+
+
+def test_but_one_that_sleeps_keeps_no_home_out():
+    assert Home(base=base(1), roof=({"kind": "base"}, {})).power_kw(80) == 1
+
+
+def test_a_battery_that_is_enrolled_as_a_generator_bids_as_if_there_were_no_fee(tmp_path):
+    agent = Agent(tmp_path, "[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5\n")
+    agent.home._membership.fleet.generator_numbers = AGENT
+    agent.report("battery", power_kw=0, soc_percent=60)
+    without = agent.home.bids(0, AGENT).price_lo.tolist()
+    agent.home.take_outlook(FIRST_OUTLOOK, replace(NO_TERMS, fee=150.0))
+    assert agent.home.bids(0, AGENT).price_lo.tolist() == without

@@ -5,9 +5,8 @@ import contextlib
 import pytest
 
 from hushgrid.devices.adapters.charging_session import ChargingSession
-from tests.devices.chargers import Box
-from tests.devices.test_adapters import running
-from tests.devices.test_other_charger import car
+from tests.devices.adapters import running
+from tests.devices.chargers import Box, car
 from tests.support import eventually, free_port
 
 POWER = {"measurand": "Power.Active.Import"}

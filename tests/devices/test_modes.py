@@ -5,6 +5,9 @@ import time
 import numpy as np
 import pytest
 
+from hushgrid.devices.models.modal_battery import ModalBattery
+from hushgrid.devices.models.model import Hour, Outlook, power_at
+from hushgrid.system.errors import BadInput
 from tests.devices.evcc_home import STEP_S, EvccHome
 from tests.devices.homes import envelope
 from tests.devices.simulated_home import CHEAP, DEAR
@@ -32,6 +35,7 @@ def a_day(seed, setpoints):
     return home, np.array(told_kw), np.mean(powers_kw, axis=1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("setpoints", ["by price", "anywhere in its bid"])
 def test_it_follows_a_day_of_setpoints_within_five_percent_by_energy(setpoints):
     home, told_kw, did_kw = a_day(1, setpoints)
@@ -80,6 +84,28 @@ def test_a_mode_that_would_pass_the_fuse_or_the_envelope_is_neither_bid_nor_used
     for home in EvccHome(fuse_kw=4), EvccHome(terms=envelope(4.2)):
         assert home.run(CHEAP, 2)[-1] == (0, [0] * 30)
         assert home.run(DEAR, 2)[-1] == (-0.5, [-0.5] * 30)
+        assert "can't charge from the grid" in "".join(home.household.status().devices["battery"].notes)
+
+
+def test_one_that_is_set_to_charge_slowly_does_so_within_its_envelope_and_still_stores_all_the_sun():
+    home = EvccHome({"charge_kw": 3}, terms=envelope(4.2), charge_kw=3)
+    assert home.run(CHEAP, 4)[-1] == (3, [3] * 30)
+    status = home.household.status().devices["battery"]
+    assert (status.problem, status.notes) == (None, [])
+    home.evcc.sun_kw = 4.5
+    assert home.run(CHEAP, 3)[-1] == (4, [4] * 30)
+    with pytest.raises(BadInput, match="charge_kw must not be above max_kw"):
+        EvccHome({"charge_kw": 3000})
+
+
+def test_one_that_cannot_charge_within_its_envelope_keeps_its_charge_for_a_peak():
+    forecast = tuple(Hour(hour, 1.0, 460.0 if 6 <= hour < 9 else 60.0) for hour in range(24))
+    outlook = Outlook(1 / 12, 60.0, 20.0, forecast, import_kw=4.2)
+
+    def power_kw(charge_kw):
+        return power_at(ModalBattery(5, 5, charge_kw=charge_kw).bid({"soc_percent": 40}, outlook), 200)
+
+    assert power_kw(4) < 0 <= power_kw(5)
 
 
 def test_charging_stops_within_two_updates_when_the_house_needs_the_fuse():

@@ -12,8 +12,8 @@ from websockets.sync.client import connect
 from hushgrid.devices.adapters import ocpp_link
 from hushgrid.devices.adapters.charging_profile import DEFAULT_ID, TRANSACTION_ID
 from hushgrid.devices.adapters.settings import parse_device
+from tests.devices.adapters import PASSWORD, command, problem, reading, running
 from tests.devices.chargers import Box, dial
-from tests.devices.test_adapters import PASSWORD, command, problem, reading, running
 from tests.support import eventually, free_port
 
 OCPP = {"id": "garage", "password": PASSWORD, "energy_kwh": 20, "departure": "07:00:00"}
@@ -196,6 +196,7 @@ def test_a_charger_with_no_meter_is_taken_to_draw_what_it_may(box, device):
     eventually(lambda: device.port.latest("power_kw") == 0)
 
 
+@pytest.mark.slow
 def test_a_charger_that_is_slow_to_answer_a_profile_is_waited_for(box, device, monkeypatch):
     monkeypatch.setattr(ocpp_link, "_BRIEF_PATIENCE_S", 0.2)
     box.answers_profiles_after_s = 1
@@ -222,6 +223,7 @@ def short_rounds(monkeypatch):
     monkeypatch.setattr(ocpp_link, "_BRIEF_PATIENCE_S", 0.1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("answers", ["pings", "calls", "nothing"])
 def test_any_answer_is_a_sign_of_life(short_rounds, device, port, answers):
     with contextlib.ExitStack() as stack:

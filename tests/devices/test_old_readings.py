@@ -1,4 +1,4 @@
-"""N150: a reading that is old, but not yet silent, must not take a device past its limits."""
+"""A reading that is old, but not yet silent, must not take a device past its limits."""
 
 import math
 

@@ -4,7 +4,6 @@ import contextlib
 import json
 import subprocess
 import threading
-from pathlib import Path
 
 import pytest
 from websockets.headers import build_authorization_basic
@@ -12,17 +11,9 @@ from websockets.sync.client import connect
 
 from hushgrid.devices.adapters import charger
 from hushgrid.devices.adapters.charging_session import ChargingSession
-from hushgrid.devices.adapters.settings import parse_device
-from tests.devices.test_adapters import PASSWORD, command, reading, running
+from tests.devices.adapters import PASSWORD, command, reading, running
+from tests.devices.chargers import PEER, car, needs_peer
 from tests.support import eventually, free_port
-
-PEER = Path(__file__).parent / "ocpp_peer"
-needs_peer = pytest.mark.skipif(not (PEER / "node_modules").exists(), reason="run `make ocpp-peer` first")
-
-
-def car(**more):
-    ocpp = {"id": "garage", "password": PASSWORD, "energy_kwh": 20, "departure": "07:00:00", **more}
-    return parse_device("car", {"ocpp": ocpp}, "test")
 
 
 class Peer:
@@ -57,6 +48,7 @@ def peer_of(port):
     assert peer.said("wrong") == []
 
 
+@pytest.mark.processes
 @needs_peer
 def test_an_awkward_charger_is_started_steered_metered_and_handed_back():
     port = free_port()
@@ -83,6 +75,7 @@ def test_an_awkward_charger_is_started_steered_metered_and_handed_back():
         assert len(peer.said("started")) == 1
 
 
+@pytest.mark.processes
 @needs_peer
 def test_no_charge_is_started_unless_the_owner_gave_a_tag():
     port = free_port()

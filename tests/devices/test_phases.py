@@ -188,6 +188,7 @@ class PhasedMeter(SimulatedHybrid):
             self._put(203, 3 + phase, "h", round(100 * each))  # AphA to AphC
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("meter", ["mqtt", "sunspec"])
 def test_a_real_home_keeps_the_phase_of_a_32_amp_charger(tmp_path, meter):
     """traktore-org/sem-community#843. The house's 5 A on each of the other phases cost the car nothing."""

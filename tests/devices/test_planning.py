@@ -113,6 +113,7 @@ def test_an_hour_that_starts_at_a_quarter_past_has_the_prices_of_its_own_interva
     assert [prices[hour * HOUR] for hour in range(4)] == [25, 125, 225, 300]
 
 
+@pytest.mark.slow
 def test_planning_on_past_days_comes_nearer_to_perfect_foresight_with_no_higher_peak():
     day = Day(homes=200, generators=20)
     unplanned, planned = (play_centrally(day, kind, 4) for kind in (WithoutForecast, Street))

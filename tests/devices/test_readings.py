@@ -11,8 +11,8 @@ from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.adapters.sources import Source
 from hushgrid.devices.household import Household
 from hushgrid.system.errors import BadInput
+from tests.devices.adapters import problem, reading, running
 from tests.devices.support import MqttPeer, mosquitto, refusing
-from tests.devices.test_adapters import problem, reading, running
 from tests.support import eventually, free_port
 
 BATTERY = {"capacity_kwh": 10, "max_kw": 5}
@@ -72,6 +72,7 @@ def test_a_reading_can_say_when_it_was_taken(at):
     ) == (5, 1799000000)
 
 
+@pytest.mark.processes
 def test_a_reading_is_as_old_as_it_says_even_if_it_is_retained_or_repeated(tmp_path):
     port, meter, topic = free_port(), parse_device("base", {}, "test"), "hushgrid/home/base/power_kw"
 
@@ -90,6 +91,7 @@ def test_a_reading_is_as_old_as_it_says_even_if_it_is_retained_or_repeated(tmp_p
     assert [sample.value for sample in meter.port.powers.after(-math.inf)] == [1, 2, 4]
 
 
+@pytest.mark.processes
 def test_a_subscription_that_is_refused_is_reported_until_it_is_granted(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.2)
     port, meter, topic = free_port(), parse_device("base", {}, "test"), "hushgrid/home/base/power_kw"
@@ -160,6 +162,7 @@ def test_a_source_that_could_be_misread_is_refused(table, said):
         parse_device("base", table, "test")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("topics", [("battery/power", "battery/soc"), ("batteryPower", "batterySoc")])
 def test_a_battery_that_evcc_shows_discharging_is_read_so(tmp_path, topics):
     port = free_port()

@@ -9,11 +9,13 @@ import time
 import pytest
 
 from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedHybrid, SimulatedInverter
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
+from tests.devices.adapters import PASSWORD
 from tests.devices.odd_devices import Charger
 from tests.devices.support import listening
-from tests.devices.test_adapters import PASSWORD
-from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
+
+pytestmark = pytest.mark.processes
 
 HOME = "host-1"
 OTHERS_KW = 10

@@ -1,7 +1,6 @@
 """A heat pump that is only on or off, steered through two relays."""
 
 import asyncio
-import itertools
 from unittest import mock
 
 import numpy as np
@@ -9,19 +8,13 @@ import pytest
 
 from hushgrid.devices.adapters import mqtt
 from hushgrid.devices.adapters.port import Command
-from hushgrid.devices.adapters.settings import MqttConfig, parse_device
+from hushgrid.devices.adapters.settings import MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
 from hushgrid.devices.models.model import Outlook, limits_kw
+from tests.devices.adapters import command, reading, running
+from tests.devices.pumps import STATES, STEP_S, pump, spells
 from tests.devices.support import MqttPeer, mosquitto
-from tests.devices.test_adapters import command, reading, running
 from tests.support import eventually, free_port
-
-STATES = {("on", "off"): 1, ("off", "off"): 2, ("off", "on"): 3, ("on", "on"): 4}
-STEP_S = 10
-
-
-def pump(**how):
-    return parse_device("heat_pump", {"max_kw": 3, "sg_ready": {"relays": ["one", "two"], **how}}, "test")
 
 
 def two_days(device, outdoor_c, pick):
@@ -40,10 +33,6 @@ def two_days(device, outdoor_c, pick):
         state = STATES[sent["one"], sent["two"]]
         indoor_c += (9 * (state > 2) - 0.2 * (indoor_c - outdoor_c)) / 6 * STEP_S / 3600
         yield state, indoor_c, port.command.setpoint_kw if port.command else 0.0
-
-
-def spells(values):
-    return [(value, STEP_S * len(list(same))) for value, same in itertools.groupby(values)]
 
 
 @pytest.mark.parametrize("outdoor_c", [-15, 10])
@@ -111,6 +100,7 @@ def test_only_the_homes_limits_end_a_run_early(spare_kw, then):
     assert relays.messages(30, 30)["two"] == then
 
 
+@pytest.mark.processes
 def test_the_relays_are_switched_repeated_and_opened_over_mqtt(tmp_path, monkeypatch):
     monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.2)
     port = free_port()
@@ -128,6 +118,7 @@ def test_the_relays_are_switched_repeated_and_opened_over_mqtt(tmp_path, monkeyp
         assert set(peer.heard["one"]) == {b"OFF"}
 
 
+@pytest.mark.processes
 def test_a_relays_report_comes_over_mqtt(tmp_path, monkeypatch):
     monkeypatch.setattr("hushgrid.devices.adapters.sg_ready._REPORTS_WITHIN_S", 0)
     port, device = free_port(), pump(states=["s1", "s2"])
@@ -160,3 +151,23 @@ def test_it_rests_after_a_sleep(monkeypatch):
 
 def test_it_runs_on_if_the_clock_is_only_set_forward(monkeypatch):
     assert is_on_after(monkeypatch, 0, 35)
+
+
+@pytest.mark.parametrize(("outage_s", "stays_on"), [(15, True), (35, False), (700, True)])
+def test_a_pump_whose_relays_opened_for_want_of_a_broker_has_its_rest(monkeypatch, outage_s, stays_on):
+    clock = mock.Mock()
+    monkeypatch.setattr(mqtt, "time", clock)
+    monkeypatch.setattr(mqtt, "uptime", clock.monotonic)
+    device, client = pump(), mock.AsyncMock()
+    bridge = mqtt.Bridge(MqttConfig(), [device], bytes)
+
+    def is_on_at(now_s):
+        clock.monotonic.return_value = clock.time.return_value = now_s
+        device.port.command = Command(3, False, now_s + 300, now_s + 320)
+        asyncio.run(bridge._switch(client, switched := {}))
+        return switched["two"] == "on"
+
+    assert is_on_at(0) and is_on_at(10)
+    assert is_on_at(10 + outage_s) == stays_on
+    if not stays_on:
+        assert [is_on_at(now_s) for now_s in range(50, 660, 10)] == [False] * 59 + [True] * 2

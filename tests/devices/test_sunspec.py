@@ -8,51 +8,26 @@ import sys
 import time
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from hushgrid.devices.adapters import sunspec, sunspec_models, sunspec_steering
-from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.adapters.port import Command
-from hushgrid.devices.adapters.settings import OcppConfig, SunSpecConfig, parse_device
+from hushgrid.devices.adapters.settings import SunSpecConfig, parse_device
 from hushgrid.devices.adapters.sunspec_controls import Control
 from hushgrid.devices.adapters.sunspec_models import Modbus, Models
 from hushgrid.devices.adapters.sunspec_registers import Registers
+from hushgrid.devices.household import Household
+from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.terms import NO_TERMS
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedHybrid, SimulatedInverter
-from tests.devices.test_adapters import command, problem, reading
+from tests.devices.adapters import command, problem, reading
+from tests.devices.inverters import all_connected, connected, described, each_series, reads
 from tests.support import eventually, free_port
 
-each_series = pytest.mark.parametrize("series", [700, 100])
-
-
-@pytest.fixture(autouse=True)
-def hurry(monkeypatch):
-    for name in ("_READ_EVERY_S", "_SCAN_EVERY_S"):
-        monkeypatch.setattr(sunspec, name, 0.1)
-
-
-@contextlib.contextmanager
-def all_connected(tables):
-    devices = [parse_device("it", table, "test") for table in tables]
-    adapters = Adapters(None, OcppConfig(), devices, bytes)
-    adapters.start()
-    try:
-        yield devices
-    finally:
-        for device in devices:
-            device.port.command = None
-        adapters.close()
-    assert not adapters.failed
-
-
-def described(port):
-    return sunspec.describe(SunSpecConfig("127.0.0.1", port))
-
-
-@contextlib.contextmanager
-def connected(port, table=None):
-    with all_connected([table] if table else described(port)) as (device,):
-        yield device
+pytestmark = pytest.mark.usefixtures("hurry")
 
 
 def draws(device, power_kw):
@@ -65,10 +40,6 @@ def after_more_readings(device):
     for _ in range(3):
         read_at = device.port.read_at().get("power_kw")
         eventually(lambda read_at=read_at: device.port.read_at().get("power_kw") != read_at)
-
-
-def reads(device, name, value):
-    eventually(lambda: (reading(device) or {}).get(name) == pytest.approx(value, abs=0.02))
 
 
 @each_series
@@ -124,6 +95,7 @@ def test_a_command_that_has_lapsed_is_not_sent():
         assert 2.5 not in [kw for _, kw in battery.followed]
 
 
+@pytest.mark.slow
 @each_series
 def test_solar_is_limited_only_when_it_is_curtailed_and_remembers_its_sun(series):
     with SimulatedInverter(sun_kw=4, series=series) as inverter, connected(inverter.port) as device:
@@ -166,6 +138,7 @@ def test_trouble_is_reported_and_ends_by_itself():
             eventually(lambda: reading(device) and battery.setpoint_kw == 1)
 
 
+@pytest.mark.slow
 def test_what_is_not_a_sunspec_device_gets_a_clear_error(monkeypatch):
     monkeypatch.setattr(sunspec_models, "_TIMEOUT_S", 1.0)
     with pytest.raises(BadInput, match=r"refused.*turn on Modbus TCP"):
@@ -176,6 +149,7 @@ def test_what_is_not_a_sunspec_device_gets_a_clear_error(monkeypatch):
         parse_device("car", {"sunspec": {"host": "somewhere"}}, "test")
 
 
+@pytest.mark.processes
 def test_the_simulator_runs_on_the_standard_library_alone():
     program = [sys.executable, "-S", sys.modules[SimulatedBattery.__module__].__file__, "--port", "0"]
     with subprocess.Popen(program, stdout=subprocess.PIPE, text=True) as process:
@@ -383,3 +357,54 @@ def test_an_inverter_that_is_held_at_zero_offers_its_sun_until_it_sleeps(series,
         inverter.sun_kw = sun_kw
         after_more_readings(device)
         assert (device.port.latest("available_kw"), inverter.setpoint_kw) == (sun_kw, 0)
+
+
+def test_an_inverter_gives_up_the_room_that_a_battery_takes_back():
+    with SimulatedInverter(sun_kw=0.8) as inverter, connected(inverter.port) as device:
+        reads(device, "available_kw", 0.8)
+        device.port.spare_kw, device.port.command = 3.2, command(-0.8)
+        eventually(lambda: inverter.setpoint_kw == pytest.approx(-4, abs=0.02))
+        device.port.spare_kw = 0.2
+        eventually(lambda: inverter.setpoint_kw == pytest.approx(-1, abs=0.02))
+
+
+@pytest.mark.slow
+@each_series
+@pytest.mark.parametrize("fails", [(Control, "steer"), (Registers, "soc_percent")], ids=["steer", "read"])
+def test_redialling_a_sunspec_device_does_not_renew_its_old_setpoint(monkeypatch, series, fails):
+    def refuse(*_):
+        refused.append(True)
+        raise OSError("Modbus exception 4")
+
+    refused = []
+    with SimulatedBattery(series=series) as battery, connected(battery.port) as device:
+        device.port.command = command(2.5)
+        eventually(lambda: battery.setpoint_kw == 2.5)
+        lapses_at = battery._reverts_at
+        monkeypatch.setattr(*fails, refuse)
+        device.port.command = command(-1.0)
+        eventually(lambda: len(refused) >= 3)
+        assert battery.setpoint_kw != 2.5 or battery._reverts_at == lapses_at
+        assert device.port.fault
+
+
+AGENT = np.zeros(1, np.int32)
+
+
+def envelope(import_kw=math.inf, export_kw=math.inf):
+    return NO_TERMS.with_envelopes(np.array([import_kw]), np.array([export_kw]))
+
+
+@pytest.mark.parametrize("series", [700, 100])
+@pytest.mark.parametrize("sun_kw", [1.0, 2.05])
+def test_an_inverter_keeps_its_envelope_when_the_sun_comes_out(series, sun_kw):
+    with SimulatedInverter(sun_kw=sun_kw, series=series) as inverter, connected(inverter.port) as device:
+        reads(device, "available_kw", sun_kw)
+        household = Household({"solar": device.port}, 300)
+        household.take_outlook(FIRST_OUTLOOK, envelope(export_kw=2.0))
+        columns = [0], [household.bids(0, AGENT).p_min_kw.sum()], [0], [False], [1.0]
+        household.act(Setpoints(0, "hash", 80.0, ("solar",), AGENT, *map(np.array, columns)))
+        inverter.sun_kw = 6
+        eventually(lambda: inverter.setpoint_kw is not None)
+        assert inverter.setpoint_kw == pytest.approx(-2, abs=0.001)
+        reads(device, "power_kw", -2)

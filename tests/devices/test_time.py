@@ -16,12 +16,11 @@ from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.household import GRACE_S, Household
 from hushgrid.market.setpoints import Setpoints
 from hushgrid_testbed.sunspec import SimulatedBattery
-from tests.devices.chargers import FLAT_OUT, Box
+from tests.devices.adapters import POWER, SETPOINT, SOC, command, reading, running
+from tests.devices.chargers import FLAT_OUT, Box, car
+from tests.devices.inverters import connected
+from tests.devices.pumps import pump
 from tests.devices.support import MqttPeer, mosquitto
-from tests.devices.test_adapters import POWER, SETPOINT, SOC, command, reading, running
-from tests.devices.test_other_charger import car
-from tests.devices.test_sg_ready import pump
-from tests.devices.test_sunspec import connected
 from tests.support import eventually, free_port
 
 SILENT_AFTER_S = 3
@@ -45,6 +44,7 @@ def watch_charge(port):
     return given
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("waiting", [1, 600])
 def test_readings_from_early_in_a_pause_are_not_dated_as_new(tmp_path, waiting):
     port, device, pauses = free_port(), battery(), []
@@ -70,6 +70,7 @@ def test_readings_from_early_in_a_pause_are_not_dated_as_new(tmp_path, waiting):
         assert eventually(lambda: reading(device))["soc_percent"] == 20
 
 
+@pytest.mark.processes
 def test_nor_are_those_that_waited_in_a_paused_broker(tmp_path):
     port, device = free_port(), battery()
     given = watch_charge(device.port)
@@ -87,6 +88,7 @@ def test_nor_are_those_that_waited_in_a_paused_broker(tmp_path):
         assert eventually(lambda: reading(device))["soc_percent"] == 20
 
 
+@pytest.mark.slow
 def test_nor_is_one_that_a_sunspec_battery_gave_just_before_a_pause(monkeypatch):
     read, pauses = Registers.soc_percent, []
 
@@ -120,6 +122,7 @@ def clock(monkeypatch):
     return clock
 
 
+@pytest.mark.processes
 def test_a_clock_that_is_set_back_does_not_lengthen_a_command_over_mqtt(tmp_path, clock, monkeypatch):
     monkeypatch.setattr("hushgrid.devices.adapters.mqtt._REPEAT_S", 0.0)
     port, device = free_port(), battery()
@@ -184,6 +187,7 @@ def test_nor_a_fresh_setpoint_that_is_cut_at_the_next_gate(clock):
     assert not port.command.stale and 0 < port.command.valid_until - clock() <= 300 + GRACE_S
 
 
+@pytest.mark.processes
 def test_a_setpoint_whose_period_is_over_is_not_sent_again_as_fresh_for_the_clocks_sake(tmp_path, clock):
     port, device, status = free_port(), battery(), [b"0"]
     device.port.command = command(2.5, lasts_s=-1)
@@ -210,8 +214,9 @@ def test_a_clock_that_is_put_right_at_last_does_not_free_a_charger_with_a_right_
         assert box.amps(sent.ends_at) == 0 and box.amps(sent.valid_until + 2) == FLAT_OUT
 
 
+@pytest.mark.processes
 def test_a_clock_that_is_set_forward_just_after_the_act_loses_no_command(tmp_path, clock, monkeypatch):
-    """N152. It steps before the adapter has seen the command, and before the household has given it."""
+    """It steps before the adapter has seen the command, and before the household has given it."""
     port, device, agent = free_port(), battery(), np.zeros(1, np.int32)
     household = Household({"battery": device.port}, 300, wall=clock)
     rows, columns = household._rows, ([0], [2.0], [0], [False], [0.0])
@@ -231,3 +236,14 @@ def test_a_clock_that_is_set_forward_just_after_the_act_loses_no_command(tmp_pat
         sent = peer.last_json(SETPOINT)
     assert (sent["setpoint_kw"], sent["stale"]) == (2.0, False)
     assert 200 < sent["valid_for_s"] <= 320 and 200 < sent["valid_until"] - clock.true() <= 320
+
+
+@pytest.mark.processes
+def test_a_new_connection_to_the_broker_is_not_told_that_a_setpoint_past_its_period_is_fresh(tmp_path):
+    """As when the home wakes from a pause, and dials before it has marked its commands stale."""
+    port, device = free_port(), battery()
+    device.port.command = command(2.5, lasts_s=-1)
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0}) as peer:
+        eventually(lambda: peer.last(POWER))
+        with running(device, port):
+            assert eventually(lambda: peer.last_json(SETPOINT))["stale"]

@@ -10,7 +10,7 @@ from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import encoded
 from hushgrid.system.config import load_table
 from hushgrid_etcd.config import MemberConfig
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.ledger.support import ALL
 from tests.support import free_port
 

@@ -8,6 +8,8 @@ from hushgrid_etcd.disk import Disk
 from hushgrid_etcd.raft_log import commit_all, read_log
 from tests.ledger.support import chain, fill
 
+pytestmark = pytest.mark.processes
+
 
 @pytest.fixture
 def disk(cluster):

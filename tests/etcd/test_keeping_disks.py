@@ -1,4 +1,4 @@
-"""F6, S20 and S21: members whose etcd can't start, whose copy is slow, or whose old log is unreadable."""
+"""Members whose etcd can't start, whose copy is slow, or whose old log is unreadable."""
 
 import contextlib
 import shutil
@@ -18,6 +18,8 @@ from hushgrid_etcd.process import PROGRAM_VARIABLE, find_etcd
 from hushgrid_etcd.status import ask
 from tests.ledger.support import ALL, Cluster, chain, contents, fill
 from tests.support import eventually
+
+pytestmark = pytest.mark.processes(minutes=2)
 
 RECORDS = chain(13)
 

@@ -22,12 +22,14 @@ def test_a_missing_etcd_says_what_to_install(monkeypatch):
         find_etcd()
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("version", ["3.4.23", "3.4.37", "3.5.16"])
 def test_any_patch_of_the_known_series_will_do(program, version):
     program.write_text(f"#!/bin/sh\necho etcd Version: {version}")
     assert find_etcd() == str(program)
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     ("script", "complaint"),
     [

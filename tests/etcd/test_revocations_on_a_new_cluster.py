@@ -11,10 +11,12 @@ from hushgrid.fleet.identity import read_certificate
 from hushgrid.system.config import load_table
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
+from tests.authority.enrolled import Enrolled
 from tests.etcd.support import HONEST, STOLEN, let_in_by
-from tests.findings.enrolled import Enrolled
 from tests.ledger.support import ALL, Cluster
 from tests.support import eventually, free_port
+
+pytestmark = pytest.mark.processes
 
 
 @pytest.fixture

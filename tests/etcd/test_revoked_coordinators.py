@@ -31,8 +31,8 @@ from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.provision import provision
 from hushgrid_etcd.rules import Status
+from tests.authority.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.etcd.support import HONEST, HOSTS, STOLEN, archives_open_to, can_write, deployment, let_in_by, log
-from tests.findings.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.ledger.support import ALL, Cluster, chain, contents, fill
 from tests.support import eventually
 
@@ -43,6 +43,7 @@ def cluster(tmp_path):
         yield cluster
 
 
+@pytest.mark.processes(minutes=2)
 @pytest.mark.parametrize("shares_a_key", [False, True], ids=["own keys", "shared key"])
 def test_devices_leave_a_revoked_leader_once_a_follower_has_the_directory(tmp_path, cluster, shares_a_key):
     with deployment(tmp_path, cluster, shares_a_key, broker=True) as enrolled:
@@ -63,6 +64,7 @@ def test_devices_leave_a_revoked_leader_once_a_follower_has_the_directory(tmp_pa
         ]
 
 
+@pytest.mark.processes(minutes=2)
 def test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_after_a_restart(
     tmp_path, cluster
 ):
@@ -97,6 +99,7 @@ def test_no_member_lets_a_revoked_coordinator_write_by_an_old_connection_or_afte
             assert (archives_open_to(cluster, honest), archives_open_to(cluster, stolen)) == ([*ALL], [])
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_member_sees_a_revocation_although_a_thief_has_posted_more_than_it_can_list(tmp_path, cluster):
     cluster.heal()
     etcd = f"--etcd={cluster.ledger.endpoints[0]}", f"--etcd-ca={cluster.ledger.ca_file}"
@@ -125,6 +128,7 @@ def test_a_member_sees_a_revocation_although_a_thief_has_posted_more_than_it_can
     assert member.revoked
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_thief_that_etcd_lets_in_sets_no_price_and_what_it_deletes_comes_back(tmp_path, cluster):
     """Nothing can take a shared key from it, and it has a revoked coordinator's own key as well."""
     with deployment(tmp_path, cluster, shares_a_key=True, island=False) as enrolled:
@@ -172,6 +176,7 @@ def test_no_command_gives_coordinators_a_key_to_share(tmp_path, command):
     assert signed.read_bytes() == before and not (tmp_path / "other").exists()
 
 
+@pytest.mark.processes(minutes=2)
 def test_the_pages_steps_end_an_earlier_releases_shared_key_and_keep_the_ledger(tmp_path, cluster):
     with deployment(tmp_path, cluster, shares_a_key=True) as enrolled:
         fill(cluster.ledger, records := chain(2))
@@ -199,6 +204,7 @@ def test_the_pages_steps_end_an_earlier_releases_shared_key_and_keep_the_ledger(
         assert not let_in_by(cluster, replace(enrolled.config(STOLEN).ledger, ca_file=honest.ca_file))
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_nodes_usual_certificate_does_not_open_the_ledger(tmp_path, cluster):
     enrolled = deployment(tmp_path, cluster)
     eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 60)
@@ -207,6 +213,7 @@ def test_a_nodes_usual_certificate_does_not_open_the_ledger(tmp_path, cluster):
         assert not let_in_by(cluster, ledger) and not archives_open_to(cluster, ledger)
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_path, cluster):
     with deployment(tmp_path, cluster) as enrolled:
         enrolled.start(AUDITOR, HONEST, *HOSTS)
@@ -221,6 +228,7 @@ def test_a_running_coordinator_changes_its_key_to_the_ledger_with_its_own(tmp_pa
         enrolled.await_fresh(20)
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running(tmp_path, cluster):
     def etcds():
         return {child for each in cluster.processes.values() for child in psutil.Process(each.pid).children()}
@@ -239,6 +247,7 @@ def test_a_routine_change_of_a_coordinators_key_leaves_a_quorum_running(tmp_path
         assert let_in_by(cluster, welcome) and not any(outages)
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_member_that_awaits_its_turn_refuses_new_connections(tmp_path, cluster):
     """Member 0's list is written as its supervisor would, and its etcd is not restarted."""
     with deployment(tmp_path, cluster) as enrolled:
@@ -251,6 +260,7 @@ def test_a_member_that_awaits_its_turn_refuses_new_connections(tmp_path, cluster
         assert let_in_by(cluster, stolen) == [1, 2] and let_in_by(cluster, honest) == [*ALL]
 
 
+@pytest.mark.processes(minutes=2)
 def test_the_last_member_lists_a_revoked_key_at_once_and_waits_for_the_others_45_s_at_most(tmp_path, cluster):
     """No etcd runs. The others say for ever that they are restarting."""
     etcd = f"--etcd={cluster.ledger.endpoints[0]}", f"--etcd-ca={cluster.ledger.ca_file}"

@@ -10,6 +10,8 @@ from hushgrid.protocol.ledger import Unavailable
 from hushgrid_etcd.disk import Disk
 from tests.ledger.support import ALL, chain, commit, contents, eventually, fill
 
+pytestmark = pytest.mark.processes
+
 
 def assert_refuses(cluster):
     until = time.monotonic() + 4

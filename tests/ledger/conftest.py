@@ -3,7 +3,7 @@ import pytest
 from hushgrid.ledger.location import LedgerConfig
 
 
-@pytest.fixture(params=["sqlite", "etcd"])
+@pytest.fixture(params=["sqlite", pytest.param("etcd", marks=pytest.mark.processes)])
 def config(request, tmp_path):
     if request.param == "sqlite":
         return LedgerConfig(path=tmp_path / "new folder" / "ledger.db")

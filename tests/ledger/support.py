@@ -9,6 +9,8 @@ from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hushgrid.ledger.chain import walk
 from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
@@ -125,3 +127,11 @@ class Cluster:
     def close(self) -> None:
         self.kill(*self.processes)
         shutil.rmtree(self.folder, ignore_errors=True)  # etcd sets aside 128 MB for each log
+
+
+def database(disk: Path) -> Path:
+    return Disk(disk).most_complete().folder / "member" / "snap" / "db"
+
+
+def held_by(cluster: Cluster, number: int) -> LedgerConfig:
+    return replace(cluster.ledger, endpoints=(cluster.ledger.endpoints[number],))

@@ -14,7 +14,7 @@ from hushgrid.protocol.ledger import KEPT_WHOLE, ArchiveUnavailable, Unavailable
 from hushgrid.system.config import write_table
 from hushgrid_etcd.day_files import Day, DayFiles
 from hushgrid_testbed.simulator.stores import VirtualLedger
-from tests.findings.enrolled import hushgrid
+from tests.authority.enrolled import hushgrid
 from tests.ledger.support import Cluster, chain, contents, eventually, fill
 from tests.protocol.simulated.stories import Story
 from tests.records import with_lists
@@ -46,6 +46,7 @@ def damage(file, record):
     file.write_bytes(data)
 
 
+@pytest.mark.processes
 def test_lists_leave_etcd_only_for_two_archives_and_outlive_the_loss_of_any_two(tmp_path, records):
     day = Day(0, records[DAY_RECORDS - 1].hash)
     with closing(Cluster(tmp_path / "etcd")) as cluster:
@@ -80,6 +81,7 @@ def test_lists_leave_etcd_only_for_two_archives_and_outlive_the_loss_of_any_two(
         fill(cluster.ledger, chain(1, records[-1]))
 
 
+@pytest.mark.slow
 def test_a_days_file_is_intact_only_with_every_record_of_that_history(tmp_path, records):
     files, whole = DayFiles(tmp_path), records[:DAY_RECORDS]
     day = Day(0, whole[-1].hash)
@@ -93,6 +95,7 @@ def test_a_days_file_is_intact_only_with_every_record_of_that_history(tmp_path, 
     assert not files.is_intact(day)
 
 
+@pytest.mark.slow
 def test_a_host_that_is_behind_passes_over_records_that_no_archive_gives(monkeypatch):
     def read(ledger, first, limit):
         if first < len(ledger.shared.records) - 2:

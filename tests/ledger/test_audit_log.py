@@ -1,5 +1,6 @@
 """The auditor's log, on both stores."""
 
+import hashlib
 import os
 import shutil
 import signal
@@ -9,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
+import msgspec
 import pytest
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
@@ -126,7 +128,7 @@ def test_old_intervals_are_deleted(config, opened):
 
 @pytest.mark.parametrize("period_s", [10, 300])
 def test_five_weeks_are_kept_whatever_the_period(config, opened, period_s):
-    """N193: it kept 10,000 intervals."""
+    """It kept 10,000 intervals."""
     timetable = Timetable(period_s, first_gate_at=-1e9, deadline_s=period_s)
     log = opened(config, lambda config: open_audit_log(config, timetable=timetable))
     five_weeks_on = 1 + 35 * 86_400 // period_s
@@ -180,6 +182,7 @@ def test_a_file_that_goes_back_within_an_interval_is_set_aside(file, opened):
     assert "set aside" in log.reports()[0]
 
 
+@pytest.mark.slow
 def test_whichever_byte_of_the_file_rots_the_log_is_whole_or_new_or_refused(file):
     with closing(open_audit_log(file)) as log:
         add(log, entries_of(0))
@@ -219,6 +222,7 @@ def rotten_copies(file):
         yield at
 
 
+@pytest.mark.slow
 def test_whichever_header_rots_at_most_one_interval_is_lost(file):
     for at in rotten_copies(file):
         failures = 0
@@ -231,6 +235,7 @@ def test_whichever_header_rots_at_most_one_interval_is_lost(file):
             assert failures <= len(log.reports()) <= 1, at
 
 
+@pytest.mark.slow
 def test_whichever_header_rots_readers_get_to_the_newest_interval(file):
     for at in rotten_copies(file):
         with closing(open_audit_log(file)) as log, closing(open_audit_reader(file)) as reader:
@@ -261,6 +266,7 @@ def unsupervised(tmp_path):
     shutil.rmtree(tmp_path / "etcd")
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("key", ["audit/newest", "audit/pages/000000000001"])
 def test_damage_in_etcd_is_seen_by_the_supervisor_and_healed_by_the_auditor(unsupervised, opened, key):
     config = unsupervised
@@ -281,6 +287,7 @@ def test_damage_in_etcd_is_seen_by_the_supervisor_and_healed_by_the_auditor(unsu
     assert restarted.read(0, 1) == [IntervalLog(tuple(entries_of(0)))]
 
 
+@pytest.mark.processes
 def test_the_log_outlives_a_paused_member_a_wiped_one_and_a_blackout(cluster, opened):
     log = opened(cluster.ledger)
     add(log, entries_of(0))
@@ -298,6 +305,65 @@ def test_the_log_outlives_a_paused_member_a_wiped_one_and_a_blackout(cluster, op
     assert [page.interval for page in restarted.read(0, 9)] == [0, 1, 2]
 
 
+@pytest.mark.processes
+@pytest.mark.parametrize("how", ["not at all", "key by key", "with the members' disks"])
+def test_a_replica_counts_a_break_if_a_write_that_it_never_saw_is_undone(cluster, opened, monkeypatch, how):
+    post = Gateway._post  # on a loaded machine, an attempt that is given up would be a break too
+    monkeypatch.setattr(Gateway, "_post", lambda gateway, url, body, _: post(gateway, url, body, 60.0))
+    away, other = opened(cluster.ledger), opened(cluster.ledger)
+    add(other, entries_of(0))
+    before, breaks, key = away.newest(), away.breaks, encoded(f"{cluster.ledger.prefix}audit/newest")
+    if how == "with the members' disks":
+        copies = [cluster.copy_disk(number) for number in ALL]
+    with connect(cluster.ledger) as client:
+        gateway = Gateway(client, cluster.ledger.endpoints)
+        head = only_value(gateway.call("kv/range", {"key": key}))
+        add(other, entries_of(1))
+        if how == "key by key":
+            gateway.call("kv/put", {"key": key, "value": encoded(head)})
+    if how == "with the members' disks":
+        cluster.kill(*ALL)
+        for number in ALL:
+            cluster.swap_disk(number, copies[number])
+        cluster.heal()
+    is_undone = how != "not at all"
+    assert (away.newest() == before, away.breaks > breaks) == (is_undone, is_undone)
+
+
+@pytest.mark.processes
+def test_an_append_whose_connection_is_lost_is_not_sent_again(cluster, opened, monkeypatch):
+    def reset_once(*_):
+        monkeypatch.undo()
+        raise ConnectionResetError
+
+    log = opened(cluster.ledger)
+    add(log, entries_of(0))
+    before = log.newest()
+    monkeypatch.setattr(Gateway, "_post", reset_once)
+    with pytest.raises(Unavailable):
+        log.append(before, entries_of(1))
+    assert log.newest() == before
+
+
+def test_only_a_log_that_replicas_can_share_counts_the_time_before_a_start_as_a_break(config, opened):
+    log = opened(config)
+    log.newest()
+    assert log.breaks == (config.kind == "etcd")
+
+
+@pytest.mark.parametrize("is_appended", [True, False])
+def test_the_last_record_that_an_earlier_release_allowed_is_inherited(file, opened, is_appended):
+    [record], log = chain(1), opened(file)
+    claim = [-7, 2, 0, record.body, b"", is_appended, 0, b"signature", {}, False, b"certificate", 0]
+    head = msgspec.msgpack.encode({"created_at": log.newest().created_at, "interval": None, "claim": claim})
+    with closing(sqlite3.connect(file.path)) as database, database:
+        database.execute("UPDATE head SET data = ?", (hashlib.sha256(head).digest() + head,))
+    add(log, entries_of(1))
+    end = ChainEnd(head=record.header) if is_appended else ChainEnd(inherited=record.hash)
+    assert opened(file).newest().end == end
+
+
+@pytest.mark.processes
 def test_a_large_fleets_sets_are_written_to_etcd_once_and_in_small_requests(cluster, opened, monkeypatch):
     def measured(gateway, url, body, timeout_s):
         answer = post(gateway, url, body, 60.0)

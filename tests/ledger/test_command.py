@@ -77,7 +77,7 @@ def test_a_tampered_export_is_found_out(run, tmp_path, change, complaint):
 
 @pytest.mark.parametrize("off_by_s", [0, 60])
 def test_a_backup_of_another_chain_is_not_restored(run, tmp_path, target, off_by_s):
-    """N195: it filled an empty ledger, which then took no backup of its own chain."""
+    """It filled an empty ledger, which then took no backup of its own chain."""
     write_table(tmp_path / "plain.toml", LedgerFile(target))
     first_gate_at = RECORDS[-1].gate_closed_at - 300 * RECORDS[-1].interval + off_by_s
     with (tmp_path / "target.toml").open("a") as config:

@@ -20,11 +20,11 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import VERSION, BadRecord, parse_record
 from hushgrid.system.config import write_table
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings import outside_verifier as outside
-from tests.findings.enrolled import hushgrid
-from tests.findings.simulated import steady
+from tests.authority.enrolled import hushgrid
+from tests.ledger import outside_verifier as outside
 from tests.ledger.support import chain, contents, fill
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import steady
 
 EARLIER = Path(__file__).with_name("earlier")
 VERSIONS = {

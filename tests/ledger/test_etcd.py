@@ -17,6 +17,7 @@ from hushgrid_etcd.config import MemberConfig
 from tests.ledger.support import Cluster, chain, commit, contents, eventually
 
 
+@pytest.mark.processes
 def test_a_leader_that_wakes_up_deposed_commits_nothing(cluster, monkeypatch):
     first, late = chain(2)
     with closing(open_ledger(cluster.ledger, 0)) as paused, closing(open_ledger(cluster.ledger, 0)) as twin:
@@ -29,7 +30,8 @@ def test_a_leader_that_wakes_up_deposed_commits_nothing(cluster, monkeypatch):
     assert contents(cluster.ledger) == [first]
 
 
-def test_n300_nor_does_it_replace_its_successors_sealed_totals(cluster, monkeypatch):
+@pytest.mark.processes
+def test_nor_does_it_replace_its_successors_sealed_totals(cluster, monkeypatch):
     with closing(open_ledger(cluster.ledger, 0)) as paused, closing(open_ledger(cluster.ledger, 1)) as heir:
         eventually(paused.lead)
         with monkeypatch.context() as patch:
@@ -41,7 +43,7 @@ def test_n300_nor_does_it_replace_its_successors_sealed_totals(cluster, monkeypa
 
 
 @pytest.mark.parametrize("write_s", [0.9, 1.9])
-def test_n301_writes_get_through_to_slow_disks(write_s, monkeypatch):
+def test_writes_get_through_to_slow_disks(write_s, monkeypatch):
     now, waits_s = [0.0], []
 
     def sleep(seconds):
@@ -69,6 +71,7 @@ def test_n301_writes_get_through_to_slow_disks(write_s, monkeypatch):
     assert waits_s[-1] == 0.4
 
 
+@pytest.mark.processes
 def test_a_busy_leader_keeps_the_lead_even_if_etcd_revokes_its_lease(cluster, monkeypatch):
     monkeypatch.setattr(etcd, "GRACE_S", 2.0)  # a test machine may be starved
     with closing(open_ledger(cluster.ledger, 0)) as busy, closing(open_ledger(cluster.ledger, 1)) as rival:
@@ -81,6 +84,7 @@ def test_a_busy_leader_keeps_the_lead_even_if_etcd_revokes_its_lease(cluster, mo
         busy.append(chain(1)[0])
 
 
+@pytest.mark.processes
 def test_an_append_whose_answer_is_lost_counts_once(cluster, monkeypatch):
     post, lost = Gateway._post, []
 
@@ -98,6 +102,7 @@ def test_an_append_whose_answer_is_lost_counts_once(cluster, monkeypatch):
     assert lost[0]["succeeded"] and contents(cluster.ledger) == chain(1)
 
 
+@pytest.mark.processes
 def test_a_black_hole_among_the_endpoints_is_passed_over(cluster):
     with socket.create_server(("127.0.0.1", 0)) as hole:
         endpoints = (f"https://127.0.0.1:{hole.getsockname()[1]}", *cluster.ledger.endpoints)
@@ -105,6 +110,7 @@ def test_a_black_hole_among_the_endpoints_is_passed_over(cluster):
             assert reader.head() is None
 
 
+@pytest.mark.processes
 def test_appends_go_on_while_the_etcd_leader_is_paused(cluster):
     records, paused = chain(3), cluster.etcd_leader()
     alone = replace(cluster.ledger, endpoints=cluster.ledger.endpoints[paused : paused + 1])
@@ -120,6 +126,7 @@ def test_appends_go_on_while_the_etcd_leader_is_paused(cluster):
         commit(ledger, records[2])
 
 
+@pytest.mark.processes
 def test_every_port_turns_away_strangers(cluster, tmp_path):
     ours, theirs = cluster.ledger, Cluster(tmp_path).ledger
     member = load_table(cluster.etcd.member_files[0], MemberConfig)

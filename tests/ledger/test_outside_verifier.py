@@ -1,4 +1,4 @@
-"""Somebody with nothing but docs/ledger.md can verify a ledger."""
+"""Somebody with nothing but docs/record-format.md can verify a ledger."""
 
 import hashlib
 import json
@@ -14,8 +14,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.records import Entry, hash_of
-from tests.findings import outside_verifier as outside
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.ledger import outside_verifier as outside
 from tests.records import with_lists
 from tests.support import eventually
 
@@ -84,13 +84,14 @@ def _hashed_again(records):
 
 
 def test_the_page_lists_the_fields_that_the_verifier_hashes():
-    page = (Path(__file__).parents[2] / "docs/ledger.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/record-format.md").read_text()
     section = page.split("## The hashed bytes")[1].split("\n#")[0]
     first_cells = re.findall(r"^\| (`[^|]+) \|", section, re.MULTILINE)
     assert [re.findall(r"\w+", cell) for cell in first_cells] == outside.ROWS
     assert "| `version` | integer: 6 |" in section
 
 
+@pytest.mark.processes
 def test_a_real_ledger_is_accepted_where_hushgrid_cant_be_imported(ledger):
     assert any(record["left_out"] and record["countersignature"] for record in ledger.records)
     assert ledger.records[ledger.stale]["price"] is not None
@@ -98,6 +99,7 @@ def test_a_real_ledger_is_accepted_where_hushgrid_cant_be_imported(ledger):
     assert ran.returncode == 0 and ran.stdout.decode().strip() == ledger.head, ran.stderr
 
 
+@pytest.mark.processes
 def test_the_coordinators_signature_is_as_the_page_says(ledger):
     charter = msgspec.msgpack.decode(ledger.files[1].read_bytes()[16:])[1][0]
     keys = [[key for key, _ in own] for own in msgspec.msgpack.decode(charter[64:])[11]]
@@ -128,6 +130,7 @@ def test_lists_under_a_hash_tree_are_accepted_unless_they_are_altered(left_out):
             _verify(_hashed_again([forged]), _KEYS)
 
 
+@pytest.mark.processes
 def test_every_alteration_is_rejected(ledger):
     records, newest = ledger.records, len(ledger.records) - 1
     assert _hashed_again(records) == records

@@ -72,6 +72,7 @@ def test_a_file_that_is_not_a_ledger_is_left_alone(tmp_path):
     assert path.read_text() == "not a database " * 100
 
 
+@pytest.mark.processes
 def test_sqlite_needs_neither_httpx_nor_pyarrow():
     program = (
         "import sys, hushgrid.ledger.export; from hushgrid.ledger.location import *;"

@@ -1,5 +1,6 @@
 """The contract of `store.Ledger`, for both kinds."""
 
+import os
 import subprocess
 import sys
 from contextlib import closing
@@ -8,10 +9,12 @@ import msgspec
 import pytest
 
 from hushgrid.ledger.location import LedgerFile, open_ledger, open_reader
+from hushgrid.ledger.sqlite import SqliteLedger
 from hushgrid.protocol.ledger import Conflict
 from hushgrid.protocol.record import BadRecord
 from hushgrid.system.config import write_table
 from tests.ledger.support import chain, commit, contents, eventually, fill
+from tests.power_loss import Disk
 
 _LEADER = """
 import sys, time, pathlib
@@ -79,6 +82,7 @@ def test_any_coordinator_reads_the_last_notice_that_any_posted(config):
     assert contents(config) == []
 
 
+@pytest.mark.processes
 def test_a_killed_leader_is_replaced_and_what_it_confirmed_is_there(config, tmp_path, pytestconfig):
     write_table(tmp_path / "ledger.toml", LedgerFile(config))
     command = [sys.executable, "-c", _LEADER, tmp_path / "ledger.toml"]
@@ -105,3 +109,14 @@ def test_the_sealed_rows_of_200_generators_on_the_whole_grid_reach_a_successor(c
                 or successor.notice("sealed_totals") == sealed_totals
             )
         )
+
+
+def test_sealed_totals_beside_an_sqlite_ledger_survive_a_power_cut(tmp_path, monkeypatch):
+    disk = Disk(tmp_path)
+    with closing(SqliteLedger(disk.root / "ledger.db")) as ledger:
+        monkeypatch.setattr(os, "fsync", disk.fsync)
+        ledger.post(b"the totals", "sealed_totals")
+    left = disk.after_power_loss()
+    for descriptor in disk.held_open:
+        os.close(descriptor)
+    assert (left / "ledger.db.sealed_totals").read_bytes() == b"the totals"

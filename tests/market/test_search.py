@@ -63,7 +63,7 @@ def test_a_jump_is_found_in_two_short_passes(homes, shape, blur):
         assert max(lengths) <= FLEETS[homes]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: a window must be wider than the blur")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a window must be wider than the blur")
 @pytest.mark.parametrize("homes", [10_000, 50_000, 100_000, 150_000, 400_000, 2_000_000])
 def test_a_jump_needs_no_longer_ladders_than_it_would_with_exact_totals(homes):
     for shape, last_price, price in itertools.product((np.positive, np.sign), (None, *PRICES), PRICES):
@@ -72,7 +72,7 @@ def test_a_jump_needs_no_longer_ladders_than_it_would_with_exact_totals(homes):
         assert homes < 400_000 or sum(lengths) <= 50
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: the blur hides a small imbalance")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the blur hides a small imbalance")
 @pytest.mark.parametrize("homes", [homes for homes in FLEETS if homes >= 1000])
 @pytest.mark.parametrize("expected", [Imbalance("shortage", 7.0), Imbalance("surplus", -7.0)])
 def test_an_imbalance_takes_one_pass(homes, expected):

@@ -17,10 +17,10 @@ from pathlib import Path
 import httpx
 import tomli_w
 
+from tests.authority.enrolled import AUDITOR, COORDINATOR, hushgrid
 from tests.authority.joining import Board
 from tests.console.support import answers, bearer
 from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
-from tests.findings.enrolled import AUDITOR, COORDINATOR, hushgrid
 from tests.support import PATIENCE_S, eventually, free_port
 
 HOME, GENERATORS_HOST = "home", "host-0"
@@ -33,7 +33,7 @@ _OPTIONS = f"--period-s {PERIOD_S} --currency eur --limit-kw 150 --export-limit-
 _TOPIC = "hushgrid/home"
 
 
-def _change(path: Path, **tables: object) -> None:
+def change_config(path: Path, **tables: object) -> None:
     path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | tables))
 
 
@@ -95,11 +95,11 @@ class Cooperative:
         for name in (COORDINATOR, AUDITOR):
             self.market.copy("directory.signed", name)
         console, auditor = (self.market.machine(name) / "node.toml" for name in (COORDINATOR, AUDITOR))
-        _change(console, http={"listen": f"127.0.0.1:{ports['console']}", "names": _NAMES})
+        change_config(console, http={"listen": f"127.0.0.1:{ports['console']}", "names": _NAMES})
         printed = hushgrid("token", console, "ana", "--role", "operator")[1]
         self.token = next(word for word in printed.split() if word.startswith("hg_"))
         http = {"listen": f"127.0.0.1:{ports['members']}", "names": _NAMES, "members_page": True}
-        _change(auditor, http=http, day_ahead="prices.csv")
+        change_config(auditor, http=http, day_ahead="prices.csv")
         first_gate_at, rows = self.market.config(AUDITOR).timetable.first_gate_at, ["starts_at,price"]
         for hour in range(1000):  # each of 12 intervals
             starts_at = datetime.datetime.fromtimestamp(first_gate_at + 12 * PERIOD_S * hour, datetime.UTC)
@@ -130,7 +130,7 @@ class Cooperative:
             "cooler": {"kind": "heat_pump", "cooling": True, "max_kw": 2, "min_c": 23, "max_c": 26},
         }
         links = {name: {"port": ports[name]} for name in ("mqtt", "ocpp")}
-        _change(folder / "home.toml", devices=devices, **links)
+        change_config(folder / "home.toml", devices=devices, **links)
 
     def _told_kw(self, device: str) -> float:
         command = self.mqtt.last_json(f"{_TOPIC}/{device}/setpoint")

@@ -4,6 +4,7 @@ import csv
 import datetime
 import time
 
+import pytest
 from selenium.webdriver import ActionChains
 
 from benchmarks.console_opening import write_fleet
@@ -16,6 +17,7 @@ from tests.pages.support import LAPTOP, PHONE, Screen
 from tests.support import eventually
 
 
+@pytest.mark.processes
 def test_an_operator_looks_back_over_a_fleet_of_800_cells(tmp_path):
     site = Site(tmp_path, Timetable(first_gate_at=time.time() - 299 * 300))
     site.commit(300)

@@ -18,8 +18,8 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.warnings import AuditWarning
 from hushgrid.protocol.record import Record
+from tests.authority.enrolled import Enrolled, hushgrid
 from tests.console.support import Site
-from tests.findings.enrolled import Enrolled, hushgrid
 
 TIMETABLE = Timetable(first_gate_at=1.8e9)
 CHARTER = Charter(
@@ -69,6 +69,7 @@ def test_every_warning_is_put_in_plain_words_that_name_no_home():
     assert all(WARNINGS[code][0] in html for code in codes) and not re.search("4321|8765", html)
 
 
+@pytest.mark.processes
 def test_the_operator_cannot_serve_it(tmp_path):
     argv = [sys.executable, "-m", "hushgrid.console", Site(tmp_path, members_page=True).config_file]
     refused = subprocess.run(argv, capture_output=True, text=True, timeout=300)

@@ -58,7 +58,7 @@ def test_in_a_quiet_fleet_the_victim_is_named_at_its_fifteenth_drop(attack, inte
     ]
 
 
-@still_open("P9: a legal set can leave out all the other homes that respond between two prices")
+@still_open("a legal set can leave out all the other homes that respond between two prices")
 def test_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device():
     auditor, owners = Replica(FLEET), FLEET.homes & (np.arange(FLEET.agents) % 5 == VICTIM % 5)
     chosen, announce, response = EVERYONE & ~without(owners, VICTIM), auditor.announce(), POWER * owners
@@ -68,7 +68,7 @@ def test_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device():
     check_not_read(low_kw - high_kw, response)
 
 
-@still_open("P13: exact totals of two intervals can differ by one home")
+@still_open("exact totals of two intervals can differ by one home")
 def test_a_home_is_not_read_by_leaving_it_out_of_the_next_interval_of_a_steady_fleet():
     auditor = Replica(FLEET)
     with_victim_kw = total_kw(auditor, auditor.announce(), EVERYONE)
@@ -76,7 +76,7 @@ def test_a_home_is_not_read_by_leaving_it_out_of_the_next_interval_of_a_steady_f
     check_not_read(with_victim_kw - total_kw(auditor, auditor.announce(interval=1), LESS_VICTIM), POWER)
 
 
-@still_open("B9: with the auditor's key, the operator can unseal any total")
+@still_open("with the auditor's key, the operator can unseal any total")
 def test_the_operator_and_the_auditor_together_read_no_home():
     totals_kw = [
         total_kw(auditor := Replica(FLEET), auditor.announce(number), participants)  # it keeps no log

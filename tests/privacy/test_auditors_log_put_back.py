@@ -1,6 +1,7 @@
 """An auditor whose log is put back to a copy from the same interval opens no second exact set."""
 
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,9 +10,10 @@ from hushgrid.protocol.auditor.log import Begun, IntervalLog, Opened
 from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid.services.auditor import note
 from hushgrid_testbed.simulator.audit import audit
-from tests.findings.simulated import once_at
+from tests.authority.enrolled import Enrolled
 from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, record_of, refused, without
-from tests.protocol.simulated.test_auditor import reasons, small_fleet, struck_at_every_step
+from tests.protocol.simulated.strikes import reasons, small_fleet, struck_at_every_step
+from tests.protocol.support import once_at
 
 FLEET = fleet_of(40)
 EVERYONE, LESS_ONE = FLEET.active, without(FLEET.active, 7)
@@ -129,6 +131,7 @@ def test_a_restart_on_a_whole_log_costs_nothing(machine):
     assert IntervalLog(tuple(machine.log.entries)).record
 
 
+@pytest.mark.slow
 def test_a_lone_auditors_reboot_costs_that_interval_at_most():
     def reboot(cluster, peer):
         cluster.notes.append({"interval": 0, "kind": "log_lost"})
@@ -193,6 +196,19 @@ def test_no_disk_can_tell_a_power_cut_before_the_exact_opening_from_a_restore_af
     assert cut == restored and all(cut[1].values()) and (was_opened_before, was_opened_after) == (False, True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replica remembers what was opened")
+def test_a_power_cut_at_every_replica_costs_no_interval():
+    cluster = small_fleet(auditors=2)
+
+    def strike():
+        for replica in cluster.auditors:
+            cluster.kill(replica, 2, power_loss=True)
+
+    once_at(cluster, "sending AskOpening", 0, strike)
+    cluster.run()
+    assert reasons(cluster) == [None, None]
+
+
 def test_the_reboot_of_the_replica_in_use_costs_nothing_even_if_it_answers_first():
     cluster = small_fleet(auditors=2)
 
@@ -205,12 +221,26 @@ def test_the_reboot_of_the_replica_in_use_costs_nothing_even_if_it_answers_first
     assert reasons(cluster) == [None, None]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="H11: a replica knows only what it has seen of the log itself"
+_WAS_AWAY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a replica knows only what it has seen of the log itself"
 )
-def test_a_replica_that_was_never_asked_opens_no_second_set_on_a_copy(machine):
+
+
+@pytest.mark.parametrize("reads_the_log", [True, pytest.param(False, marks=_WAS_AWAY)])
+def test_a_replica_that_was_never_asked_opens_no_second_set_on_a_copy(machine, reads_the_log):
     other = Replica(FLEET, twin=machine.auditor)
     first, second = machine.auditor.announce(1), machine.auditor.announce(2)
     machine.auditor.open(first, EVERYONE)
+    if reads_the_log:
+        other.machine.note_log(machine.log.newest())
     del machine.log.entries[1:]
     assert refused(other.open(second, LESS_ONE))
+
+
+@pytest.mark.processes
+def test_a_new_deployment_in_the_same_folder_clears_with_no_boot_in_between(tmp_path):
+    for _ in range(2):
+        with Enrolled(tmp_path / "site", 1, "--period-s", 2) as enrolled:
+            enrolled.start()
+            enrolled.await_fresh(10)
+        shutil.rmtree(tmp_path / "site")

@@ -8,9 +8,9 @@ from hushgrid.market.search import Search
 from hushgrid.protocol.auditor.log import SetFixed
 from hushgrid.protocol.auditor.rules import openings_left
 from hushgrid_testbed.simulator.audit import audit
-from tests.findings.simulated import once_at, outcomes, steady
 from tests.protocol.auditor.support import Replica, fleet_of, refused, without
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import once_at, outcomes, steady
 
 FLEET = fleet_of(3000)
 EVERYONE, LESS_VICTIM = FLEET.active, without(FLEET.active, 7)

@@ -18,6 +18,8 @@ from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.privacy import meddler
 
+pytestmark = pytest.mark.processes
+
 
 def play(folder, attack, deadline_s):
     generate(folder, Recipe(meddler.HOMES, meddler.GENERATORS, intervals=1))
@@ -58,5 +60,5 @@ def test_a_home_that_is_left_out_for_a_late_message_is_hidden_by_its_seal(tmp_pa
 def test_a_home_whose_role_counts_no_edge_gives_nothing_even_to_the_auditor(tmp_path):
     played, _ = play(tmp_path, meddler.FleetOfOne, deadline_s=10)
     assert played.record["status"] == "stale"
-    assert "no_bids" in reasons_of(tmp_path, "Refusal")
+    assert "lacks_cover" in reasons_of(tmp_path, "Refusal")
     assert all(member.generator for transcript in played.transcripts for member in transcript.inputs)

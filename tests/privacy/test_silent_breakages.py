@@ -13,8 +13,8 @@ from hushgrid.services.host.journal_entry import Damaged
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.session import Session
 from hushgrid_testbed.faults.injection import Relay
-from tests.findings.simulated import steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import steady
 from tests.transport.support import HOST_0, HOST_1, provision_small
 
 HOST = Peer("host", 0)

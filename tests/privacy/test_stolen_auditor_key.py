@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from tests.findings.enrolled import Enrolled
+from tests.authority.enrolled import Enrolled
 
 HOST = "host-1"
 

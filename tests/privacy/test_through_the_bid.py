@@ -34,6 +34,7 @@ from tests.protocol.auditor.support import GRID, TIMETABLE, Replica, record_of
 _UNTIL_THE_OUTLOOK_HAS_MOVED = 2 * HOUR
 
 
+@pytest.mark.processes(minutes=2)
 @pytest.mark.parametrize("trick", other_prices.TRICKS)
 def test_a_home_bids_from_the_crowds_outlook_or_is_not_counted(tmp_path, trick):
     found = other_prices.play(trick, _UNTIL_THE_OUTLOOK_HAS_MOVED, tmp_path)
@@ -42,7 +43,7 @@ def test_a_home_bids_from_the_crowds_outlook_or_is_not_counted(tmp_path, trick):
     assert trick != "late" or found["missed_records"] == HOUR
 
 
-@still_open("P10: false prices move a home's outlook, and a crowd on file gateways does not move with it")
+@still_open("false prices move a home's outlook, and a crowd on file gateways does not move with it")
 def test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices():
     auditor, outlook, signed = Replica(FLEET), FIRST_OUTLOOK, {}
     for interval in range(4 * HOUR):
@@ -66,6 +67,7 @@ def test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices
         check_not_read(low_kw - high_kw, low - high)
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_home_can_be_timed_only_on_the_grid_and_twenty_times_an_interval(tmp_path):
     found = timing.play("car", 2, 1, MAX_PASSES_JOINED + 4, tmp_path)
     assert found["most_passes_joined"] <= MAX_PASSES_JOINED
@@ -96,16 +98,18 @@ def shares_alone():
     return [drift.shares_alone(market, tricks[name], victims) for name in ("none", "misses three hours")]
 
 
+@pytest.mark.slow
 def test_a_home_that_was_kept_from_its_setpoints_merges_with_the_crowd_again(shares_alone):
     untouched, kept = shares_alone
     assert max(untouched) < 0.02 and kept[-1] < 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P14: its room and battery drift from the rest")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its room and battery drift from the rest")
 def test_a_home_that_is_kept_from_its_setpoints_never_stands_out(shares_alone):
     assert max(shares_alone[1]) < 0.02
 
 
+@pytest.mark.slow
 def test_no_home_from_which_an_event_is_withheld_is_read_but_some_would_be():
     """A premium moves a bid less than the other tricks do, so most victims keep some cover anyway."""
     assert {other_terms.play("event withheld", seed) for seed in range(10)} == {(False, False)}

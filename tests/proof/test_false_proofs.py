@@ -175,6 +175,7 @@ def test_a_key_that_anybody_could_sign_for_is_refused():
     assert is_accepted(SLOPING, replace(HOME, key=generator("B")), key=1)
 
 
+@pytest.mark.slow
 def test_a_point_of_small_order_changes_no_verdict_and_no_total():
     plain = verify(CONTEXT, [(HOME, forged(CONTEXT, HOME, SLOPING))]).inputs[1]
     for point in small_points():

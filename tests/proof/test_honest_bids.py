@@ -58,6 +58,7 @@ def check_accepted(context, member, bid_kw, proved):
         assert 0 <= Fraction(cell, UNITS_PER_KW) - Fraction(kw) <= member.most_rounding_kw
 
 
+@pytest.mark.slow
 @settings(max_examples=400)
 @given(rated_bids())
 @example((100.0, [100.0, 100.0]))
@@ -232,6 +233,7 @@ def test_a_callers_mistake_is_named(mistake, message):
         mistake()
 
 
+@pytest.mark.processes
 def test_without_the_native_module_the_error_says_what_to_install():
     script = (
         "import sys; sys.modules['hushgrid.proof._native'] = None\n"

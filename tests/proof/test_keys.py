@@ -54,6 +54,7 @@ def test_what_is_no_key_gives_none():
         assert key_of(each) is None
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("either_path")
 def test_a_part_of_small_order_in_an_exchange_key_changes_no_verdict():
     context, home = context_of(1), member_of(1)

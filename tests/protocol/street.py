@@ -20,7 +20,7 @@ from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import clearing_s, health, named, outcomes, play_until
+from tests.protocol.support import clearing_s, health, named, outcomes, play_until
 
 GENERATORS, HOMES, PRICE = 2, 30, 65.0
 RATING_KW = 10.0

@@ -14,7 +14,7 @@ from hushgrid.protocol import merkle
 from hushgrid.protocol.agent_lists import LEAF_AGENTS, AgentLists, Division, division_for, numbers_in
 from hushgrid.protocol.record import BadRecord, Record, parse_record
 from hushgrid_testbed.check.records import Entry, hash_of
-from tests.findings import outside_verifier as outside
+from tests.ledger import outside_verifier as outside
 from tests.records import with_lists
 
 BARE = Record(interval=0, status="fresh", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import is_genuine, open_records, sign_record, was_genuine
 from hushgrid.system.errors import Rejected
-from tests.findings.enrolled import COORDINATOR, Enrolled
+from tests.authority.enrolled import COORDINATOR, Enrolled
 from tests.signed import countersigned
 
 RECORD = Record(interval=0, status="fresh", price=80.0, gate_closed_at=1.0, committed_at=2.0, prev_hash=None)

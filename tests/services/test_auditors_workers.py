@@ -153,6 +153,7 @@ def deployed(tmp_path, request):
         yield Deployed(tmp_path, stack, request.param == "remote")
 
 
+@pytest.mark.processes
 def test_a_set_that_only_workers_have_checked_is_opened_and_again_alike_after_a_restart(deployed):
     fleet, leader = deployed.fleet, patiently(lambda: deployed.call(LEADER))
     leader.send(m.AskTerm(1, 0, None))
@@ -179,6 +180,7 @@ def test_a_set_that_only_workers_have_checked_is_opened_and_again_alike_after_a_
     assert patiently(lambda: leader.opening(request)) == opening
 
 
+@pytest.mark.processes
 def test_a_worker_answers_no_coordinator_and_no_revoked_concentrator(deployed):
     worker = patiently(lambda: deployed.call(CONCENTRATOR, 0))
     for stranger in (LEADER, *[AUDITOR] * bool(deployed.replica.children())):
@@ -209,6 +211,7 @@ def ask_as_a_cell(deployed, can_reach_workers: bool) -> dict[str, int]:
     return dict(runtime.dropped)
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("deployed", ["remote"], indirect=True)
 @pytest.mark.parametrize("can_reach_workers", [True, False])
 def test_the_replica_stands_in_only_for_a_worker_that_a_concentrator_cannot_reach(
@@ -244,3 +247,19 @@ def test_a_wrong_value_for_workers_is_named(tmp_path, value):
     (path := tmp_path / "node.toml").write_text(f"number = 0\nworkers = {value}\n[log]\n")
     with pytest.raises(BadInput, match="workers`"):
         load_config(path, AuditorConfig)
+
+
+@pytest.mark.parametrize(("was_answered", "since"), [(False, 100.0), (True, 108.0)])
+def test_a_link_that_times_out_has_failed_since_its_first_unanswered_frame(monkeypatch, was_answered, since):
+    clock = Mock()
+    monkeypatch.setattr(worker_links, "time", clock)
+    monkeypatch.setattr(worker_links, "Link", Mock())
+    loop = Mock(create_task=lambda dialling: dialling.close() or Mock())
+    link = worker_links.LinkToAWorker(loop, Mock(), AUDITOR, AsyncMock(), 10.0, Mock())
+    for clock.monotonic.return_value in (100.0, 101.0):
+        link.send(b"proofs")
+    if was_answered:
+        link.link_frame(Mock(), memoryview(b"seals"))
+    clock.monotonic.return_value = 108.0
+    link.link_closed(Mock(), None)
+    assert link.failing_since == since

@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from hushgrid.services.host.file_gateway import FileGateway
-from tests.findings.enrolled import BID_HEADER, Enrolled, hushgrid
+from tests.authority.enrolled import BID_HEADER, Enrolled, hushgrid
 from tests.support import eventually, free_port
 
 _AGENTS = np.array([4, 7, 8], np.int32)
@@ -68,6 +68,7 @@ def test_it_is_the_same_in_parquet(tmp_path, agent, device, left_out, said):
     _assert_left_out(tmp_path, left_out, said)
 
 
+@pytest.mark.processes
 def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):
     with Enrolled(tmp_path, 6, "--period-s", 2) as enrolled:
         gateway, home = enrolled.machine("host-1") / "bids", enrolled.machine("host-5")

@@ -1,8 +1,8 @@
 """A concentrator that can't reach the auditor gives up its cells, and is named."""
 
 from hushgrid.fleet.names import Peer
-from tests.findings.simulated import health
 from tests.protocol.street import AUDITOR, Street
+from tests.protocol.support import health
 
 
 def test_its_cells_go_to_another_and_no_interval_is_lost():

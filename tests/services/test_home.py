@@ -1,4 +1,4 @@
-"""A home's file, the examples in docs/home.md, what its owner is shown, and the systemd units."""
+"""A home's file, the examples in the manual, what its owner is shown, and the systemd units."""
 
 import re
 import shutil
@@ -20,10 +20,12 @@ from hushgrid.services.home.config import load_home
 from hushgrid.services.home.status import HomeStatus, describe
 from hushgrid.services.home.traffic import NAMES, CountingWorld, name_of
 from hushgrid.system.errors import BadInput
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
+from tests.support import eventually, free_port
 
 ROOT = Path(__file__).parents[2]
-PAGE = (ROOT / "docs/home.md").read_text()
-FULL_HOME, GENERATORS, OTHER_TOPICS, WITH_BOILER = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
+PAGE = "".join((ROOT / "docs" / name).read_text() for name in ("home.md", "mqtt.md", "devices.md"))
+FULL_HOME, OTHER_TOPICS, GENERATORS, WITH_BOILER = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
 AGENT = np.zeros(1, np.int32)
 
 
@@ -125,6 +127,7 @@ def test_all_that_can_leave_the_house_has_a_name_in_plain_words():
     assert name_of(HandIn(1, 1, row=b"1", keys={1: b""})) == "masked bid with keys of absent neighbours"
 
 
+@pytest.mark.processes
 def test_systemd_accepts_the_units(tmp_path):
     assert shutil.which("systemd-analyze"), "install the Debian package systemd"
     units = sorted((ROOT / "deploy/systemd").glob("*.service"))
@@ -136,3 +139,23 @@ def test_systemd_accepts_the_units(tmp_path):
     command = ["systemd-analyze", "verify", "--man=no", *(tmp_path / unit.name for unit in units)]
     verified = subprocess.run(command, capture_output=True, text=True)
     assert len(units) == 9 and verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr
+
+
+HOME = "host-5"
+
+
+@pytest.mark.processes
+def test_a_home_with_no_readings_is_left_out_and_says_why(tmp_path):
+    with Enrolled(tmp_path, 5, "--period-s", 2) as enrolled:
+        enrolled.enroll(f"host --address 127.0.0.1:{free_port()} --homes 1")
+        enrolled.copy("directory.signed", COORDINATOR)
+        enrolled.start()
+        config = shutil.copytree(enrolled.grid / "nodes" / HOME, enrolled.machine(HOME)) / "home.toml"
+        config.write_text(
+            f'host = "node.toml"\n[mqtt]\nport = {free_port()}\n[devices.base]\nfallback_kw = 7\n'
+        )
+        enrolled.run(HOME, "home", "home.toml")
+        eventually(lambda: "left out: no device has reported" in hushgrid("home", config, "--status")[1])
+        for _ in range(2):
+            enrolled.await_fresh(50)
+        assert "sits out" in (enrolled.machine(HOME) / "log").read_text()

@@ -19,6 +19,8 @@ from tests.console.support import Site
 from tests.devices.support import MqttPeer, mosquitto, refusing
 from tests.support import eventually, free_port
 
+pytestmark = pytest.mark.processes
+
 
 class Store(FileNotices):
     """Lists the readings that it changes, and can hold its coordinator up just before a write."""

@@ -3,7 +3,6 @@
 import errno
 import os
 import random
-from collections.abc import Iterator
 from contextlib import nullcontext
 from pathlib import Path
 from unittest import mock
@@ -12,7 +11,6 @@ import pytest
 
 from hushgrid.services.host import journal as journal_module
 from hushgrid.services.host.journal import FileJournal
-from tests.power_loss import Disk
 
 
 class _Crash(Exception):
@@ -24,15 +22,6 @@ def journal_on(root: Path) -> FileJournal:
     with mock.patch.object(os, "fsync") if root.name != "disk" else nullcontext():  # copies are not watched
         journal.prepare()
     return journal
-
-
-@pytest.fixture
-def disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Disk]:
-    disk = Disk(tmp_path)
-    monkeypatch.setattr(os, "fsync", disk.fsync)
-    yield disk
-    for descriptor in disk.held_open:
-        os.close(descriptor)
 
 
 @pytest.mark.parametrize("kind", ["bids", "passes", "record", "setpoints"])

@@ -30,6 +30,7 @@ def nodes(tmp_path_factory):
     return grid / "nodes"
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("role", ["host", "coordinator", "concentrator", "auditor"])
 def test_a_node_without_the_native_module_says_how_to_get_it_and_does_not_start(nodes, role):
     command = [sys.executable, "-c", WITHOUT_IT, role, nodes / f"{role}-0/node.toml"]

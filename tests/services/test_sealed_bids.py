@@ -13,7 +13,7 @@ from hushgrid.services.host import bid_table
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.transport.config import write_config
-from tests.findings.enrolled import BID_HEADER, Enrolled, hushgrid
+from tests.authority.enrolled import BID_HEADER, Enrolled, hushgrid
 from tests.support import eventually
 
 AGENTS = np.array([20, 21, 22], np.int32)
@@ -54,6 +54,7 @@ def damaged(data):
             yield data[:at] + bytes([data[at] ^ 1 << bit]) + data[at + 1 :]
 
 
+@pytest.mark.slow
 def test_no_cut_lost_byte_flipped_bit_or_blank_block_gives_a_wrong_bid(tmp_path):
     whole = seal(tmp_path, BASE + CARS).encode()
     true = taken(tmp_path)
@@ -184,6 +185,7 @@ def test_a_bad_number_is_sealed_with_a_warning_and_costs_only_its_agent(tmp_path
     assert list(taken(tmp_path)) == [20, 22]
 
 
+@pytest.mark.processes
 def test_a_running_market_takes_a_padded_end_and_a_seal_and_no_flipped_bit(tmp_path):
     def replace(text):
         (folder / "new").write_text(text)

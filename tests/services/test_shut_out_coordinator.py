@@ -1,7 +1,9 @@
 """Hosts take any record that the auditor has signed, so it must stop serving a coordinator whose key ends."""
 
+import pytest
+
 from hushgrid.ledger.source import records_at
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.support import eventually
 
 TAKES_NO_DIRECTORY = """
@@ -12,6 +14,7 @@ main()
 """
 
 
+@pytest.mark.processes
 def test_a_revoked_leader_gets_no_record_once_only_the_auditor_has_the_directory(tmp_path):
     """An honest leader would take that directory from the auditor, and stop by itself."""
     with Enrolled(tmp_path, 2, "--period-s", 2) as enrolled:

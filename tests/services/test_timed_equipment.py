@@ -11,8 +11,8 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.services.host import timed_equipment
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import VirtualEquipment
-from tests.findings.simulated import steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import steady
 
 
 def test_a_read_that_hangs_is_abandoned_and_the_next_starts_afresh(monkeypatch):
@@ -27,6 +27,7 @@ def test_a_read_that_hangs_is_abandoned_and_the_next_starts_afresh(monkeypatch):
     released.set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("records_come", [True, False])
 def test_devices_whose_bids_cannot_be_read_hold_and_then_expire(monkeypatch, records_come):
     read = VirtualEquipment.bids

@@ -12,8 +12,8 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.services.host import last_rows
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.timed_equipment import TimedEquipment
-from tests.findings.enrolled import BID_HEADER
-from tests.findings.one_street import BASE, EMPTY_BATTERY, HOME, UNIT, Street
+from tests.authority.enrolled import BID_HEADER
+from tests.services.host.one_street import BASE, EMPTY_BATTERY, HOME, UNIT, Street
 
 AGENTS = np.array([4, 7, 8, 9], np.int32)
 ROWS = ["4,base,1,1,0,0", "7,base,2,2,0,0", "7,battery,5,0,20,400", "8,base,3,3,0,0", "9,base,4,4,0,0"]

@@ -12,9 +12,9 @@ from pathlib import Path
 
 import pytest
 
-from hushgrid.market.bids import Bids
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
+from tests.cli.support import committed_kw
 from tests.support import free_port
 
 ROOT = Path(__file__).parents[2]
@@ -55,12 +55,7 @@ def run_page(folder: Path) -> str:
     return output.read_text()
 
 
-def committed_kw(bids: Bids, record: dict, device: str) -> float:
-    own = bids.select(bids.device == bids.names.index(device))
-    at_low, at_high = own.power_kw(record["price_lo"]).sum(), own.power_kw(record["price_hi"]).sum()
-    return at_low + record["fill"] * (at_high - at_low)
-
-
+@pytest.mark.processes
 def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpoint(tmp_path):
     output = run_page(folder := tmp_path / "walk")
 
@@ -68,7 +63,7 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
     battery_kw, charger_kw = float(followed[1]), float(followed[2]) * 0.23
     assert 0 < battery_kw <= 5 and 0 < charger_kw < 7.37
 
-    journal = FileJournal(folder / "grid/nodes/host-4/data/journal", None)
+    journal = FileJournal(folder / "home/data/journal", None)
     records = [json.loads(line) for line in (folder / "ledger.jsonl").read_text().splitlines()]
     fresh = [record for record in records if record["status"] == "fresh"]
     assert fresh[0]["homes_enrolled"] == 200
@@ -92,5 +87,6 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
     assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
 
     assert re.search(r"to \w+-\d: .*masked sum", output) and re.search(r"to coordinator-\d: .*proof", output)
-    assert re.search(r"Listening on \[\d+90\]", output)
+    ports = json.loads(re.search(r"Listening on (.*)", output)[1])
+    assert sorted(port % 100 for port in ports) == [70, 90]
     assert "Traceback" not in "".join(log.read_text() for log in folder.glob("logs/*"))

@@ -1,4 +1,4 @@
-"""Keeps the tests' wall clock from jumping when their virtual machine is suspended and resumed (T7).
+"""Keeps the tests' wall clock from jumping when their virtual machine is suspended and resumed.
 
 The monotonic clock stands still meanwhile, so no time limit runs out. But the wall clock jumps, and every
 gate in between has passed: a fault of all nodes at once that the test did not ask for, and can't judge.

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 _PROGRAM = """
 import numpy as np, psutil
 from hushgrid.system.memory import Trimmer
@@ -23,6 +25,7 @@ print(kept_mb - before_mb, resident_mb() - before_mb)
 """
 
 
+@pytest.mark.processes
 def test_what_an_unusual_clearing_leaves_behind_is_given_back() -> None:
     kept_mb, left_mb = map(int, subprocess.check_output([sys.executable, "-c", _PROGRAM]).split())
     assert kept_mb > 150 and left_mb < 20

@@ -12,7 +12,7 @@ import pytest
 
 import hushgrid
 from hushgrid.system.errors import BadInput
-from tests.cli.test_extras import HOME, modules_beyond
+from tests.cli.support import HOME, modules_beyond
 
 COLUMNS = ["agent", "device", "p_max_kw", "p_min_kw", "price_lo", "price_hi"]
 LOAD = (70, "base", 6, 6, 0, 0)
@@ -87,6 +87,7 @@ def test_a_mistake_is_named(bids, more, said):
         hushgrid.clear(bids, **more)
 
 
+@pytest.mark.processes
 def test_without_the_testbed_it_says_what_to_install():
     script = f"import sys; sys.modules.update(dict.fromkeys({modules_beyond(HOME)}))\n"
     script += "import hushgrid; hushgrid.clear"

@@ -27,6 +27,7 @@ from hushgrid.transport.links import Links
 from hushgrid.transport.membership import FileMembership
 from hushgrid_testbed.cluster.brokers import broker_argv
 from hushgrid_testbed.cluster.provision import provision
+from hushgrid_testbed.simulator.cluster import make_fleet
 from tests.support import eventually, free_port
 
 HOST_0, HOST_1, HOST_2 = (Peer("host", number) for number in range(3))
@@ -42,8 +43,8 @@ class BareAuditorConfig(NodeConfig, frozen=True, kw_only=True):
     role = "auditor"
 
 
-def free_addresses(count):
-    return [f"127.0.0.1:{free_port()}" for _ in range(count)]
+def free_addresses(count, ip="127.0.0.1"):
+    return [f"{ip}:{free_port()}" for _ in range(count)]
 
 
 def small_fleet(hosts=3, agents=12):
@@ -53,11 +54,11 @@ def small_fleet(hosts=3, agents=12):
     )
 
 
-def provision_small(folder, brokers=(), hosts=3, agents=12, coordinators=1, **sizes):
+def provision_small(folder, brokers=(), hosts=3, agents=12, coordinators=1, ip="127.0.0.1", **sizes):
     configs = [HostConfig(number=number) for number in range(hosts)]
     configs += [BareCoordinatorConfig(number=number) for number in range(coordinators)]
     configs += [BareAuditorConfig(number=0)]
-    nodes = list(zip(free_addresses(len(configs)), configs, strict=True))
+    nodes = list(zip(free_addresses(len(configs), ip), configs, strict=True))
     return provision(folder, small_fleet(hosts, agents), nodes, brokers, **sizes)
 
 
@@ -207,3 +208,18 @@ class Brokered(Network):
         for broker in self.brokers:
             broker.kill()
             broker.wait()
+
+
+def drawn_fleet(draw, seed, hosts, sizes, links):
+    """Returns a fleet in which each host has two runs of agents. If `links` is 0, no graph is imposed."""
+    host = np.concatenate([np.repeat(np.arange(hosts), draw.choice(sizes, hosts)) for _ in range(2)])
+    return make_fleet(
+        host == 0,
+        host,
+        0.0,
+        1.0,
+        seed,
+        active=draw.random(len(host)) < 0.9,
+        cohort=np.sort(draw.integers(3, size=len(host), dtype=np.int32)),
+        links=draw.integers(hosts, size=(links, 2), dtype=np.int32) if links else None,
+    )

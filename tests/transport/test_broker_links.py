@@ -12,7 +12,6 @@ import psutil
 import pytest
 
 from hushgrid.fleet.broker_access import (
-    BROKER_AUTHORITY_FILE,
     ENROLMENT,
     TOKEN_FILE,
     BrokerAccess,
@@ -22,8 +21,8 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 from hushgrid.transport import beacon
 from hushgrid.transport.config import Limits
-from hushgrid.transport.nats import NatsClient, trusting
 from hushgrid.transport.session import Session
+from tests.transport.clients import Client
 from tests.transport.support import (
     COORDINATOR,
     HOST_0,
@@ -34,30 +33,7 @@ from tests.transport.support import (
     next_version,
 )
 
-
-class Client:
-    """Says whatever it likes to one server, by default the first."""
-
-    def __init__(self, net, keys, *subjects, server=None):
-        self.got, self.errors = [], []
-        credentials = trusting((keys / BROKER_AUTHORITY_FILE).read_text()), (keys / TOKEN_FILE).read_text()
-        self.nats = NatsClient(net.loop, [(server or net.servers[0]).address], 0, lambda: credentials, self)
-        self.nats.subscribe_to(set(subjects))
-        net.closing.append(self.nats)
-
-    def broker_message(self, subject, payload):
-        self.got.append((subject, bytes(payload)))
-
-    def broker_down(self, address, why):
-        self.errors.append(why)
-
-    def broker_up(self, *_):
-        pass
-
-    broker_has_room = broker_up
-
-    def was_told(self, words):
-        return any(words in error for error in self.errors)
+pytestmark = pytest.mark.processes
 
 
 @pytest.fixture
@@ -264,7 +240,7 @@ def test_a_node_cannot_pass_for_a_fellow_server(net):
 
 
 def test_a_backlog_of_small_messages_is_delivered_in_order_and_in_short_turns(net):
-    """T5. Each takes a millisecond or more, so a turn of 10 ms holds eleven. The loop may give two."""
+    """Each takes a millisecond or more, so a turn of 10 ms holds eleven. The loop may give two."""
     to_host_0 = b"hushgrid.host-0.host-1"
     sender = Client(net, net.keys(HOST_1))
     receiver = Client(net, net.keys(HOST_0), b"hushgrid.host-0.* 0")

@@ -1,29 +1,23 @@
 """A host cuts off one that fills its line, and never one that only plays its part in a pass."""
 
-import math
 from contextlib import ExitStack, closing
-from types import SimpleNamespace
 
 import pytest
 
 from hushgrid.fleet.broker_access import MOST_SUBSCRIPTIONS, TOKEN_FILE, BrokerAccess, subject
 from hushgrid.fleet.names import Peer, peer_name
-from hushgrid.protocol.messages import Announce, Begin, Gossip, Ping, encode
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.messages import Gossip, Ping, encode
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.membership import FileMembership
-from hushgrid.transport.runtime import NodeRuntime
 from hushgrid.transport.session import RESET
-from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered, config_of
-from tests.transport.test_broker_links import Client
+from tests.transport.clients import Client, Host, announce, memory_to_read
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered
 
 ROW = 31_000
 FRAME = ROW + (1 << 16)
 SMALL = 200
 """A seed, a share or a ratio."""
-
-
-def announce(plan):
-    return Begin(plan, Announce(0, 1, 1, 1, 0.0, [1.0]), 1, None, b"", 0.0)
 
 
 def gossip(plan, number, rounds):
@@ -71,25 +65,7 @@ def test_a_cell_takes_answers_to_echoes_and_asks_for_ever_beside_an_examination(
     assert all(limit.allows(7, SMALL, frame, tick / 40) for tick in range(40 * 300))
 
 
-class Host(NodeRuntime):
-    def __init__(self, net, stack, peer=HOST_0, **changes):
-        super().__init__(config := config_of(net.made, peer, **changes))
-        self.heard = []
-        self._attach(net.loop, FileMembership(config), None, stack)
-        self._node = SimpleNamespace(
-            receive=lambda peer, _: self.heard.append(peer),
-            connected=print,
-            disconnected=print,
-            poll=lambda: math.inf,
-        )
-
-    def submit(self, work):
-        raise NotImplementedError
-
-    def _stop(self):
-        raise AssertionError("it failed")
-
-
+@pytest.mark.processes
 @pytest.mark.parametrize("flooder", [HOST_2, Peer("host", 99)], ids=["same cell", "another cell"])
 def test_a_host_that_fills_the_line_is_cut_off_and_the_broker_stops_delivering(tmp_path, flooder):
     with closing(Brokered(tmp_path, agents=3)) as net, ExitStack() as stack:
@@ -109,6 +85,7 @@ def test_a_host_that_fills_the_line_is_cut_off_and_the_broker_stops_delivering(t
         assert not {subject(sender, "host-0").encode() for sender in ("*", peer_name(flooder))} & {*names}
 
 
+@pytest.mark.processes
 def test_a_host_with_too_many_peers_to_name_still_hears_when_it_cuts_one_off(tmp_path, monkeypatch):
     with closing(Brokered(tmp_path)) as net:
         victim, neighbour = net.start(HOST_0), net.start(HOST_1)
@@ -118,6 +95,7 @@ def test_a_host_with_too_many_peers_to_name_still_hears_when_it_cuts_one_off(tmp
         net.reaches(neighbour, victim)
 
 
+@pytest.mark.processes
 def test_a_home_that_floods_in_gossip_is_cut_off_long_before_it_has_filled_a_line(tmp_path):
     with closing(Brokered(tmp_path, agents=3)) as net, ExitStack() as stack:
         victim, leader = Host(net, stack), net.start(COORDINATOR)
@@ -125,3 +103,26 @@ def test_a_home_that_floods_in_gossip_is_cut_off_long_before_it_has_filled_a_lin
         for _ in range(60):
             victim._links["host"].broker_message(subject("host-1", "host-0").encode(), RESET * 200_000)
         assert victim.cut_off() == {HOST_1.number: "sending too much"}
+
+
+STATE = m.CellState(False, None, [bytes(256)] * m.HEADS_LISTED, None, None, False, None, 0, None, None)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    "message",
+    [
+        m.CellStates(0, 0, 0.0, 0, 0, dict.fromkeys(range(1000), STATE)),
+        m.Ask(0, 0, keys=[0] * (1 << 20)),
+        m.Countersignature(0, bytes(1 << 20)),
+    ],
+    ids=lambda message: type(message).__name__,
+)
+def test_what_no_host_sends_is_refused_unread_and_its_sender_named(tmp_path, message):
+    """The limit on a frame is no help, since between large hosts it is hundreds of megabytes."""
+    frame = m.encode(message)
+    with closing(Brokered(tmp_path)) as net, ExitStack() as stack:
+        victim = Host(net, stack)
+        peak_bytes = memory_to_read(victim, frame)
+        assert peak_bytes < len(frame) / 2
+        assert (victim.heard, victim.cut_off()) == ([], {HOST_1.number: "sending rubbish"})

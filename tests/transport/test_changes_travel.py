@@ -2,12 +2,15 @@
 
 import shutil
 
+import pytest
+
 from tests.authority.joining import HOSTS, running
 from tests.support import eventually, free_port
 
 HOST_KW = 10
 
 
+@pytest.mark.processes
 def test_a_join_and_a_revocation_reach_a_concentrator_that_was_away_and_lost_its_disk(tmp_path):
     concentrators = [f"concentrator --address 127.0.0.1:{free_port()}" for _ in range(2)]
     with running(tmp_path, *concentrators) as board:

@@ -7,6 +7,7 @@ from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import Limits, load_config, write_config
+from tests.authority.enrolled import hushgrid
 
 
 def test_a_config_comes_back_with_its_paths_anchored_at_its_file(tmp_path):
@@ -52,3 +53,17 @@ def test_a_setting_that_has_gone_is_refused_with_its_upgrade_step(tmp_path):
     )
     with pytest.raises(BadInput, match=r"node\.toml: `spread_s` is no longer a setting.*Delete its line"):
         load_config(path, CoordinatorConfig)
+
+
+MISSHAPEN = ["127.0.0.1:2379x", "127.0.0.1:99999", ":2379", "[::1:2379", "a b:1", "a..b:1", "a:1,b:1", ""]
+NO_SUCH_NUMBER = ["127.0.0.256:2379", "127.0.0.01:2379", "[::1::2]:2379"]
+
+
+@pytest.mark.parametrize("address", MISSHAPEN + NO_SUCH_NUMBER)
+def test_a_mistyped_etcd_address_is_bad_input(tmp_path, address):
+    config = tmp_path / "node.toml"
+    config.write_text(f'number = 0\n[ledger]\nkind = "etcd"\nendpoints = ["http://{address}"]\n')
+    init = "init", tmp_path / "grid", "--ledger", "etcd", "--etcd", f"http://{address}"
+    for words in (["ledger", "verify", config], ["coordinator", config], ["status", config], init):
+        code, printed = hushgrid(*words)
+        assert code == 2 and f"'http://{address}' in `endpoints`" in printed, printed

@@ -7,6 +7,7 @@ import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from msgspec.structs import replace
 
 from hushgrid.authority.enquiry import Enquiry
@@ -61,6 +62,7 @@ def with_a_part_of(size, made):
     return sign_next(made.authority.key, draft._replace(cells=cells), 2)
 
 
+@pytest.mark.slow
 def test_the_authority_waits_longer_for_a_large_directory_than_for_a_small_one(tmp_path):
     net = Network(tmp_path / "fleet")
     auditor, news = net.start(AUDITOR), with_a_part_of(32 << 20, net.made)

@@ -147,6 +147,7 @@ def test_another_index_with_the_same_version_is_a_conflict_and_nothing_is_fetche
         auditor.adopt(other)
 
 
+@pytest.mark.slow
 def test_a_change_writes_one_part_and_a_damaged_part_is_written_again(made, monkeypatch):
     def restarted():
         gc.collect()  # or it would share the last one's directory, and read no part

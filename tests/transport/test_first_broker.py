@@ -2,12 +2,16 @@
 
 from contextlib import closing
 
+import pytest
+
+from hushgrid.fleet.broker_access import beacon_subject
 from hushgrid.fleet.names import Peer
 from hushgrid.transport import broker_links
 from hushgrid.transport.broker_links import BrokerLinks
 from tests.transport.support import COORDINATOR, Brokered
 
 
+@pytest.mark.processes
 def test_they_leave_it_when_it_dies_and_go_back_between_gates(tmp_path, monkeypatch):
     monkeypatch.setattr(broker_links, "BEACON_EVERY_S", 0.05)
     monkeypatch.setattr("hushgrid.transport.beacon._GO_BACK_AFTER_S", 0.1)
@@ -34,3 +38,13 @@ def test_they_leave_it_when_it_dies_and_go_back_between_gates(tmp_path, monkeypa
         runner.links.is_calm = True
         net.until(lambda: all_are_at(first))
         net.reaches(runner, homes[0])
+
+
+@pytest.mark.processes
+def test_a_home_whose_cell_has_just_been_split_takes_a_beacon_that_comes_before_its_next_tick(tmp_path):
+    with closing(Brokered(tmp_path, hosts=12, agents=12, cell_hosts=5)) as net:
+        fleet = net.made.directory.fleet
+        links, old_cell = net.start(Peer("host", fleet.cell(2).host_numbers[0])).links, len(fleet.cells)
+        links._reviewed, links._cells = None, [old_cell]  # its new directory has no roll of that cell
+        links.broker_message(beacon_subject(old_cell, "coordinator-0").encode(), b"")
+        assert links._cells == [2]

@@ -7,6 +7,7 @@ from hushgrid.protocol.messages import AuditStanding, Branch, HandIn, Malformed,
 from hushgrid.protocol.record import FIELDS, VERSION, BadRecord, Record, parse_record
 
 
+@pytest.mark.slow
 def test_hostile_frames_are_accepted_or_refused_and_never_crash_a_decoder():
     decoders = ("framing", "message", "record", "bundle", "parts", "charter", "roll", "index")
     expected = {(decoder, outcome) for decoder in decoders for outcome in ("accepted", "refused")}

@@ -74,6 +74,7 @@ def test_a_crowd_of_connections_is_cut_off(agents):
     assert (closed, offences(debts)) == ({*range(200)}, {7: "opening too many connections"})
 
 
+@pytest.mark.processes
 def test_a_guard_that_was_paused_blames_no_home_whose_line_drops_each_connection(tmp_path):
     async def play():
         trial = Trial(

@@ -18,6 +18,8 @@ from hushgrid.transport import broker_links, link_clock, nats
 from tests.transport import relay
 from tests.transport.support import Brokered
 
+pytestmark = pytest.mark.processes
+
 HOSTS = [Peer("host", number) for number in range(13)]
 COORDINATORS = [Peer("coordinator", number) for number in range(3)]
 HOME, SENDS_TO, HEARS_FROM = HOSTS[0], HOSTS[1:7], HOSTS[7:]
@@ -174,7 +176,7 @@ def test_a_coordinator_knocks_for_longer_in_a_large_fleet(tmp_path, monkeypatch,
 def test_a_host_of_many_homes_that_awaits_its_neighbours_soon_leaves_a_broker_that_died_in_silence(
     tmp_path, monkeypatch
 ):
-    """S24: it has said its part, and the last thing that it heard put off its ping."""
+    """It has said its part, and the last thing that it heard put off its ping."""
     with closing(Street(tmp_path, monkeypatch, 2, homes_each=2)) as street, closing(street.router):
         for peer in (*COORDINATORS, HOME):
             street.join(peer)
@@ -191,7 +193,7 @@ def test_a_host_of_many_homes_that_awaits_its_neighbours_soon_leaves_a_broker_th
 
 
 def test_a_reset_that_comes_together_with_a_brokers_last_words_is_noticed(street):
-    """S24. The clock stands still, so no ping can show that the connection is dead."""
+    """The clock stands still, so no ping can show that the connection is dead."""
     home = street.nodes[HOME]
     home.dropped.clear()
     street.router.silent = True

@@ -25,7 +25,8 @@ HELLO = b"\0\0\0\5hello"
 
 @pytest.fixture
 def net(tmp_path):
-    network = Network(tmp_path)
+    """These tests count callers, so they keep off 127.0.0.1, where other runs' nodes dial old ports."""
+    network = Network(tmp_path, ip="127.0.0.77")
     yield network
     network.close()
 

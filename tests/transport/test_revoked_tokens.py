@@ -27,7 +27,7 @@ from hushgrid.transport.nats import NatsClient, trusting
 from hushgrid.transport.pairs import Pairs
 from hushgrid.transport.revocations import KEPT_FILE, PAGE, RevokedTokens
 from hushgrid_testbed.cluster.brokers import broker_argv
-from tests.findings.enrolled import Enrolled
+from tests.authority.enrolled import Enrolled
 from tests.support import eventually
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1, Brokered, Network, config_of, next_version
 
@@ -107,6 +107,7 @@ def net(tmp_path):
         yield network
 
 
+@pytest.mark.processes
 def test_each_revocation_ends_that_tokens_connections_at_both_brokers_and_no_others(net):
     coordinator, innocent = net.start(COORDINATOR), net.connected(net.holders(HOST_1))
     for peer in HOST_0, OTHER_COORDINATOR, Peer("host", 2):
@@ -117,6 +118,7 @@ def test_each_revocation_ends_that_tokens_connections_at_both_brokers_and_no_oth
     assert "unknown_peer" not in coordinator.dropped
 
 
+@pytest.mark.processes
 def test_a_host_of_any_cell_is_refused_though_the_coordinator_runs_only_the_first(tmp_path):
     with closing(Revoking(tmp_path, hosts=12, agents=24, cell_hosts=4)) as net:
         net.start(COORDINATOR)
@@ -132,6 +134,7 @@ def test_a_host_of_any_cell_is_refused_though_the_coordinator_runs_only_the_firs
             assert net.refuses(thieves) and not net.made.published.index.revoked_tokens
 
 
+@pytest.mark.processes
 def test_a_broker_that_restarts_remembers_with_no_coordinator_up(net):
     coordinator = net.start(COORDINATOR)
     net.revoke(net.serial(HOST_0))
@@ -142,6 +145,7 @@ def test_a_broker_that_restarts_remembers_with_no_coordinator_up(net):
     assert net.refuses(net.holders(HOST_0)[:1])
 
 
+@pytest.mark.processes
 def test_a_broker_that_was_down_and_has_a_damaged_file_catches_up_on_many_pages(net):
     net.stop_broker(0)
     (net.folder(0) / KEPT_FILE).write_bytes(b"\x91\xc4\x03bad")
@@ -154,6 +158,7 @@ def test_a_broker_that_was_down_and_has_a_damaged_file_catches_up_on_many_pages(
     assert net.refuses([Holder(net, net.keys(HOST_0), net.servers[0].address, token) for token in tokens])
 
 
+@pytest.mark.processes
 def test_a_guard_that_is_killed_is_replaced_and_finds_the_connections_from_before(net):
     access, address = BrokerAccess(net.made.authority), net.servers[0].address
 
@@ -170,6 +175,7 @@ def test_a_guard_that_is_killed_is_replaced_and_finds_the_connections_from_befor
     assert all(each.connections == 1 and each.nats.up for each in innocent)
 
 
+@pytest.mark.processes
 def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_restart(net):
     def start_bare_server():
         net.stop_broker(0)
@@ -185,6 +191,7 @@ def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_rest
     assert net.refuses(net.holders(HOST_0)[:1])
 
 
+@pytest.mark.processes
 def test_a_revocation_in_the_config_of_an_earlier_release_outlasts_the_guards_own(net):
     net.stop_broker(0)
     path = net.folder(0) / "nats.conf"
@@ -198,6 +205,7 @@ def test_a_revocation_in_the_config_of_an_earlier_release_outlasts_the_guards_ow
     assert net.refuses(net.holders(HOST_1)[:1]) and net.refuses(net.holders(HOST_0)[:1])
 
 
+@pytest.mark.processes
 def test_a_guard_takes_no_forged_altered_or_older_page(net):
     net.stop_broker(0)
     folder, key = net.folder(0), net.made.authority.key
@@ -224,6 +232,7 @@ def test_a_page_changes_only_with_its_serial_numbers():
         assert (page.version, len(page.users)) == (6, len(serials))
 
 
+@pytest.mark.processes
 def test_the_revoke_command_ends_a_stolen_token_and_the_market_goes_on_with_its_successor(tmp_path):
     with (
         Enrolled(tmp_path, 2, "--period-s", 3, broker=True) as market,

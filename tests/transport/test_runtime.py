@@ -11,6 +11,8 @@ import pytest
 from hushgrid.protocol.messages import NewDirectory, encode
 from tests.transport.support import COORDINATOR, HOST_0, Network
 
+pytestmark = pytest.mark.processes
+
 ROOT = Path(__file__).parents[2]
 
 

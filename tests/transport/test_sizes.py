@@ -16,7 +16,7 @@ from hushgrid.protocol.cell.copies import copy_sizes
 from hushgrid.protocol.record import Record
 from hushgrid.transport.sizes import largest_frame_bytes
 from hushgrid_testbed.simulator.cluster import make_fleet
-from tests.transport.support import COORDINATOR, HOST_0, HOST_1
+from tests.transport.support import COORDINATOR, HOST_0, HOST_1, drawn_fleet
 
 HOME = Peer("host", 32)
 
@@ -62,17 +62,7 @@ def test_on_direct_links_a_host_may_pass_a_large_directory_to_its_neighbour():
 @pytest.mark.parametrize("seed", range(20))
 def test_no_graph_has_more_edges_than_the_limits_allow_for(seed, imposed):
     draw = np.random.default_rng(seed)
-    host = np.concatenate([np.repeat(np.arange(8), draw.choice([1, 3, 50], 8)) for _ in range(2)])
-    fleet = make_fleet(
-        host == 0,
-        host,
-        0.0,
-        1.0,
-        seed,
-        active=draw.random(len(host)) < 0.9,
-        cohort=np.sort(draw.integers(3, size=len(host), dtype=np.int32)),
-        links=draw.integers(8, size=(12, 2), dtype=np.int32) if imposed else None,
-    )
+    fleet = drawn_fleet(draw, seed, hosts=8, sizes=[1, 3, 50], links=12 * imposed)
     for absent in range(7):
         edges = host_edges(fleet, sorted(draw.permutation(8)[:absent].tolist()))
         for receiver in range(8):

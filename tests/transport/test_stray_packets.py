@@ -12,6 +12,8 @@ from hushgrid.transport import link_clock
 from hushgrid.transport.session import KNOCK, PART, RESET, WELCOME, Session
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered
 
+pytestmark = pytest.mark.processes
+
 HOSTS = 300
 STRAY = PART + bytes(8)
 

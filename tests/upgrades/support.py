@@ -5,7 +5,7 @@ import contextlib
 from hushgrid.cli.broker import find_server
 from hushgrid.updates.installations import Installations
 from hushgrid.updates.mirror import Mirror
-from tests.findings.enrolled import hushgrid
+from tests.authority.enrolled import hushgrid
 from tests.upgrades.releases import NEXT_RELEASE, web_server
 
 

@@ -12,7 +12,7 @@ from hushgrid.updates.installations import ORIGINAL
 from hushgrid.updates.mirror import NoUpdate
 from hushgrid.updates.node import load_node
 from hushgrid.updates.repository import Repository
-from tests.findings.enrolled import Enrolled, hushgrid
+from tests.authority.enrolled import Enrolled, hushgrid
 from tests.support import eventually
 from tests.upgrades.releases import tiny_release, write_wheel
 from tests.upgrades.support import Releases, published
@@ -50,6 +50,7 @@ def serve_instead(board, public):
     shutil.copytree(public, board.releases.public, dirs_exist_ok=True)
 
 
+@pytest.mark.processes
 def test_a_box_follows_the_plan_forward_and_back(board, tmp_path):
     assert follow(board) == ORIGINAL
     board.releases.do("add", tiny_release(tmp_path, "1.0"))
@@ -89,6 +90,7 @@ def test_a_release_that_only_the_operator_signed_is_refused(
     refuses(board, "not signed by the board")
 
 
+@pytest.mark.processes
 def test_the_authoritys_key_cannot_change_whose_releases_a_box_takes(board, tmp_path):
     follow(board)
     thiefs = Releases(tmp_path / "thief")
@@ -101,6 +103,7 @@ def test_the_authoritys_key_cannot_change_whose_releases_a_box_takes(board, tmp_
     assert follow(board) == "6.6"
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("power_was_cut", [False, True])
 def test_an_old_plan_is_refused(board, tmp_path, power_was_cut):
     board.releases.give(tiny_release(tmp_path, "1.0"))
@@ -113,6 +116,7 @@ def test_an_old_plan_is_refused(board, tmp_path, power_was_cut):
     refuses(board, "an older plan")
 
 
+@pytest.mark.processes
 def test_a_new_box_refuses_an_expired_plan_until_it_is_renewed(board, tmp_path):
     board.releases.give(tiny_release(tmp_path, "1.0"))
     board.releases.do("renew", "--days", 1e-9)
@@ -131,6 +135,7 @@ def test_an_altered_file_is_refused(board, tmp_path, files, alter):
     refuses(board, "not as the board signed it")
 
 
+@pytest.mark.processes
 def test_boxes_follow_a_change_of_keys_and_then_refuse_the_old_key(board, tmp_path):
     follow(board)
     stolen = shutil.copytree(board.releases.folder, tmp_path / "stolen")
@@ -142,6 +147,7 @@ def test_boxes_follow_a_change_of_keys_and_then_refuse_the_old_key(board, tmp_pa
     refuses(board, "not signed by the board")
 
 
+@pytest.mark.processes
 def test_a_folder_from_a_backup_signs_plans_that_boxes_take(board, tmp_path, monkeypatch):
     backup = shutil.copytree(board.releases.public, tmp_path / "backup")
     board.releases.give(tiny_release(tmp_path, "1.0"))
@@ -152,6 +158,7 @@ def test_a_folder_from_a_backup_signs_plans_that_boxes_take(board, tmp_path, mon
     assert follow(board) == "2.0"
 
 
+@pytest.mark.processes
 def test_a_box_takes_only_wheels_of_its_own_kind(board, tmp_path):
     wheels = tiny_release(tmp_path, "1.0")
     own = next(wheels.glob("library-*")).rename(tmp_path / "library-1.0-py3-none-any.whl")

@@ -6,16 +6,19 @@ import shutil
 import subprocess
 
 import psutil
+import pytest
 
 from hushgrid.updates.box import Disk as Software
 from hushgrid.updates.installations import ORIGINAL
 from hushgrid.updates.node import load_node
 from hushgrid.updates.trials import Saved, Trial
-from tests.findings.enrolled import Enrolled
+from tests.authority.enrolled import Enrolled
 from tests.power_loss import Disk
 from tests.support import eventually
 from tests.upgrades.releases import tiny_release
 from tests.upgrades.support import box_status, published
+
+pytestmark = pytest.mark.processes
 
 TAKES_PART = """
 import os, sys, time

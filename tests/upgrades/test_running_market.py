@@ -5,12 +5,14 @@ import random
 import subprocess
 import time
 
+import pytest
+
 from hushgrid.fleet.fleet import PROTOCOL
 from hushgrid.ledger.location import open_reader
 from hushgrid.system.release import RELEASE
 from hushgrid.updates.installations import ORIGINAL
+from tests.authority.enrolled import COORDINATOR, hushgrid
 from tests.authority.joining import SERVICE, Board
-from tests.findings.enrolled import COORDINATOR, hushgrid
 from tests.support import eventually
 from tests.upgrades.releases import (
     NEXT_PROTOCOL,
@@ -18,6 +20,8 @@ from tests.upgrades.releases import (
     build_release,
 )
 from tests.upgrades.support import box_status, install_for_servers, published
+
+pytestmark = pytest.mark.processes(minutes=3)
 
 SERVERS = "broker-0", "auditor-0", COORDINATOR
 

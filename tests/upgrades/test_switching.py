@@ -4,7 +4,7 @@ import pytest
 
 from hushgrid.authority.register import Register
 from hushgrid.fleet.fleet import PROTOCOL
-from tests.findings.enrolled import Enrolled, hushgrid
+from tests.authority.enrolled import Enrolled, hushgrid
 from tests.support import eventually
 
 NEXT = PROTOCOL + 1
@@ -66,6 +66,7 @@ def test_a_mistyped_switch_signs_nothing(board, words, cause):
     assert code == 2 and cause in printed and fleet_of(board).version == version
 
 
+@pytest.mark.processes
 def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board):
     board.start("auditor-0")
     eventually(lambda: "Warning" not in board.enroll("protocol"))

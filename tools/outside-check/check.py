@@ -23,6 +23,7 @@ GRACE_S = 20  # home.md: a command's life beyond its interval
 CONSOLE_LAG_S = 1  # it polls the ledger twice a second, and works out its health as often
 FALSE_ALARMS = {"record_refused", "false_total", "out_of_balance", "ledger_diverged", "ledger_damaged"}
 TIMED = {"D7", "D10", "D31"}
+ROUNDED_KW = re.compile(r"((?:scheduled for|That was) (\d+\.\d) kW)")  # how consoles give a generator's line
 DECIMAL = re.compile(r"(?<![\d.])\d+\.\d+(?![\d.])")
 
 
@@ -105,6 +106,18 @@ class Judge:
 
     def lost_disk(self, host, t):
         return self.hit(host, t, t, "tainted", 14 * self.period + NOTICE_S)
+
+    def is_alone_since_a_boot(self, host, t):
+        """Returns whether it is in case M4 of fault-model.md: no record could have reached it since.
+
+        One that has given its devices anything since the boot must go on doing so.
+        """
+        boots = [f for f in self.faults if host in f["nodes_lost_power"] + f["tainted"] and f["healed"] < t]
+        booted_at = max((f["healed"] for f in boots), default=None)
+        if booted_at is None or any(booted_at < at <= t for at, _ in self.heard[host]):
+            return False
+        commits = [at for at in self.h["seen"].values() if booted_at < at < t - 1]
+        return all(self.hit(host, at, at, linger=4) or self.hit(host, at, at, "behind", 4) for at in commits)
 
     def clock_errors(self, name, t, back_s):
         steps = [(at, s) for at, who, s in self.h["clocks"] if who == name and at <= t]
@@ -227,6 +240,8 @@ class Judge:
                 )
             elif route == "/openadr3/events":
                 for event in reversed(json.loads(text)):
+                    if event["programID"] == "price-forecast":
+                        continue
                     values = {p["type"]: p["values"][0] for p in event["intervals"][0]["payloads"]}
                     price = {"price": values["PRICE"] * 1000} if "PRICE" in values else {}
                     shown.append(
@@ -301,6 +316,9 @@ class Judge:
         was_lost = self.ledger_lost(t) or self.ledger_lost(t - CONSOLE_LAG_S)
         allowed = {"ledger_diverged"} if was_lost else set()
         allowed |= {"false_total"} if t >= self.h.get("server_lied_at", float("inf")) else set()
+        for fault in self.faults:
+            if fault["start"] <= t <= fault["over"] + CONSOLE_LAG_S:
+                allowed |= fault.get("true_alarms", set())
         self.hold(
             "D20",
             not codes & FALSE_ALARMS - allowed,
@@ -689,6 +707,7 @@ class Judge:
                     host["feed"] != "mqtt"
                     and host["at"] < self.gate(n) - 12
                     and not self.hit(i, self.gate(n), by, "nodes_down", 4)
+                    and not self.is_alone_since_a_boot(i, by)
                 ):
                     self.hold(
                         "D5",
@@ -781,7 +800,7 @@ class Judge:
         unknown = [i for i, b in parts.items() if b is None or self.fed_late(i, n)]
         parts = {i: b[~np.isin(b[:, 0], gone)] for i, b in parts.items() if b is not None}
         b = np.concatenate(list(parts.values()))
-        grid = connection(self.h["connection"], r["residual_kw"])
+        grid = connection(self.h.get("event_terms", {}).get(n, self.h["connection"]), r["residual_kw"])
         lo, hi = solve(np.concatenate([b, grid]))
         self.true_price[n] = lo
         if r["status"] != "fresh" and r["reason"] not in ("shortage", "surplus"):
@@ -892,6 +911,8 @@ class Judge:
             )
         )
         texts = [(t, name, text) for t, name, text in self.h["logs"] if name[0] in "ckm" and t < self.end]
+        thief, since, until = self.h.get("thiefs_log", ("", 0, 0))  # it logs the records that it forges
+        texts = [(t, name, text) for t, name, text in texts if not (name == thief and since <= t <= until)]
         for t, name, text in texts:
             for key, number in re.findall(r'"(\w*(?:price|_kw|fill|total)\w*)": \[?(-?\d+\.\d+)', text):
                 self.hold(
@@ -917,9 +938,9 @@ class Judge:
                     "",
                     text,
                 )
-                for kw in re.findall(r"scheduled for (\d+\.\d) kW", text):  # committed, and rounded
+                for words, kw in ROUNDED_KW.findall(text):
                     if np.abs(known - float(kw)).min() <= 0.05:
-                        text = text.replace(f"scheduled for {kw} kW", "")
+                        text = text.replace(words, "")
                 near = [
                     x
                     for x in map(float, DECIMAL.findall(text))

@@ -1,5 +1,6 @@
 """Lanes that try to fork the ledger: two live leaders on copied stores, old machines, a thief in etcd."""
 
+import base64
 import json
 import shutil
 import time
@@ -9,9 +10,10 @@ import internals
 import records
 from clients import HTTP, b64
 from faults import case, kill, start, strike
+from home_lanes import comes
 from lanes import SMALL, lane, newest_record, still_in_the_ledger
 from misuse_lanes import export
-from rig import Node, now, sh
+from rig import PORT, Node, now, sh
 
 ON_ETCD = {"auditors": 1, "brokers": 1, "real": 1}
 WAITS = "serves another coordinator"
@@ -188,3 +190,46 @@ def forged_history(rig):
         leader.config.write_text(true_config)
         restart()
     still_in_the_ledger(rig, acted_on, "a made-up history")
+
+
+@lane("D10 D14", **SMALL | {"auditors": 3, "real": 0})
+def unseen_record(rig):
+    """One replica signs while the others sleep, and their log is put back. A thief then asks another."""
+    leader, signer, sleepers = rig.C[0], rig.A[0], rig.A[1:]
+
+    def call(path, body):
+        return rig.clients.call(rig.clients.dial(rig.E[0], 5), path, body)
+
+    def the_log():
+        keys = dict(zip(("key", "range_end"), map(b64, internals.AUDIT_LOG), strict=True))
+        return {each["key"]: each["value"] for each in call("kv/range", keys)["kvs"]}
+
+    def by_writes(copy):
+        steps = [{"request_delete_range": {"key": key}} for key in the_log().keys() - copy.keys()]
+        steps += [{"request_put": {"key": key, "value": value}} for key, value in copy.items()]
+        call("kv/txn", {"success": steps})
+
+    def by_disks(_):
+        strike(rig, "rollback", rig.E)()
+        since = now()
+        assert comes(lambda: all(member.serving_at > since for member in rig.E), 60), "the log is not back"
+
+    for put_back in (by_writes, by_disks):
+        newest_record(rig)
+        with case(rig, f"the log goes back {put_back.__name__}", [leader, *rig.A, *rig.E], lost_log=True):
+            wake, copy = strike(rig, "pause", sleepers), the_log()
+            for member in rig.E:
+                faults.snapshot(member)
+            assert rig.wait_for("sent"), "no record was signed"
+            time.sleep(1.5)
+            restart, acted_on = strike(rig, "kill", [leader, signer]), export(rig, leader.config)[-1]
+            put_back(copy)
+            wake()
+            term = internals.term_in(base64.b64decode(copy[b64(internals.AUDIT_HEAD)]))
+            thief = internals.thief(rig.repo / ".venv/bin/python")
+            answers = {*sh(*thief, leader.config, sleepers[0].ip, PORT, term, timeout=90).stdout.split()}
+            rig.note("the thief was told:", *answers)
+            assert answers & {"signed", "not_leading"}, "the thief's request was never judged"
+            rig.expect("D14", "signed" not in answers, f"no second record is signed: {put_back.__name__}")
+            restart()
+        still_in_the_ledger(rig, acted_on, "a record that two replicas did not see")

@@ -3,9 +3,11 @@
 A record's fields come from `ledger export` and the API. A stored record is only hashed.
 """
 
+import contextlib
 import hashlib
 import re
 import sqlite3
+import zlib
 from pathlib import Path
 
 import msgspec
@@ -15,6 +17,7 @@ import numpy as np
 RECORDS, RECORDS_END = "/hushgrid/records/", "/hushgrid/records0"
 EVERYTHING, HEAD = ("/hushgrid/", "/hushgrid0"), "/hushgrid/head"
 AUDIT_PAGE = "/hushgrid/audit/pages/%012d"
+ARCHIVED = b"\xc1"  # A value that starts so is a compressed header, whose lists are in the archive.
 
 
 def record_key(interval):
@@ -23,6 +26,8 @@ def record_key(interval):
 
 def record_hash(stored):
     """With lists beside them, the hashed bytes are the first of an array of three or four: see ledger.md."""
+    if stored.startswith(ARCHIVED):
+        return hashlib.sha256(zlib.decompress(stored[1:])).hexdigest()
     items = msgspec.msgpack.decode(stored)
     return hashlib.sha256(items[0] if len(items) <= 4 else stored).hexdigest()
 
@@ -185,3 +190,59 @@ for _ in range(450):
     line = b"PUB hushgrid.%b.%b 200\r\n%b\r\n" % (victim.encode(), me.encode(), os.urandom(200))
     s.sendall(line * int(burst) + b"PONG\r\n"); time.sleep(.1)
 """
+
+
+WORKER_MODULE = "hushgrid.services.auditor.worker"
+
+SIGNS_WITH_A_WORKERS_SECRET = """
+from hushgrid.transport import auditor_keys as k
+def countersign(s, data):
+    return k.Ed25519PrivateKey.from_private_bytes(s._exchange.secret).sign(k.COUNTERSIGNATURE_CONTEXT + data)
+k.FileAuditorKeys.countersign = countersign
+"""
+
+TAKES_ANY_COUNTERSIGNATURE = """
+from hushgrid.transport.membership import FileMembership
+FileMembership.verify_auditor = lambda *args, **named: True
+"""
+
+
+def alter_archived(path, interval, alter):
+    """`alter` takes a record's header and leaves, and returns others. With no leaves, the header is alone."""
+    db = sqlite3.connect(path)
+    with db:
+        (body,) = db.execute("select body from records where interval = ?", (interval,)).fetchone()
+        header, packed, excerpt = msgspec.msgpack.decode(body)
+        header, leaves = alter(header, msgspec.msgpack.decode(zlib.decompress(packed)))
+        packed = zlib.compress(msgspec.msgpack.encode(leaves), 4)
+        body = msgspec.msgpack.encode([header, packed, excerpt]) if leaves else header
+        db.execute("update records set body = ? where interval = ?", (body, interval))
+    db.close()
+
+
+def with_others_left_out(header, leaves):
+    own, enrolled, left_out, idle = msgspec.msgpack.decode(leaves[0])
+    return header, [msgspec.msgpack.encode([own, enrolled, [] if left_out else enrolled, idle]), *leaves[1:]]
+
+
+def are_alike(archives):
+    """Returns whether these files of a day hold the same records."""
+
+    def bodies(path):
+        with contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as db:
+            return tuple(db.execute("select body from records order by interval"))
+
+    with contextlib.suppress(sqlite3.OperationalError):  # one is being replaced
+        return len({*map(bodies, archives)}) == 1
+    return False
+
+
+AUDIT_LOG, AUDIT_HEAD = ("/hushgrid/audit/", "/hushgrid/audit0"), "/hushgrid/audit/newest"
+
+
+def term_in(audit_head):
+    return msgspec.msgpack.decode(audit_head[32:])["end"]["term"]  # after a checksum
+
+
+def thief(python):
+    return [python, Path(__file__).with_name("thief.py")]

@@ -205,13 +205,14 @@ def export(rig, source):
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
-def forge(path, lines, count, **changes):
+def forge(path, lines, count, period=0, **changes):
     """The lines, and then stale records that chain to them."""
     lines, blank = list(lines), "price_lo price_hi fill total_lo_kw total_hi_kw bound_kw consensus"
     for _ in range(count):
         last = lines[-1]
         record = last | dict.fromkeys([*blank.split(), "countersignature"]) | {"ratio_terms": []}
         record |= {"interval": len(lines), "status": "stale", "reason": "deadline", "prev_hash": last["hash"]}
+        record["gate_closed_at"] += period
         lines.append(record | changes | {"hash": records.record_hash(record | changes)})
     path.write_text("".join(json.dumps(line) + "\n" for line in lines))
     return path

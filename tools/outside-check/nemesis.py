@@ -180,7 +180,9 @@ def one_blow(rig, draw, deck, lost, dealt):
     )
     nodes, peer_nodes = faults.pick(rig, role, draw), faults.pick(rig, peers, draw)
     aimed = rig.wait_for(moment, max(4, 1.5 * deck.spread * rig.period))
-    time.sleep(draw.choice([0, 0, 0.002, 0.005]) if moment != "clearing" else draw.random() * 0.6)
+    time.sleep(
+        draw.choice([0, 0, 0.002, 0.005]) if moment != "clearing" else draw.random() * rig.clearing_s()
+    )
     if kind in ("new directory", "retire", "new key"):
         dealt.append(fault := faults.begin(rig, kind))
         changed = change(rig, kind, draw)

@@ -84,7 +84,10 @@ def long_shortage(rig):
         for n in range(first - 1, first + 4):
             rig.until(rig.gate(n) + 5)
             commands.append(round(plant.command("unit"), 2))
-    rig.expect("D5", len(set(commands)) == 1, f"a stale generator holds: {commands}")
+    rig.expect("D5", len(set(commands[:3])) == 1, f"a stale generator holds for two shortages: {commands}")
+    later = export(rig, rig.C[0].config)[first + 2 : first + 4]
+    steps = [round(record["steps"][str(plant.host.gens[0])], 2) for record in later]
+    rig.expect("D5", commands[3:] == steps, f"it then takes the records' steps: {commands}, {steps}")
 
 
 @lane("D14", **DEFAULTS | {"real": 0, "fleet": ((30, 1),) * 5})

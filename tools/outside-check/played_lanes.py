@@ -4,6 +4,7 @@ Its files are judged here, with this check's own solver.
 """
 
 import collections
+import itertools
 import json
 import shutil
 
@@ -137,19 +138,25 @@ def diameter(play):
     assert not np.linalg.matrix_power(step, 39).all(), "the diameter is under 40"
 
 
-def rows_by(table, key):
-    values = np.array(table["values"].to_pylist())
-    return dict(zip(table[key].to_pylist(), values, strict=True))
+def tables_of(folder, name):
+    names = ("passes", "inputs", "edges", "branches")
+    return {table: pq.read_table(folder / table / name).to_pylist() for table in names}
+
+
+def numbers(row):
+    """Returns a row's number for each price, as transcripts.md gives them."""
+    cells = [int.from_bytes(row[at : at + 16], "little", signed=True) for at in range(0, len(row) - 32, 16)]
+    return np.array(cells, object)
 
 
 @lane
 def transcripts(play):
     """B8 and B9, for those who only listen. Then D35: `hushgrid attack` must notice masks that are off."""
     scenario = "--homes 3000 --generators 12 --intervals 4 --faults standard"
-    ledger = play.play("B11", scenario, "--hosts 12 --record-transcripts")
+    ledger = play.play("B11", scenario, "--field --record-transcripts")
     folder, hits = play.run / "transcripts", collections.defaultdict(list)
     for path in sorted((folder / "inputs").glob("*.parquet")):
-        read({each.parent.name: pq.read_table(each) for each in folder.glob(f"*/{path.name}")}, ledger, hits)
+        read(tables_of(folder, path.name), ledger, hits)
     rates = {who: np.mean(each) for who, each in hits.items()}
     print({who: f"{rate:.2%} of {len(hits[who])}" for who, rate in rates.items()})
     assert rates["all neighbours"] > 0.95, "the transcripts were misread"
@@ -162,37 +169,58 @@ def transcripts(play):
         return done.returncode
 
     play.expect("D35", attack(play.run) == 0, "no attack gains on a sound run")
-    for path in (folder / "masked_inputs").glob("*.parquet"):
-        own, seals = (rows_by(pq.read_table(folder / x / path.name), "agent") for x in ("inputs", "seals"))
-        rewrite(path, lambda row, own=own, seals=seals: own[row["src"]] + seals[row["src"]])
-        rewrite(folder / "secret_shares" / path.name, lambda row: [0] * len(row["values"]))
+    for path in (folder / "inputs").glob("*.parquet"):
+        sealed = collections.defaultdict(int)
+        for own in pq.read_table(path).to_pylist():
+            sealed[own["plan"], own["host"]] += numbers(own["input"]) + numbers(own["seal"])
+
+        def unmasked(branch, sealed=sealed):
+            return sum(sealed[branch["plan"], host] for host in branch["hosts"])
+
+        rewrite(folder / "branches" / path.name, "row", unmasked)
+        rewrite(folder / "edges" / path.name, "mask", lambda edge: 0 * numbers(edge["mask"]))
     play.expect("D35", attack(play.run, "--games", 0) == 1, "an attack gains when the masks are off")
 
 
-def rewrite(path, values_of):
+def rewrite(path, column, numbers_of):
     table = pq.read_table(path)
-    rows = [row | {"values": list(values_of(row))} for row in table.to_pylist()]
-    pq.write_table(pa.Table.from_pylist(rows, table.schema), path)
+    lines = table.to_pylist()
+    for line in lines:
+        cells = [number.to_bytes(16, "little", signed=True) for number in numbers_of(line)]
+        line[column] = b"".join(cells) + line[column][-32:]
+    pq.write_table(pa.Table.from_pylist(lines, table.schema), path)
+
+
+def own_rows(branches, column):
+    """Returns each host's row by plan and host: a branch that it sent, less those of its children."""
+    sent_to, rows = collections.defaultdict(dict), {}
+    for branch in branches:
+        sent_to[branch["plan"], branch["dst"]][frozenset(branch["hosts"])] = numbers(branch["row"])[column]
+    for branch in branches:
+        who, below = (branch["plan"], branch["src"]), {*branch["hosts"]} - {branch["src"]}
+        parts = {hosts: number for hosts, number in sent_to[who].items() if hosts <= below}
+        if branch["src"] in branch["hosts"] and sorted(itertools.chain(*parts)) == sorted(below):
+            rows[who] = numbers(branch["row"])[column] - sum(parts.values())
+    return rows
 
 
 def read(table, ledger, hits):
-    """Each attacker takes what it knows off a home's masked input. A hit is within 50% of its power."""
-    own, seals = rows_by(table["inputs"], "agent"), rows_by(table["seals"], "agent")
-    masked, secrets = rows_by(table["masked_inputs"], "src"), rows_by(table["secret_shares"], "edge")
-    about = table["passes"].to_pylist()[0]
+    """Each attacker takes what it knows off a home's row. A hit is within 50% of its power."""
+    about = table["passes"][0]
     column = np.abs(np.array(about["kept_probes"]) - ledger[about["interval"]]["price"]).argmin()
+    rows = own_rows(table["branches"], column)
     flows = collections.defaultdict(lambda: collections.defaultdict(int))
     feeders = collections.defaultdict(list)
-    for edge in table["edges"].to_pylist():
-        if edge["counted"]:
-            flows[edge["dst"]][edge["src"]] += int(secrets[edge["edge"]][column])
-            flows[edge["src"]][edge["dst"]] -= int(secrets[edge["edge"]][column])
-            feeders[edge["dst"]].append(edge["src"])
-    for home, row in masked.items():
-        true = int(own[home][column])
-        if home >= 3000 or abs(true) < 1e6 or not feeders[home]:
+    for edge in table["edges"]:
+        plan, mask = edge["plan"], numbers(edge["mask"])[column]
+        flows[plan, edge["dst"]][edge["src"]] += mask
+        flows[plan, edge["src"]][edge["dst"]] -= mask
+        feeders[plan, edge["dst"]].append(edge["src"])
+    for own in table["inputs"]:
+        home, true = (own["plan"], own["host"]), numbers(own["input"])[column]
+        if own["generator"] or abs(true) < 0.1 * 2**56 or not feeders[home] or home not in rows:
             continue
-        bare = int(row[column]) - int(seals[home][column]) - sum(flows[home].values())
+        bare = rows[home] - numbers(own["seal"])[column] - sum(flows[home].values())
         guesses = {"all neighbours": bare, "all but one": bare + flows[home][feeders[home][0]]}
-        for who, guess in (guesses | {"operator": int(row[column])}).items():
-            hits[who].append(abs((guess + 2**63) % 2**64 - 2**63 - true) <= 0.5 * abs(true))
+        for who, guess in (guesses | {"operator": rows[home]}).items():
+            hits[who].append(abs(guess - true) <= 0.5 * abs(true))

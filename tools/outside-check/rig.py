@@ -2,7 +2,7 @@
 
 Each node is a process with its own folder, network namespace and clock.
 Names: c coordinator, k concentrator, m ledger member, a auditor, e member of the auditor's etcd, b broker,
-h host or real `hushgrid home`.
+w auditor's worker on a machine of its own, h host or real `hushgrid home`.
 """
 
 import collections
@@ -16,6 +16,7 @@ import re
 import shutil
 import signal
 import ssl
+import statistics
 import struct
 import subprocess
 import threading
@@ -27,6 +28,7 @@ import psutil
 from clients import ETCD, HTTP, MQTT, Clients
 
 PORT, NATS = 22500, 22200
+USUAL_GENERATOR_KW = 10_000  # the rating that `enroll` gives
 HOME = """host = "node.toml"
 [mqtt]
 host = "10.99.0.1"
@@ -302,6 +304,7 @@ class Rig:
         connection=None,
         cell_hosts=0,
         equipment=(),
+        prepare=id,
     ):
         """`fleet`: (homes, generators) of each host.
 
@@ -309,13 +312,13 @@ class Rig:
         `unsealed`: others whose bids have no checks.
         `connection`: the grid's terms, or else it is an island. `cell_hosts`: a cell's usual size. With it
         come a second pair of brokers and two concentrators. `equipment`: a class of equipment.py for each
-        further real home.
+        further real home. `prepare` is given the rig just before its nodes start.
         """
         self.repo, self.out, self.seed, self.period, self.deadline = repo, out, seed, period, deadline
         self.disks, self.levels, self.direct, self.grid = disks, levels, not brokers, out / "grid"
         self.bin = str((Path(os.environ["OLD"]).resolve() if old else repo) / ".venv/bin/hushgrid")
         self.random, self.waiting = random.Random(seed), collections.defaultdict(list)
-        self.tls, self.H, self.B, self.K = {}, [], [], []
+        self.tls, self.H, self.B, self.K, self.W = {}, [], [], [], []
         self.authority_lock = threading.RLock()
         self.cap = round(6.5 * sum(h for h, _ in fleet) / sum(g for _, g in fleet))
         self.t0 = now() + lead_in
@@ -412,6 +415,7 @@ class Rig:
             node.token = self.token(node, "me", *["--role", "operator"] * (node.role == "c"))
         for member in self.M:
             member.copy("coordinators.crt", source=self.grid)
+        prepare(self)
         self.push()
         self.leader = self.C[0]
         self.clients = Clients(self)
@@ -422,7 +426,7 @@ class Rig:
                 node.disk.sync()
             node.start()
 
-    everyone = property(lambda self: self.M + self.E + self.B + self.A + self.C + self.K + self.H)
+    everyone = property(lambda self: self.M + self.E + self.B + self.W + self.A + self.C + self.K + self.H)
 
     def _etcd(self, role, ips, flag):
         folder = self.out / f"etcd-{role}"
@@ -442,9 +446,9 @@ class Rig:
     def enroll(self, homes, generators=0, feed="window", seals=True):
         i = len(self.H)
         ip = f"10.99.0.{100 + i}"
-        self.authority(
-            "host", *["--address", f"{ip}:{PORT}"] * self.direct, "--homes", homes, "--generators", generators
-        )
+        address = ["--address", f"{ip}:{PORT}"] * self.direct
+        rating = ["--generator-rating-kw", self.cap] * (self.cap > USUAL_GENERATOR_KW)
+        self.authority("host", *address, "--homes", homes, "--generators", generators, *rating)
         host = Node(self, f"h{i}", ip, ["host"], self.grid / f"nodes/host-{i}", "node.toml")
         agents = [line.split(",")[:2] for line in (host.dir / "agents.csv").read_text().split()[1:]]
         host.i, host.feed, host.real, host.spoil = i, feed, feed == "mqtt", None
@@ -518,8 +522,14 @@ class Rig:
             self.at_gate(0.02)
             return self.clients.await_opening(self.interval(), min(limit_s, self.deadline))
         if moment != "now":
-            self.at_gate({"before": -0.3, "clearing": 0.2}[moment])
+            self.at_gate({"before": -0.3, "clearing": self.clearing_s() / 3}[moment])
         return True
+
+    def clearing_s(self):
+        """Returns how long a clearing usually takes, up to 0.6 s, so that a blow can fall within one."""
+        records = [r for r in list(self.clients.records.values()) if r["status"] == "fresh"]
+        usual_s = statistics.median([r["committed_at"] - r["gate_closed_at"] for r in records] or [0.6])
+        return min(max(usual_s, 0.03), 0.6)
 
     # Telling.
 

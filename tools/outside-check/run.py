@@ -11,17 +11,22 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 LIMIT_S = 1500 + float(os.environ.get("STORM_S", 0))
+IDLE_TO_START = 0.2
+STARTING = threading.Lock()
+"""Starting is a lane's dearest part, so lanes take turns at it."""
 
 
 def play(repo, out, name, seed):
     """One lane, inside its own network, mount and pid namespaces."""
     import boot_lanes  # noqa: F401
     import check
+    import feature_lanes  # noqa: F401
     import fork_lanes  # noqa: F401
     import lanes
     import lie_lanes  # noqa: F401
@@ -69,7 +74,25 @@ def play(repo, out, name, seed):
     )
 
 
+def idle_share():
+    """Returns the share of this process's cores that is idle over the next few seconds."""
+
+    def ticks():
+        own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+        cores = [[*map(int, line[1:9])] for line in lines if line[0] in own]
+        return sum(core[3] + core[4] for core in cores), sum(map(sum, cores))
+
+    idle_before, all_before = ticks()
+    time.sleep(6)
+    idle_after, all_after = ticks()
+    return (idle_after - idle_before) / (all_after - all_before)
+
+
 def launch(repo, out, job, phase):
+    with STARTING:
+        while idle_share() < IDLE_TO_START:
+            pass
     name, _, seed = job.partition(":")
     folder = out / job.replace(":", "-")
     shutil.rmtree(folder, ignore_errors=True)

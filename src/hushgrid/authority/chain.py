@@ -3,7 +3,9 @@
 import math
 import re
 import time
+from collections.abc import Iterable
 from dataclasses import replace
+from datetime import date
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -11,8 +13,10 @@ import msgspec
 
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.settings import place_of
+from hushgrid.authority.terms import first_interval_on
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.terms import HomeTerms
 from hushgrid.market.timetable import Timetable, check_timetable
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import CONFIG_FILE
@@ -85,9 +89,7 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     etcd = _etcd(deployment, wanted)
     archive = deployment.keep_directory(f"chain-{number - 1}")
     register.servers.end_chain()
-    register.hosts.set_terms(
-        [replace(last, first_interval=0) for last in register.directory.fleet.terms[-1:]]
-    )
+    register.hosts.set_terms(_carried_over(register.directory.fleet.terms, before, timetable))
     etcd = _for_chain(etcd, number)
     log = _for_chain(wanted.log or deployment.settings.auditor_etcd, number)
     deployment.list_chain(ChainListing(timetable, place_of(etcd), number), etcd)
@@ -95,6 +97,16 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
         deployment.place_auditor_log(log)
     deployment.touch(*deployment.nodes("auditor"), *deployment.nodes("concentrator"))
     return archive
+
+
+def _carried_over(terms: Iterable[HomeTerms], before: Timetable, after: Timetable) -> list[HomeTerms]:
+    """Returns the terms by the new chain's intervals. Those that are still to come keep their day."""
+    by_first = {}
+    for each in terms:
+        begins_at = before.gate_at(each.first_interval) if each.first_interval else None
+        first = first_interval_on(date.fromtimestamp(begins_at), after) if begins_at else 0
+        by_first[first] = replace(each, first_interval=first)
+    return [*by_first.values()]
 
 
 def _timetable(before: Timetable, first_gate_at: float | None, wanted: Wanted) -> Timetable:

@@ -56,8 +56,7 @@ def _start(timetable: Timetable, now: int, day: date | None, doubt: str | None) 
             "Name the day on which the terms begin, as --from YYYY-MM-DD"
         )
     day = day or today + timedelta(days=1)
-    midnight = datetime(day.year, day.month, day.day).timestamp()
-    first = max(0, math.ceil((midnight - timetable.first_gate_at) / timetable.period_s))
+    first = first_interval_on(day, timetable)
     if first <= now or day > today + _FURTHEST_AHEAD:
         raise BadInput(
             f"--from {day}: give a day that has yet to begin, within a year. "
@@ -86,3 +85,10 @@ def _read_envelopes(path: Path, fleet: Fleet) -> Floats:
         listed.add(agent)
         limits_kw[:, agent] = own_kw[:, row]
     return limits_kw
+
+
+def first_interval_on(day: date, timetable: Timetable) -> int:
+    """Returns the first whose gate is on that day or later."""
+    assert timetable.period_s is not None
+    midnight = datetime(day.year, day.month, day.day).timestamp()
+    return max(0, math.ceil((midnight - timetable.first_gate_at) / timetable.period_s))

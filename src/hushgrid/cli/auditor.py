@@ -13,7 +13,7 @@ from hushgrid.transport.config import load_config
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("config", type=Path, metavar="CONFIG", help="a TOML file; see docs/deployment.md")
+    parser.add_argument("config", type=Path, metavar="CONFIG", help="a TOML file; see docs/configuration.md")
     parser.add_argument("--worker", metavar="HOST:PORT", help="listen there as a worker of that replica")
 
 

@@ -6,7 +6,7 @@ Exits 1 if the log can't be read.
 import argparse
 import sys
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 from hushgrid.console.members.lines import Selection, as_json, selected, text_of
@@ -27,7 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--agent", type=int, metavar="N", help="only when this agent was left out")
     # These two choose only what is printed, so there is no gain to measure. They are off so that a person
     # sees every interval. Turn on --warnings for the daily look, and --json for a program. See
-    # journal/auditor-warnings.md.
+    # journal/design/auditor-warnings.md.
     add("--warnings", action="store_true", help="only intervals with warnings")
     add("--json", action="store_true", help="a line of JSON for each interval, which names who was absent")
 
@@ -38,10 +38,7 @@ def main(arguments: argparse.Namespace) -> int:
     with closing(open_audit_reader(config.log, config.timetable)) as reader:
         audited = selected(_reviewed(reader, selection), selection)
         try:
-            with suppress(BrokenPipeError):  # as under `head`
-                sys.stdout.writelines(
-                    map(as_json, audited) if arguments.json else text_of(audited, selection)
-                )
+            sys.stdout.writelines(map(as_json, audited) if arguments.json else text_of(audited, selection))
             for report in reader.reports():
                 print(f"Note: {report}", file=sys.stderr)
         except Unavailable as error:

@@ -17,7 +17,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("role", choices=("home", "host"), help="the command to run")
     add("config", type=Path, metavar="CONFIG", help=f"its file. Releases go in {SOFTWARE_FOLDER}/, beside it")
     add("--check-s", type=float, default=900.0, help="at most, between looks at the plan (%(default)g)")
-    # These choose only what is printed, so there is no gain to measure, and no journal entry.
+    # These choose only what is printed, so there is no gain to measure, and no journal entry. They are off
+    # because the usual use is to run the node and show what it does. Turn on --status to look at a running
+    # box, and --quiet if others can read its output.
     add("--status", action="store_true", help="show which release the box runs, and any trouble")
     add("--quiet", action="store_true", help="keep a home's bids and setpoints out of the output")
 

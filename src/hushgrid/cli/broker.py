@@ -24,6 +24,8 @@ _LOOK_EVERY_S = 0.25
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("config", type=Path, metavar="CONFIG", help="a nats.conf; see docs/deployment.md")
+    # Gains: a NATS server that something else starts also cuts off floods and revoked tokens. Off because it
+    # starts no server. Turn it on beside such a server. See journal/design/revoking-at-brokers.md.
     parser.add_argument(
         "--guard-only", action="store_true", help="run only the guard, beside a NATS server of your own"
     )

@@ -13,7 +13,7 @@ from hushgrid.transport.config import load_config
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("config", type=Path, metavar="CONFIG", help="a TOML file; see docs/deployment.md")
+    parser.add_argument("config", type=Path, metavar="CONFIG", help="a TOML file; see docs/configuration.md")
 
 
 def main(arguments: argparse.Namespace) -> int:

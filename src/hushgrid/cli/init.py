@@ -63,18 +63,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     AUDITOR_ETCD.add_to(parser)
     links = parser.add_mutually_exclusive_group().add_argument
     links("--broker", action="append", metavar="HOST:PORT", help=f"twice, for a pair (default {_BROKER})")
-    # Gains: 400,000 homes cleared in a median 2.8 to 2.9 s, against 5.4 to 5.5 s through brokers. Off because
+    # Gains: 400,000 homes on large hosts cleared in about half the time that brokers took. Off because
     # a home's router lets nothing in. Turn it on if all hosts can reach each other, as large ones in a data
-    # centre can. See journal/broker.md.
+    # centre can. See journal/design/broker.md.
     links("--direct", action="store_true", help="no broker: every host listens at an address of its own")
     add = parser.add_argument_group("the grid connection (give its terms, or --island)").add_argument
     for name, meaning in _GRID_FLAGS.items():
         add(f"--{name.replace('_', '-')}", type=float, metavar="N", help=meaning)
     # Gains: a market with no grid terms or meter to set up (nothing to measure). Off because a shortage then
     # makes the interval stale. Turn it on if there is no grid connection. Its journal entry is the
-    # connection's, journal/grid.md; docs/grid.md describes it.
+    # connection's, journal/design/grid.md; docs/grid.md describes it.
     add("--island", action="store_true", help="there is none, so a shortage is refused")
-    # Off by default: see `Terms.island` in market/connection.py, which it sets, and journal/grid.md.
+    # Off by default: see `Terms.island` in market/connection.py, which it sets, and journal/design/grid.md.
     add("--shed-load", action="store_true", help="on an island, schedule a shortage as load to shed")
 
 
@@ -112,12 +112,16 @@ def main(arguments: argparse.Namespace) -> int:
         print(
             f"Copy {arguments.folder / COORDINATORS_FILE} to each ledger member's folder, before it starts."
         )
-    address = "--address HOST:PORT " if arguments.direct else ""
-    print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
     for number in () if arguments.direct else deployment.register.servers.brokers_of(0):
         print(f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:
         print(f"Start:      hushgrid {peer.role} {deployment.folders.of_node(peer) / CONFIG_FILE}")
+    if not arguments.direct:
+        print(f"Start:      hushgrid enroll {arguments.folder} serve")
+        print(f"Add a home: hushgrid enroll {arguments.folder} invite")
+    address = "--address HOST:PORT " if arguments.direct else ""
+    print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
+    print(f"Intervals are stale until the homes that take part number {arguments.min_homes:,} or more.")
     return 0
 
 

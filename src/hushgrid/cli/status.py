@@ -31,7 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--token", help=f"for a URL; default ${_TOKEN_VARIABLE}, which others can't see")
     parser.add_argument("--ca-file", help="the PEM certificate to trust for an https URL")
     # Only the form of the output, so no gain to measure. Off for people, on for programs. See
-    # journal/console.md.
+    # journal/design/console.md.
     parser.add_argument("--json", action="store_true", help="print it as /api/health does")
 
 

@@ -1,1 +1,1 @@
-"""The arithmetic of a pass: masks, running sums, roll call, ratio, recovery and certificate. No I/O."""
+"""The arithmetic of a pass: masks, cover, the plan, the tally, finding liars, and the ratio. No I/O."""

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 
 from hushgrid.consensus.ratio import Mass
 
-USUAL_FANOUT = 2  # the cheapest in bytes and in CPU: see journal/cheaper-gossip.md
+USUAL_FANOUT = 2  # the cheapest in bytes and in CPU: see journal/design/cheaper-gossip.md
 _ROUNDS_AHEAD = 8
 WEIGHT_A_HOST = 1 << 120
 """It is as large as a masked row, so that rounding disturbs the weight no more than the mass."""

@@ -83,7 +83,9 @@ def with_cover(edges: Edges, present: Flags, homes: Ints, cover: Cover) -> Flags
         edges = edges.take(present[edges.src] & present[edges.dst])
         is_bare = present & (cover.count(edges.src, edges.dst) < needed)
         if not is_bare.any():
-            is_bare = present & (needed > 0) & ~_on_the_mainland(edges, present * (needed > 0))
+            mainland = present & _on_the_mainland(edges, present * (needed > 0))
+            is_one_home_apart = homes[mainland].sum() == 1 and homes[present & (needed == 0)].any()
+            is_bare = present & (needed > 0) & (~mainland | is_one_home_apart)
         if not is_bare.any():
             return present
         present = present & ~is_bare

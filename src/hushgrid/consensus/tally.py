@@ -87,7 +87,7 @@ class Tally:
             self.owing_keys.pop(absent, None)
             for neighbour in sorted(self._neighbours(absent)):
                 self.owing_keys.setdefault(neighbour, set()).update(role.edges_with(absent, neighbour))
-                if self._is_bare(neighbour):
+                if self.is_bare(neighbour):
                     self.inside.remove(neighbour)
                     leaving.append(neighbour)
             if absent == leaving[-1]:
@@ -117,7 +117,7 @@ class Tally:
                 less.append(mask)
         return Row.sum(self._context.probes, added, less)
 
-    def _is_bare(self, host: int) -> bool:
+    def is_bare(self, host: int) -> bool:
         cover, staying = self.plan.cover, self._neighbours(host)
         return bool(self.plan.needs_cover[host]) and not any(cover.hides(host, other) for other in staying)
 

@@ -13,6 +13,8 @@ from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.directory.roll import Roll
 from hushgrid.market.units import among
 
+_GONE = "is not connected"
+
 
 @dataclass(frozen=True)
 class Layout:
@@ -34,16 +36,18 @@ def layout_of(directory: Directory) -> Layout:
     return Layout(hosts, charter.price_cap - charter.price_floor, charter.currency)
 
 
-def missing_hosts(roll: Roll, recent: Recent, report: Report | None) -> list[MissingHost]:
+def missing_hosts(cell: int, roll: Roll, recent: Recent, report: Report | None) -> list[MissingHost]:
     """Returns those of one cell, with the ones first whose cause this coordinator knows."""
     fresh = next((record for record in reversed(recent.records) if record.status == "fresh"), None)
     places = roll.host[among(roll.agents, fresh.left_out)] if fresh else roll.host[:0]
     left_out, in_cell = Counter(roll.hosts[places].tolist()), {*roll.hosts.tolist()}
     why = {
-        host.host: complaint_text(host.complaint) if host.complaint else "is not connected"
+        host.host: complaint_text(host.complaint) if host.complaint else _GONE
         for host in (report.health.hosts if report else ())
         if host.host in in_cell and (host.complaint or host.state == "gone")
     }
+    if report and any(each.cell == cell and not each.up + each.slow for each in report.health.cells):
+        why = dict.fromkeys(roll.hosts[roll.host[roll.active]].tolist(), _GONE) | why  # nobody names them
     return [
         MissingHost(host=host, agents_left_out=left_out[host], why=why.get(host))
         for host in sorted(left_out.keys() | why.keys(), key=lambda host: (host not in why, host))

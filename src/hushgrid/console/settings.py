@@ -73,7 +73,7 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     """HOST:PORT. Without a host, loopback."""
     # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a
     # certificate, and the default address is loopback. Turn it on if the console listens on any other. It has
-    # no journal entry of its own; this part's is journal/console.md.
+    # no journal entry of its own; this part's is journal/design/console.md.
     cert_file: str | None = None
     """PEM, relative to the config's folder. With `key_file` it turns TLS on."""
     key_file: str | None = None

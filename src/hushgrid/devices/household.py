@@ -39,7 +39,7 @@ from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, po
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.phases import Fuse
 from hushgrid.devices.plans import plan_kw
-from hushgrid.devices.reports import HouseholdStatus, LateCars, status_of, why_cut
+from hushgrid.devices.reports import HouseholdStatus, LateCars, status_of, why_cut, why_not_charged
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import held_within
@@ -431,7 +431,8 @@ class Household:
     def _notes(self, device: Appliance) -> list[str | None]:
         meter = self._bidder.meters.get(device)
         cut = why_cut(device) if self._commander.is_cut(device) else None
-        return [self._late_cars.warnings.get(device), cut, meter.finding if meter else None]
+        uncharged = why_not_charged(device, self._envelope(), self._bidder.main_fuse_kw)
+        return [self._late_cars.warnings.get(device), cut, uncharged, meter.finding if meter else None]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

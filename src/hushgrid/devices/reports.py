@@ -10,7 +10,7 @@ from hushgrid.devices.bidding import Bidder
 from hushgrid.devices.limits import SAME_KW, Rank, Room
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
-from hushgrid.devices.models.modal_battery import Mode
+from hushgrid.devices.models.modal_battery import ModalBattery, Mode
 from hushgrid.devices.rooms import Rooms
 
 CUT = "it is held back for now, to keep the main fuse or the envelope"
@@ -55,6 +55,18 @@ def why_cut(device: Appliance) -> str:
     model = device.port.model
     return (
         CUT_TO_OWN_POWER if isinstance(model, Battery) and not (model.grid_charge and model.export) else CUT
+    )
+
+
+def why_not_charged(device: Appliance, envelope: Room, fuse_kw: float) -> str | None:
+    """Says so if the one power at which a battery can charge from the grid is beyond its home's limits."""
+    model = device.port.model
+    limit_kw, limit = min((envelope.import_kw, "the envelope"), (fuse_kw, "the main fuse"))
+    if not (isinstance(model, ModalBattery) and model.charges_from_grid and model.forced_kw > limit_kw):
+        return None
+    return (
+        f"it can't charge from the grid alone: it would take {model.forced_kw:g} kW, and {limit} is "
+        f"{limit_kw:g} kW. Have its inverter set to charge more slowly, and that power entered as charge_kw"
     )
 
 

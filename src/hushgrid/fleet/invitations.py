@@ -113,9 +113,10 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def parse(cls, text: str) -> Self:
-        """Mail may have broken it into lines."""
-        if (match := _TEXT.fullmatch("".join(text.split()))) is None:
+        """Mail may have broken it into lines, or it may be in a row of the CSV that `enroll` prints."""
+        if len(found := [*_TEXT.finditer("".join(text.split()))]) != 1:
             raise BadInput('that is not one invitation, which is a long word that starts with "hushgrid-"')
+        (match,) = found
         try:
             unpacker = zlib.decompressobj()
             packed = unpacker.decompress(base64.urlsafe_b64decode(match[2] + "=="), _MOST_INVITATION_BYTES)

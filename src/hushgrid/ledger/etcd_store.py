@@ -33,6 +33,8 @@ class EtcdStore:
         self._members = len(endpoints)
         self._prefix = prefix
         self._head_key = encoded(prefix + self.head_name)
+        self._head_read: Any = {}
+        """What etcd last said of that key."""
 
     def reports(self) -> list[str]:
         request = {"key": encoded(REPORTS), "range_end": encoded(f"{REPORTS}~")}
@@ -46,6 +48,7 @@ class EtcdStore:
         """`read` is given the head and its revision. If it raises `Damaged`, the next member is asked."""
         for _ in range(self._members):
             answer = self._gateway.call("kv/range", {"key": self._head_key})
+            self._head_read = answer.get("kvs", [{}])[0]
             try:
                 return read(only_value(answer), answer["header"]["revision"])
             except Damaged as error:

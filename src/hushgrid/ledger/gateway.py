@@ -24,6 +24,7 @@ from hushgrid.system.files import Watch
 _PAUSE_BETWEEN_LAPS_S = 0.05
 _WRITES = ("kv/txn", "kv/put", "lease/grant")
 _SLOWEST_WRITE_S = 2.0
+_FAILURES = httpx.HTTPError, OSError, ValueError, msgspec.DecodeError
 _FINAL_CODES = {3, 5, 7, 8, 9, 16}
 """The gRPC codes for which every member would give the same answer."""
 
@@ -82,6 +83,8 @@ class Gateway:
         self._endpoints = [url.rstrip("/") for url in endpoints]
         self._preferred = first % len(endpoints)
         self._write_patience_s = 0.0
+        self.connection: object = None
+        """The one that brought the last answer."""
 
     def call(self, method: str, request: object, *, within_s: float = 4.0, attempt_s: float = 0.4) -> Any:
         """`method` is a path under /v3/, such as "kv/range". Raises `Unavailable`."""
@@ -101,7 +104,7 @@ class Gateway:
                     raise _no_answer(problems)
                 try:
                     answer = self._post(f"{url}/v3/{method}", body, min(attempt_s, left_s))
-                except (httpx.HTTPError, OSError, ValueError, msgspec.DecodeError) as error:
+                except _FAILURES as error:
                     problems[url] = str(error) or type(error).__name__
                     anyone_there |= not isinstance(error, httpx.ConnectError)
                     self._preferred = (at + 1) % len(self._endpoints)
@@ -116,6 +119,15 @@ class Gateway:
             attempt_s *= 2
             time.sleep(_PAUSE_BETWEEN_LAPS_S)
 
+    def write_once(self, transaction: object) -> Any:
+        """Makes one attempt, on the member that last answered. Raises `Unavailable`."""
+        url = self._endpoints[self._preferred]
+        try:
+            return self._post(f"{url}/v3/kv/txn", msgspec.json.encode(transaction), _SLOWEST_WRITE_S)
+        except _FAILURES as error:
+            self.pass_over()
+            raise _no_answer({url: str(error) or type(error).__name__}) from error
+
     def pass_over(self) -> None:
         """Asks another member next time."""
         self._preferred = (self._preferred + 1) % len(self._endpoints)
@@ -126,6 +138,7 @@ class Gateway:
         if answer is None:
             raise ValueError(f"HTTP {response.status_code}, not from etcd's JSON gateway")
         if response.status_code == 200 and "error" not in answer:
+            self.connection = response.extensions.get("network_stream")
             return answer
         if answer.get("code") in _FINAL_CODES:
             raise Refused(f"etcd refused: {answer.get('message')}")

@@ -41,7 +41,7 @@ class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A reading beyond this, either way, is absurd."""
     # Gains: an island's shortage gets a fresh record that says how much to shed (not measured). Off because
     # that schedule balances only if somebody sheds the load. Turn it on if there is no grid and the operator
-    # can do so. Its journal entry is the connection's, journal/grid.md; docs/grid.md describes it.
+    # can do so. Its journal entry is the connection's, journal/design/grid.md; docs/grid.md describes it.
     island: bool = False
     """There is no grid. Only the band at the cap is bid, and what it supplies is the load to shed."""
 

@@ -6,7 +6,8 @@ totals at the window's two ends prove that supply meets demand inside it. If the
 the coarse probes place the next pass's window. That one will hardly miss, so its coarse probes thin out with
 their distance from it.
 
-Places and distances are in *cells*: positions in the grid. journal/one-exact-set.md measures each width.
+Places and distances are in *cells*: positions in the grid.
+journal/design/one-exact-set.md measures each width.
 """
 
 import math

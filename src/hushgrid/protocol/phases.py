@@ -1,4 +1,4 @@
-"""The phases of a leader and of its clearings, and the moves between them. docs/protocol.md has the prose.
+"""The phases of a leader and of its clearings, and the moves between them. See also docs/protocol.md.
 
 A *leader* takes intervals one at a time. For each it runs a *clearing*, which has the fleet summed once or a
 few times. For that each *cell* runs a pass with its hosts:
@@ -86,9 +86,6 @@ class Phases(Generic[Phase]):
         assert phase in self._moves[self.now], f"{self.now} does not lead to {phase}"
         self.now = phase
 
-    def before(self, phase: Phase) -> bool:
-        """In the order in which they are listed."""
-        return bool(self.now._value_ < phase._value_)
-
     def after(self, phase: Phase) -> bool:
+        """Returns whether the present phase is listed after that one."""
         return bool(self.now._value_ > phase._value_)

@@ -44,12 +44,12 @@ def spell_for(challenge: int, nonce: int) -> int:
 class SampledHellos:
     """The sample's answers to one leader's summons, as it takes over after the record `head`."""
 
-    def __init__(self, membership: Membership, spell: int, head: Record | None) -> None:
+    def __init__(self, membership: Membership, spell: int, head: Record | None, head_is: str) -> None:
         self._membership = membership
         self.spell = spell
         self._first = head.interval + 1 if head else 0
         self._head_hash = head.hash if head else None
-        self._is_head_unsigned = head is not None and head.coordinator is None
+        self.head_is = head_is
         self._heard: dict[int, m.HelloSummary] = {}
         self.genuine: dict[int, m.HelloSummary] = {}
         """Both by host."""
@@ -64,13 +64,13 @@ class SampledHellos:
                 self.genuine[host] = said
 
     def vouches(self, said: m.HelloSummary) -> bool:
-        """Whether it holds nothing newer, or nothing at all."""
+        """Whether it holds nothing newer. An older record bears out no head that may be forged."""
         is_at_the_head = (said.next_interval, said.head_hash) == (self._first, self._head_hash)
-        return is_at_the_head or (said.next_interval < self._first and not self.refutes_the_head(said))
+        may_be_behind = self.head_is == "proved" or (self.head_is == "unopposed" and not said.head_hash)
+        return is_at_the_head or (said.next_interval < self._first and may_be_behind)
 
-    def refutes_the_head(self, said: m.HelloSummary) -> bool:
-        """Anyone can make up a record of an earlier release, but no true one comes after a signed one."""
-        return self._is_head_unsigned and said.is_head_signed and not self.is_ahead(said)
+    def lacks_an_unproved_head(self, said: m.HelloSummary) -> bool:
+        return not (self.head_is == "proved" or self.vouches(said) or self.is_ahead(said))
 
     def is_ahead(self, said: m.HelloSummary) -> bool:
         return said.next_interval > self._first
@@ -99,6 +99,8 @@ def testimony(
     holding = sampled.hosts(lambda hello: sampled.vouches(hello) and bool(hello.head_hash)) | ahead
     counted = said.nothing_newer + said.ahead * count_those_ahead
     answering = sampled.hosts(sampled.vouches) | ahead
+    if sampled.head_is != "proved" and fleet.sample.keys() - answering:
+        answering = holding  # one of the others may hold the true chain, so the empty don't count
     nothing_newer = sampled.at_most(counted, holding)
     answered = sampled.at_most(counted + said.empty, answering)
     missing = fleet.agent_count + unlisted(fleet, head) - answered
@@ -115,11 +117,13 @@ def testimony(
     )
 
 
-def is_borne_out(shown: m.Witnessed, challenge: int, head: Record | None, membership: Membership) -> bool:
+def is_borne_out(
+    shown: m.Witnessed, challenge: int, head: Record | None, head_is: m.HeadTrust, membership: Membership
+) -> bool:
     """Whether enough hosts have signed, since that challenge, that they hold nothing newer than `head`."""
     if shown.spell ^ challenge >= _SPELLS_A_CHALLENGE:
         return False
-    sampled = SampledHellos(membership, shown.spell, head)
+    sampled = SampledHellos(membership, shown.spell, head, head_is)
     sampled.hear(shown.witnesses)
     return are_enough(testimony(membership, head, shown.witnesses, sampled), count_the_empty=True)
 

@@ -6,13 +6,15 @@ patience. So when everything is slow, t grows and no copy adds to the queue.
 Hosts that have all waited in one queue reply in a rush, and then a long t is no reason to wait long for the
 rest. So once two thirds have replied, the half t is no more than the replies' *spread*:
 twice the time that the second third took. Once nine tenths of a crowd have replied, the rest get a quarter
-of that time more.
+of that time more. Their first repeat has three copies, or a large fleet would always need a second.
 """
 
 import math
 from collections.abc import Collection
 
 from hushgrid.protocol import timeouts
+
+_COPIES = 3
 
 
 class Wait:
@@ -26,6 +28,7 @@ class Wait:
         self._began_at = self._heard_at = now
         self._spread_s = self._nearly_all_at = math.inf
         self._replies = 0
+        self._repeated: set[int] = set()
 
     def heard(self, host: int, now: float) -> None:
         """Takes the reply of a host that is missing."""
@@ -41,20 +44,23 @@ class Wait:
         elif self._spread_s == math.inf and self._replies >= 2 * len(self.missing):
             self._spread_s = max(2 * (took_s - self._third_s), self.patience_s / 2)
 
+    def copies_for(self, host: int) -> int:
+        """Returns how many copies a host is to be sent now, and takes note of that."""
+        if host in self._repeated or host not in self.missing or self._replies < 9 * len(self.missing):
+            return 1
+        self._repeated.add(host)
+        return _COPIES
+
     def pause_s(self, now: float) -> float:
         """Returns the least time between two copies. A crowd that is late may share a slow machine."""
-        return min((now - self._began_at) / 2, timeouts.LONGEST_RESEND_S) * (
-            len(self.missing) > timeouts.CROWD
-        )
+        is_a_crowd = len(self.missing) > timeouts.CROWD
+        return min((now - self._began_at) / 2, timeouts.LONGEST_RESEND_S) if is_a_crowd else 0.0
 
     def late_at(self) -> float:
         """If no third replies, the missing are late once there has been no reply for a while."""
         if self._third_s is None:
-            return (
-                self._heard_at
-                + self.patience_s
-                + timeouts.QUEUE_S_A_HOST * max(0, len(self.missing) - timeouts.CROWD)
-            )
+            queue_s = timeouts.QUEUE_S_A_HOST * max(0, len(self.missing) - timeouts.CROWD)
+            return self._heard_at + self.patience_s + queue_s
         stragglers_s = min(self._third_s / 2, self.patience_s, self._spread_s)
         late_s = self._third_s + stragglers_s + self.patience_s / timeouts.ROUNDS_IN_A_PATIENCE
         return min(self._began_at + late_s, self._nearly_all_at)

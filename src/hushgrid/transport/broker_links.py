@@ -344,6 +344,8 @@ class BrokerLinks:
         return None
 
     def _hear_beacon(self, subject: bytes, payload: bytes) -> None:
+        if self._reviewed is not self.membership.directory:  # it may have moved to another cell
+            self._follow_directory()
         self._heard_beacon_at = time.monotonic()
         if not self.leads():
             self.trial.heard_beacon(subject, payload)

@@ -64,7 +64,9 @@ class LinkToAWorker(BetweenServers):
         self._handshake_s = handshake_s
         self._hear = hear
         self._lost = lost
+        self._unanswered_since = math.inf
         self.failing_since = math.inf
+        """A cut path shows only after `silence_s`, so this counts from the first frame that had no answer."""
         self._dial()
 
     @property
@@ -73,6 +75,7 @@ class LinkToAWorker(BetweenServers):
         return self._link.closed
 
     def send(self, frame: bytes) -> None:
+        self._unanswered_since = min(self._unanswered_since, time.monotonic())
         self._link.send(frame, PROOFS_QUEUE_BYTES)
 
     def tick(self) -> None:
@@ -97,13 +100,14 @@ class LinkToAWorker(BetweenServers):
         link.deframer.limit_bytes, link.chunk_bytes = QUEUE_BYTES, BULK_CHUNK_BYTES
 
     def link_up(self, link: Link) -> None:
-        self.failing_since = math.inf
+        self.failing_since = self._unanswered_since = math.inf
 
     def link_frame(self, link: Link, frame: memoryview) -> None:
+        self._unanswered_since = math.inf
         self._hear(frame)
 
     def link_closed(self, link: Link, reason: str | None) -> None:
-        self.failing_since = min(self.failing_since, time.monotonic())
+        self.failing_since = min(self.failing_since, self._unanswered_since, time.monotonic())
         self._connecting.cancel()
         self._lost(reason)
 

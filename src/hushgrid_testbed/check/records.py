@@ -77,7 +77,7 @@ def hash_of(entry: Entry) -> str:
 
 
 def _lists_root(entry: Entry) -> bytes:
-    """Of the hash tree that docs/ledger.md describes."""
+    """Of the hash tree that docs/record-format.md describes."""
 
     def hashed(kind: bytes, data: bytes) -> bytes:
         return hashlib.sha256(kind + data).digest() if any(data) else bytes(32)

@@ -32,7 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("scenario", type=Path, metavar="SCENARIO", help="the scenario that was played")
     add("run", type=Path, metavar="RUN", help="what `hushgrid run --record-transcripts` wrote")
     # Only the form of the output, so no gain to measure. Off for people, on for programs. See
-    # journal/attacks.md.
+    # journal/design/attacks.md.
     add("--json", action="store_true", help="print every attack's outcome as JSON")
     add("--seed", type=int, default=0, help="draws the coalitions and the victims (default 0)")
     add("--top-up", type=int, default=3, metavar="N", help="simulate up to N more fleets (default 3)")
@@ -90,8 +90,6 @@ def _sum_up(attacks: list[report.Outcome], outcomes: list[report.Outcome]) -> No
             f"{undecided} of {len(attacks)} attacks show no gain, but have too few victims to rule one out."
         )
     if unpromised := sum(outcome.verdict == "gains" and outcome.passed for outcome in attacks):
-        print(
-            f"{unpromised} slow attacks gain, as they may on so small a fleet: see docs/privacy-results.md."
-        )
+        print(f"{unpromised} slow attacks gain, as they may on so small a fleet: see docs/threat-model.md.")
     failed = [outcome.attack for outcome in outcomes if not outcome.passed]
     print(*(f"Failed: {name}" for name in failed) if failed else ["No promise was broken."], sep="\n")

@@ -18,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario", type=Path, metavar="SCENARIO", help="the scenario that was played")
     parser.add_argument("run", type=Path, metavar="RUN", help="the folder that `hushgrid run` wrote")
     # Only the form of the output, so no gain to measure. Off for people, on for programs. See
-    # journal/checking.md.
+    # journal/design/checking.md.
     parser.add_argument("--json", action="store_true", help="print the verdict as JSON")
 
 

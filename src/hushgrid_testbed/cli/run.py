@@ -36,16 +36,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--sites", type=int, default=Options.sites, metavar="S", help="servers are dealt to so many in turn")
     add("--brokers", type=int, default=Options.brokers, metavar="B", help="NATS servers; 0 for direct links")
     # Gains: each home has its own connection, as real ones do (the gain in bugs found was not measured). Off
-    # because it is far slower: 15 to 37 s an interval at 4,000 homes. Turn it on to test one-home hosts. See
-    # journal/emulating-homes.md.
+    # because every home then costs a proof and a TLS connection. Turn it on to test one-home hosts. See
+    # journal/design/emulating-homes.md.
     add("--field", action="store_true", help="each agent is a host of its own, and hosts only emulate them")
     add("--concentrators", type=int, metavar="N", help="by default one for each cell, if there are brokers")
     add("--cell-hosts", type=int, default=Options.cell_hosts, metavar="H", help="default %(default)s")
     add("--ledger", choices=["sqlite", "etcd"], default=Options.ledger, help="etcd starts three members")
     add("--deadline-s", type=float, default=Options.deadline_s, metavar="S", help="default %(default)s")
     add("--period-s", type=float, metavar="S", help="close gates by the wall clock, and not back to back")
-    # Gains: the run can be attacked (nothing to measure). Off because it writes about 30 kB a home in a small
-    # fleet. Turn it on before `hushgrid attack`. See journal/slow-attacks.md.
+    # Gains: the run can be attacked (nothing to measure). Off because it writes about 45 kB a home in each
+    # interval. Turn it on before `hushgrid attack`. See journal/design/slow-attacks.md.
     add("--record-transcripts", action="store_true", help="keep every message, for `hushgrid attack`")
     add("--http", metavar="HOST:PORT", help="serve the console; further coordinators take the next ports")
     add("--linger-s", type=float, default=0.0, metavar="S", help="keep serving this long after the end")
@@ -124,7 +124,7 @@ def _stop(number: int, _frame: object) -> None:
 
 def add_tuning_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("--consensus", choices=get_args(Consensus), help="the weighting of the open rounds; default tree")
+    add("--consensus", choices=get_args(Consensus), help="how devices get the ratio; default tree")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the coordinators' [tuning]")
 
 

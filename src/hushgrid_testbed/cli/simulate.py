@@ -25,15 +25,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--homes", type=int, help="instead of 2 to 60. From 1,000 on, the search uses blurred openings"
     )
     # These two gain stories with cells, and with a grid connection. They are off because they change the
-    # story that a seed tells. Turn them on after a change to that part. See journal/simulator.md.
+    # story that a seed tells. Turn them on after a change to that part. See journal/design/simulator.md.
     parser.add_argument("--cells", action="store_true", help="divide each fleet into cells")
     parser.add_argument("--grid", action="store_true", help="add a grid connection, and use the controls")
     parser.add_argument("--ratings", action="store_true", help=argparse.SUPPRESS)  # every story has them
+    # Gains: stories that try to fork the ledger (nothing to measure). Off because they replace the usual
+    # ones. Turn it on after a change to the commit. See journal/design/commit.md.
     parser.add_argument(
         "--restores",
         choices=("ledger", "log"),
         help="instead, stories of restores and copied stores; with `log`, the auditor's is harmed too",
     )
+    # Gains: evidence that the stories can catch a bug. Off because it breaks the product on purpose. Turn it
+    # on after a change to the stories or their judge. See journal/design/safety-net.md.
     parser.add_argument("--plant", choices=BUGS, help="plant this bug, to see it caught")
 
 

@@ -235,7 +235,7 @@ class Cluster:
     def _auditor(self, process: Process, world: World) -> Node:
         moment = partial(self._moment, process)
         membership = self._membership(process, self.setup.fleet, auditors=self.setup.auditors)
-        log = VirtualAuditLog(self.audit_log, moment)
+        log = VirtualAuditLog(self.audit_log, moment, is_on_etcd=self.setup.auditors > 1)
         since, seen = self._notes_of.setdefault(process.peer, (self.network.now, {}))
         recall = Recall(world, seen, self.network.now - since, seen.update)
         keys, timetable = FixedAuditorKeys(), self.setup.timetable

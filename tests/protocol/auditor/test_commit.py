@@ -203,13 +203,9 @@ class OneOfTwo(Auditor):
     auditors = 2
 
 
-_WAS_AWAY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it can't tell that the log is a copy"
-)
-
-
-@pytest.mark.parametrize("reads_the_log", [True, pytest.param(False, marks=_WAS_AWAY)])
-def test_a_replica_that_was_not_asked_signs_no_second_record_once_the_log_is_put_back(reads_the_log):
+@pytest.fixture
+def put_back():
+    """A replica that was not asked for record 1, the term, and record 0. The test puts their log back."""
     asked = OneOfTwo()
     asked.clock.time = TIMETABLE.gate_at(2)
     other = OneOfTwo(twin=asked)
@@ -218,19 +214,102 @@ def test_a_replica_that_was_not_asked_signs_no_second_record_once_the_log_is_put
     first = parse_record(asked.sign(stale_after(), term).record)
     other.term(term)
     parse_record(asked.sign(stale_after(first), term).record)
+    return other, term, first
+
+
+@pytest.mark.parametrize("reads_the_log", [True, False])
+def test_a_replica_that_was_not_asked_signs_no_second_record_once_the_log_is_put_back(
+    put_back, reads_the_log
+):
+    other, term, first = put_back
     if reads_the_log:
         other.machine.note_log(other.log.newest())
     other.log.put_back(1)
     other.machine.note_log(other.log.newest())
+    assert refused(other.ask(m.AskHead(1, 0))) == "log_in_doubt"
     second = stale_after(first, reason="second")
     assert refused(other.sign(second, term, witnessed=other.witnessed(hosts=[]))) == "not_leading"
+    term = other.term().number
+    refusal = refused(other.sign(second, term, witnessed=other.witnessed(hosts=[])))
+    assert refusal == ("out_of_turn" if reads_the_log else "unwitnessed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host holds a signed record yet")
-def test_no_record_follows_a_forged_head_just_after_an_upgrade():
-    auditor, forged = Auditor(), of_version_5(1)
+@pytest.mark.parametrize("leave", ["the hosts' signatures", "an override"])
+def test_what_allowed_a_terms_first_record_allows_no_second_on_a_copy_of_the_log(leave):
+    asked = OneOfTwo()
+    away = OneOfTwo(twin=asked)
+    asked.term()
+    term = away.term().number
+    witnessed = away.witnessed(hosts=[] if leave == "an override" else None)
+    if leave == "an override":
+        asked.log.ends.append(commit.with_override(asked.log.ends[-1], 0))
+    copy = list(asked.log.ends)
+    assert not refused(asked.sign(stale_after(), term, witnessed=witnessed))
+    asked.log.put_back(0)
+    asked.log.ends = copy
+    assert refused(away.sign(stale_after(reason="second"), term, witnessed=witnessed)) == "not_leading"
+
+
+@pytest.mark.parametrize(("before_the_gate_s", "refusal"), [(60, None), (5, "not_leading")])
+def test_a_break_costs_no_term_if_it_is_over_before_the_gate_by_any_replicas_clock(
+    before_the_gate_s, refusal
+):
+    auditor = OneOfTwo()
+    term = auditor.term().number
+    first = parse_record(auditor.sign(stale_after(), term).record)
+    auditor.clock.time = TIMETABLE.gate_at(1) - before_the_gate_s
+    auditor.log.breaks += 1
+    auditor.machine.note_log(auditor.log.newest())
+    auditor.clock.time = TIMETABLE.gate_at(1)
+    assert refused(auditor.sign(stale_after(first), term)) == refusal
+
+
+def just_upgraded():
+    """Returns an auditor that has been shown an old ledger's true head, its term, and the hosts' word."""
+    auditor = Auditor()
     auditor.clock.time = TIMETABLE.gate_at(2)
     term = auditor.term(head=of_version_5(0)).number
-    true = auditor.witnessed()
+    return auditor, term, auditor.witnessed()
+
+
+def test_no_record_follows_a_forged_head_just_after_an_upgrade():
+    (auditor, term, true), forged = just_upgraded(), of_version_5(1)
     auditor.term(term, head=forged)
-    assert refused(auditor.sign(stale_after(forged), term, witnessed=true))
+    assert refused(auditor.sign(stale_after(forged), term, witnessed=true)) == "unwitnessed"
+
+
+@pytest.mark.parametrize("holder", ["nobody", "one host", "the log"])
+def test_hosts_with_empty_journals_bear_out_an_unsigned_head_only_if_nobody_holds_another(holder):
+    auditor, true, shown = Auditor(), of_version_5(0), of_version_5(1)
+    auditor.clock.time = TIMETABLE.gate_at(2)
+    auditor.log.ends.append(ChainEnd(inherited=true.hash if holder == "the log" else None))
+    term = auditor.term().number
+    said = auditor.witnessed()
+    if holder == "one host":
+        auditor.term(term, head=true)
+        said.witnesses.sampled.update(auditor.witnessed(hosts=[0]).witnesses.sampled)
+    auditor.term(term, head=shown)
+    refusal = refused(auditor.sign(stale_after(shown), term, witnessed=said))
+    assert refusal == (None if holder == "nobody" else "unwitnessed")
+
+
+@pytest.mark.parametrize("then", ["a new term", "a boot", "a restore"])
+def test_a_forged_head_is_forgotten_with_its_term(then):
+    auditor, term, _ = just_upgraded()
+    auditor.term(term, head=of_version_5(1))
+    if then == "a restore":
+        auditor.log.put_back(0)
+    auditor = Auditor(twin=auditor) if then == "a boot" else auditor
+    assert auditor.term().head is None
+    assert not refused(auditor.sign(stale_after(of_version_5(0)), auditor.term(head=of_version_5(0)).number))
+
+
+@pytest.mark.parametrize(("reason", "refusal"), [(None, None), ("forged", "unwitnessed")])
+def test_hosts_may_lack_the_last_record_that_the_earlier_release_allowed(reason, refusal):
+    auditor, last = Auditor(), of_version_5(1)
+    auditor.clock.time = TIMETABLE.gate_at(2)
+    auditor.log.ends.append(ChainEnd(inherited=last.hash))
+    term = auditor.term(head=of_version_5(0)).number
+    behind, shown = auditor.witnessed(), replace(last, reason=reason)
+    auditor.term(term, head=shown)
+    assert refused(auditor.sign(stale_after(shown), term, witnessed=behind)) == refusal

@@ -2,6 +2,8 @@
 
 import logging
 
+import pytest
+
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from tests.protocol.simulated.support import cluster_for
 
@@ -18,6 +20,7 @@ def test_every_coordinator_says_when_the_ledger_goes_and_when_it_is_back(caplog)
     assert caplog.messages.count("the ledger is available again") == 3
 
 
+@pytest.mark.slow
 def test_coordinators_with_no_hosts_fall_silent(caplog):
     caplog.set_level(logging.INFO)
     cluster = cluster_for(MARKET, coordinators=3)

@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -52,6 +53,7 @@ def new_search(homes=HOMES):
 passes = st.tuples(st.integers(1, len(GRID) - 1), st.integers(0, 12))
 
 
+@pytest.mark.slow
 @settings(max_examples=40, deadline=None, derandomize=True)
 @given(st.lists(passes, min_size=1, max_size=6), st.sampled_from([0.1, 5.0, 1000.0]))
 def test_the_price_is_found_wherever_it_moves_between_passes_and_a_successor_repeats_for_free(story, slope):

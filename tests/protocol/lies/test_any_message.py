@@ -133,6 +133,7 @@ def test_no_kind_of_message_is_forgotten():
     assert {*get_args(m.PassFromHosts)} <= {*KINDS, m.Refusal, m.AskMasses}
 
 
+@pytest.mark.slow
 @for_every_kind
 def test_a_home_that_lies_in_any_field(kind):
     assert harms_of(kind, lies_for(next(each for each in samples() if type(each) is kind))) == {}
@@ -144,6 +145,7 @@ def test_or_in_anything_that_it_is_asked_for_later(field):
     assert harms_of(m.HandIn, lies_in(sample, field), m.Share if field == "branches" else None) == {}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("instead_of", ["bid", "keys", "evidence"])
 def test_a_home_that_refuses_for_any_reason(instead_of):
     def refusing(reason):

@@ -65,6 +65,7 @@ def test_it_costs_no_time_in_later_intervals_and_stays_named():
     assert street.clearing_s[0] < 5 and max(street.clearing_s[1:]) < 0.5
 
 
+@pytest.mark.slow
 def test_if_every_concentrator_lies_the_interval_is_stale_and_devices_hold():
     street = altering_totals(LIES["more power"], "concentrator", deadline_s=8.0)
     assert (street.record.status, street.record.reason, street.record.price) == (

@@ -11,7 +11,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.delivery import BATCH
 from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import LEADER, named, outcomes, play_until, sending_through
+from tests.protocol.support import LEADER, named, outcomes, play_until, sending_through
 
 BAD = Peer("host", 0)
 
@@ -26,6 +26,7 @@ def cluster_with(send, homes, hosts, timetable):
     return Cluster(Setup(fleet, lambda _: bids, timetable, wrap=sending_through(BAD, send)), 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("claim", ["one behind", "just behind the new host"])
 def test_a_host_that_keeps_claiming_a_restart_is_named_and_a_wiped_host_catches_up(claim):
     wiped, claimed, records = Peer("host", 2), [], 200

@@ -76,7 +76,7 @@ def test_so_does_damage_to_a_branch_as_it_is_sent(damage, place):
 
 def test_a_fault_in_its_curve_before_that_is_proved_leaves_out_that_host(monkeypatch):
     strike_once(monkeypatch, Bids, "net_kw", lambda kw: kw + LIE_KW, lambda own, *_: is_the_homes(own))
-    assert Street().outcome(A_HOME) == ({A_HOME}, {A_HOME: "refused"})
+    assert Street().outcome(A_HOME) == ({A_HOME}, {A_HOME: "no_bids"})
 
 
 def is_the_homes(bids) -> bool:

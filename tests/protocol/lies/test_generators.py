@@ -88,5 +88,5 @@ def test_one_whose_rating_falls_after_its_gate_sits_out_so_that_no_true_line_is_
 
     monkeypatch.setattr(DevicePass, "_bidders", under_the_lower_rating)
     street = with_spare_supply()
-    assert street.outcome(0).named == {0: "refused"}
+    assert street.outcome(0).named == {0: "no_bids"}
     assert_the_second_supplies_all(street.record)

@@ -15,7 +15,6 @@ from hushgrid.proof import UNITS_PER_KW, Commitment, commit, prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
-from tests.findings.simulated import once_at
 from tests.protocol.lies.support import LIE_KW, adding, claiming, flipped, lie, only
 from tests.protocol.simulated.support import STANDARD
 from tests.protocol.street import (
@@ -31,6 +30,7 @@ from tests.protocol.street import (
     sharing_a_host,
     usual_rows,
 )
+from tests.protocol.support import once_at
 
 EVERYONE = {*range(GENERATORS + HOMES)}
 
@@ -250,6 +250,7 @@ def test_with_no_fault_nobody_is_left_out_and_every_device_works_out_the_price(f
     assert street.that_tell_the_price() == EVERYONE
 
 
+@pytest.mark.slow
 @in_every_form
 def test_the_standard_faults_get_nobody_blamed_for_a_liars_row(form, caplog):
     street = Street(form, intervals=4, faults=STANDARD, prover=only({A_HOME}, adding()))
@@ -284,19 +285,22 @@ def test_a_server_that_dies_while_a_liar_is_sought_costs_nobody_else_a_place(rol
 
 
 @pytest.mark.parametrize(("has_a_new_key", "complaint"), [(False, "false_power"), (True, "refused")])
-def test_a_directory_that_comes_in_mid_pass_excuses_a_false_proof_only_by_a_new_key(has_a_new_key, complaint):
+@pytest.mark.parametrize("step", [m.AskCellSums, m.Begin], ids=["before the plan", "after it"])
+def test_a_directory_that_comes_in_mid_pass_excuses_a_false_proof_only_by_a_new_key(
+    step, has_a_new_key, complaint
+):
     memberships = {}
     street = Street(
         prover=only({A_HOME}, claiming(1.01)), membership=lambda peer, own: memberships.setdefault(peer, own)
     )
     leaders, key_of, noted = memberships[LEADER], memberships[LEADER].exchange_key_of, []
 
-    def adopt_it(begin):
+    def adopt_it(said):
         leaders.fleet = dataclasses.replace(street.fleet, version=2)
         leaders.exchange_key_of = lambda host: key_of(host + 100 * (has_a_new_key and host == A_HOME))
-        return begin
+        return said
 
-    street.alter(LEADER, m.Begin, adopt_it)
+    street.alter(LEADER, step, adopt_it)
     with patch.object(Roster, "note", lambda _, *said: noted.append(said)):
         street.play()
     assert noted[0] == (A_HOME, complaint)

@@ -15,9 +15,9 @@ from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.term import Term
 from hushgrid.protocol.coordinator.unsealing import Unsealing
-from tests.findings.simulated import play_until
 from tests.protocol.lies.support import LIE_KW, adding, claiming, lie, only, trust_every_proof, with_more
 from tests.protocol.street import A_HOME, AUDITOR, GENERATORS, HOMES, LEADER, PRICE, Street, in_every_form
+from tests.protocol.support import play_until
 
 
 @pytest.fixture(autouse=True)

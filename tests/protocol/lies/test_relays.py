@@ -128,9 +128,7 @@ def test_a_branch_that_its_parent_cannot_use_costs_nobody_a_place(change, place)
     assert street.struck and street.record.consensus == "tree"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="S16: no cell sees what passes between neighbours"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cell sees what passes between neighbours")
 def test_a_home_that_holds_up_only_its_neighbours_is_named():
     street, host = Street(), home_at("relay").host
     street.alter(host, m.Branch, lambda _: None)

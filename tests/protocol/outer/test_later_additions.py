@@ -2,7 +2,6 @@
 
 import importlib.util
 import json
-import tracemalloc
 from contextlib import ExitStack, closing
 from unittest import mock
 
@@ -22,7 +21,7 @@ from hushgrid.protocol.signing import open_records
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.beacon import BrokerTrial
 from hushgrid.transport.session import Session
-from tests.findings.enrolled import Enrolled
+from tests.authority.enrolled import Enrolled
 from tests.fleet.support import Signer
 from tests.protocol.outer import pin
 from tests.protocol.outer.support import (
@@ -34,8 +33,8 @@ from tests.protocol.outer.support import (
     later_frame,
     with_later_fields,
 )
-from tests.transport.support import HOST_1, Brokered
-from tests.transport.test_byte_limit import Host
+from tests.transport.clients import Host, memory_to_read
+from tests.transport.support import Brokered
 
 
 def as_received(kind):
@@ -104,18 +103,13 @@ def test_an_unknown_reply_of_a_cell_counts_as_none():
     assert m.decode(later_frame(later)).cells == {1: state, 2: replace(state, reply=None)}
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize("tag", ["Ping", "Update"])
 def test_what_is_skipped_is_never_built_and_nobody_is_blamed(tmp_path, tag):
     frame = msgpack.encode([m.OUTER, [tag, [[]] * 200_000]])
     with closing(Brokered(tmp_path)) as net, ExitStack() as stack:
         reader = Host(net, stack)
-        tracemalloc.start()
-        try:
-            for _ in range(20):
-                reader.frame(HOST_1, frame)
-            _, peak_bytes = tracemalloc.get_traced_memory()
-        finally:
-            tracemalloc.stop()
+        peak_bytes = memory_to_read(reader, frame)
         assert peak_bytes < len(frame) and reader.cut_off() == {}
         assert (len(reader.heard), reader.dropped["other_version"]) == ((20, 0) if tag == "Ping" else (0, 20))
 

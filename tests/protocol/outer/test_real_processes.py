@@ -1,12 +1,15 @@
 """Real processes, of which some run another release."""
 
 import httpx
+import pytest
 
 from hushgrid.fleet.fleet import PROTOCOL
 from hushgrid.system.release import RELEASE
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.devices.support import listening
-from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
+
+pytestmark = pytest.mark.processes
 
 HOME = """
 host = "node.toml"

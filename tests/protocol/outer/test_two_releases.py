@@ -19,9 +19,9 @@ from hushgrid.system.release import RELEASE
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH, Process
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys, FixedMembership
-from tests.findings.simulated import LEADER, health, outcomes, play_until, sending_through, steady
 from tests.protocol.outer.support import LATER, later_frame
 from tests.protocol.simulated.support import STANDARD, cluster_for
+from tests.protocol.support import LEADER, health, outcomes, play_until, sending_through, steady
 from tests.signed import countersigned
 
 HOSTS = 24
@@ -75,6 +75,7 @@ def warnings(cluster):
     return " ".join(problem.message for problem in protocol_problems(health(cluster).cells))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_all_nodes_upgrade_in_any_order_under_faults_and_go_back_with_no_stale_interval(later, seed):
     cluster = town(9, seed=seed, faults=STANDARD)
@@ -144,6 +145,7 @@ def test_the_operator_cannot_hold_hosts_to_a_protocol_that_their_roll_has_ended(
     assert cluster.network.dropped["other_protocol"] >= HOSTS + 1
 
 
+@pytest.mark.slow
 def test_homes_act_alike_on_records_whose_headers_have_gained_a_field():
     hashes = {None: None}
     """From each record's in the ledger to that of the record as the later servers would have written it."""

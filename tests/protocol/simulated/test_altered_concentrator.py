@@ -24,6 +24,7 @@ def all_vouch(cell, state):
     return replace(state, witnesses=witnesses, heads=[], has_heard_enough=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sample_size", [256, 8], ids=["every host", "a few"], indirect=True)
 def test_it_cannot_vouch_for_hosts_that_hold_lost_records(sample_size):
     story = Story("concentrators")
@@ -39,6 +40,7 @@ def test_it_cannot_vouch_for_hosts_that_hold_lost_records(sample_size):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sample_size", [8], indirect=True)
 def test_nor_hide_a_record_that_only_a_few_hosts_outside_the_sample_hold(sample_size):
     story = Story("concentrators")
@@ -56,6 +58,7 @@ def test_nor_hide_a_record_that_only_a_few_hosts_outside_the_sample_hold(sample_
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("signature", [None, "false"])
 def test_a_host_with_most_of_the_agents_that_signs_badly_holds_up_nobody(signature):
     story = Story("concentrators", host=[0, 0, 0, *range(1, 15), *[15] * 20])
@@ -72,6 +75,7 @@ def test_a_host_with_most_of_the_agents_that_signs_badly_holds_up_nobody(signatu
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 def test_no_host_can_make_its_concentrators_report_too_large_to_send():
     story, sizes = Story("concentrators"), []
     story.play_to(2.5)
@@ -91,6 +95,7 @@ def test_no_host_can_make_its_concentrators_report_too_large_to_send():
     assert max(sizes) < m.HELLO_RECORDS_BYTES
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("forgery", ["a coordinator's alone", "the auditor's alone", "no record"])
 def test_it_cannot_make_up_a_lost_record(forgery):
     story = Story("concentrators")
@@ -105,6 +110,7 @@ def test_it_cannot_make_up_a_lost_record(forgery):
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 def test_nor_with_both_keys_once_they_have_ended(monkeypatch):
     keys, story = Keys(monkeypatch), Story("concentrators")
     story.play_to(2.6)
@@ -122,6 +128,7 @@ def test_nor_with_both_keys_once_they_have_ended(monkeypatch):
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 def test_nor_alter_one_that_it_passes_on():
     story, altered = Story("concentrators"), []
     story.play_to(1.5)

@@ -11,47 +11,16 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import SetFixed
 from hushgrid.protocol.coordinator.jobs import Post
-from hushgrid_testbed.faults.injection import Faults, Relay
+from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH, Process
 from hushgrid_testbed.simulator.stores import FixedMembership, VirtualLedger
-from tests.findings.simulated import LEADER, health, once_at, play_until, steady
+from tests.protocol.simulated.strikes import PERIODIC, reasons, small_fleet, struck_at_every_step
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, health, once_at, play_until, steady
 
-PERIODIC = Timetable(30.0, EPOCH + 1, 25.0, 2)
 BACK_TO_BACK = Timetable(None, 0.0, 25.0, 2)
-
-
-def small_fleet(timetable=PERIODIC, **setup):
-    """It loses homes all the time, so no second pass could have the same set."""
-    return cluster_for(steady(40, 2), faults=Faults(1, agent_churn=0.1), timetable=timetable, **setup)
-
-
-def reasons(cluster):
-    return [record.reason for record in cluster.ledger.records]
-
-
-def struck_at_every_step(cluster_of, role, strike):
-    """Plays once for each step of the first audit that a node of that role takes."""
-    for place in itertools.count():
-        cluster, steps, struck = cluster_of(), [], []
-
-        def moment(peer, name, cluster=cluster, steps=steps, struck=struck, place=place):
-            audited = peer.role == "auditor" or name.startswith("sending Ask") or "appending" in name
-            if peer.role == role and audited and not cluster.interval:
-                steps.append(name)
-                if len(steps) == place + 1:
-                    struck.append(name)
-                    strike(cluster, peer)
-
-        cluster.on_moment = moment
-        cluster.run()
-        if not struck:
-            assert place > 8
-            return
-        assert audit(cluster) == [], struck
-        yield cluster
 
 
 def kill(cluster, peer):
@@ -70,23 +39,27 @@ def cut_off(cluster, peer):
     cluster.network.cut([path for other in cluster.nodes for path in ((peer, other), (other, peer))], 100)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("strike", [kill, lose_power, pause, cut_off])
 def test_losing_one_of_three_replicas_costs_no_interval(strike):
     for cluster in struck_at_every_step(lambda: small_fleet(auditors=3), "auditor", strike):
         assert reasons(cluster) == [None, None]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("strike", [kill, lose_power, pause])
 def test_losing_the_leader_costs_no_interval_although_no_other_set_is_allowed(strike):
     for cluster in struck_at_every_step(lambda: small_fleet(coordinators=3), "coordinator", strike):
         assert reasons(cluster) == [None, None]
 
 
+@pytest.mark.slow
 def test_a_lone_auditor_that_restarts_costs_no_interval():
     for cluster in struck_at_every_step(small_fleet, "auditor", lambda cluster, peer: cluster.kill(peer, 2)):
         assert reasons(cluster) == [None, None]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("timetable", [PERIODIC, BACK_TO_BACK], ids=["periodic", "back to back"])
 def test_an_auditor_that_has_lost_its_log_opens_no_second_set_and_serves_the_next_gate(timetable):
     def wipe(cluster, peer):
@@ -168,7 +141,7 @@ def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_open
 
 
 def test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals(monkeypatch):
-    """N47. The leader dies after its exact openings, so it can use no other pass once it is back."""
+    """The leader dies after its exact openings, so it can use no other pass once it is back."""
     submit = Process.submit
 
     def slowly(process, work):
@@ -190,7 +163,7 @@ def test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals(monkeypatch):
 
 @pytest.mark.parametrize(("failures", "leader_dies"), [(2, True), (100, False)])
 def test_sealed_totals_that_the_store_fails_to_take_are_saved_again(monkeypatch, failures, leader_dies):
-    """N47. A store that never takes them costs nothing while the leader lives."""
+    """A store that never takes them costs nothing while the leader lives."""
     post, posts = VirtualLedger.post, itertools.count()
 
     def failing(ledger, notice, topic="notice"):
@@ -204,7 +177,7 @@ def test_sealed_totals_that_the_store_fails_to_take_are_saved_again(monkeypatch,
     assert reasons(cluster) == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N47: only one pass may be opened exactly")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one pass may be opened exactly")
 def test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened():
     assert reasons(losing_the_leader_and_its_sealed_totals("AskSealsShown", 0)) == [None]
 
@@ -235,6 +208,7 @@ def test_a_later_set_lacks_only_those_that_dropped_out():
     assert np.array_equal(cluster.ledger.records[0].left_out, cluster.setup.fleet.agents_of(20))
 
 
+@pytest.mark.slow
 def test_a_home_with_the_wrong_seal_key_is_found_before_anything_is_opened(monkeypatch):
     honest = FixedMembership.seal_key.fget
     monkeypatch.setattr(

@@ -21,48 +21,17 @@ from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.simulated import LEADER, health, outcomes, play_until, sending_through, steady
+from tests.protocol.simulated.cells import FRESH, HOSTS, PERIOD_S, altering, cluster_of, cut_from_hosts
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, health, outcomes, play_until, sending_through, steady
 
-HOSTS = 24
-"""Of homes. Host 0 has the generators."""
 KEEPERS = range(10)
 """The hosts that get whole records: the generators', and three in each cell."""
-PERIOD_S = 30.0
-FRESH = "fresh", set()
-
-
-def cluster_of(
-    intervals, homes=HOSTS, concentrators=2, timetable=None, empty_cells=0, min_share=0.25, **setup
-):
-    market = steady(homes, intervals)
-    generators = len(market.roles) - homes
-    host = np.concatenate([np.zeros(generators, int), 1 + np.arange(homes) * HOSTS // homes])
-    fleet = {
-        "host_cell": np.concatenate([[0], 1 + np.arange(HOSTS) % 3]).astype(np.int32),
-        "cell_versions": (1,) * (4 + empty_cells),
-        "min_share": min_share,
-    }
-    timetable = timetable or Timetable(PERIOD_S, EPOCH + 5, PERIOD_S - 5, intervals)
-    return cluster_for(
-        market, host=host, fleet=fleet, timetable=timetable, concentrators=concentrators, **setup
-    )
 
 
 def excuse(cluster, hosts, kind, until=0):
     agents = np.flatnonzero(np.isin(cluster.setup.fleet.host, list(hosts))).tolist()
     cluster.notes.append({"interval": 0, "until": until, "kind": kind, "agents": agents})
-
-
-def altering(alter):
-    """For `Setup.wrap`: every message is replaced by `alter(receiver, message)`."""
-
-    class Altered(Relay):
-        def send(self, peers, message):
-            for peer in peers:
-                self.world.send([peer], alter(peer, message))
-
-    return lambda _, world, build: build(Altered(world))
 
 
 def watch_commits(alter=lambda _, body: body):
@@ -107,6 +76,7 @@ def test_each_cell_has_one_excerpt():
     assert leaves == [None] * len(KEEPERS) + cluster.setup.fleet.host_cell[len(KEEPERS) :].tolist()
 
 
+@pytest.mark.slow
 def test_a_host_that_is_behind_and_has_changed_cells_gets_its_own_leaf_of_each_record():
     mover, leaves = Peer("host", 22), {}
 
@@ -154,6 +124,7 @@ def test_no_home_acts_on_another_homes_excerpt():
     assert {act.host for act in cluster.acts if act.setpoints.hash} == {*range(1 + HOSTS)} - {5}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wiped", [(), (0,), KEEPERS], ids=["nobody", "the generators", "every keeper"])
 def test_excerpts_cannot_heal_a_ledger_but_they_stop_a_fork(wiped):
     """The auditor's machine goes back as far as the ledger does, so only hosts have the record."""
@@ -200,6 +171,7 @@ def test_homes_that_are_kept_on_their_cells_old_directory_are_never_opened(monke
     assert outcomes(cluster) == [("fresh", kept)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("misdeed", MISDEEDS)
 def test_a_liar_in_every_cell_costs_no_further_pass_and_no_honest_home_its_place(misdeed):
     liars = {4, 5, 6}
@@ -228,6 +200,7 @@ def steps_of(victim, concentrators):
     return [(place + later, name) for place, name in steps for later in (0, 3)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("concentrators", [1, 2])
 @pytest.mark.parametrize("blow", ["kill", "power_loss", "pause"])
 def test_a_concentrator_that_fails_at_any_step_costs_at_most_its_own_cells_one_interval(blow, concentrators):
@@ -261,6 +234,7 @@ def test_a_concentrator_that_is_cut_off_from_its_hosts_loses_their_cell_after_on
     assert [len(record.left_out) for record in cluster.ledger.records] == [HOSTS // 3, 0, 0]
 
 
+@pytest.mark.slow
 def test_it_loses_them_too_if_the_interval_is_stale_without_them_and_their_links_seem_up():
     def drop(peer, message):
         is_cut = peer.role == "host" and worlds[LEADER].wall() > EPOCH + 4
@@ -286,29 +260,23 @@ def unheard_by_hosts(concentrator):
     return sending_through(Peer("concentrator", concentrator), send)
 
 
-def cut_from_hosts(cluster, concentrator, at_s):
-    cut_off = Peer("concentrator", concentrator)
-    paths = [path for host in cluster.hosts for path in ((host, cut_off), (cut_off, host))]
-    cluster.network.after(at_s, lambda: cluster.network.cut(paths, 1e6))
-
-
 def statuses(cluster):
     return [record.status for record in cluster.ledger.records]
 
 
 @pytest.mark.parametrize(("period_s", "deadline_s"), [(15, 14), (15, 15), (5, 4.5), (30, 29.9)])
 def test_and_if_the_next_gate_cuts_the_delivery_short(period_s, deadline_s):
-    """N211."""
     timetable = Timetable(period_s, EPOCH + 5, deadline_s, 3)
     cluster = cluster_of(3, min_share=0.9, wrap=unheard_by_hosts(0), timetable=timetable)
     cluster.run(limit_s=5 * period_s)
     assert statuses(cluster) == ["stale", "fresh", "fresh"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("concentrator", [0, 1])
 @pytest.mark.parametrize("coordinators", [1, 2])
 def test_a_new_leader_does_not_give_them_back(concentrator, coordinators):
-    """N210. Concentrator 0 has most of the agents."""
+    """Concentrator 0 has most of the agents."""
     cluster = cluster_of(4, coordinators=coordinators)
     cut_from_hosts(cluster, concentrator, 4.0)
     play_until(cluster, 2 * PERIOD_S)
@@ -317,9 +285,10 @@ def test_a_new_leader_does_not_give_them_back(concentrator, coordinators):
     assert outcomes(cluster)[1:] == [FRESH] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("concentrators", "left_out"), [(2, set()), (3, {*range(1, HOSTS, 3)})])
 def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentrators, left_out):
-    """N210. Nobody knows of the cut yet. Of three, two are cut off, so cell 1 has to move twice."""
+    """Nobody knows of the cut yet. Of three, two are cut off, so cell 1 has to move twice."""
     cluster = cluster_of(3, concentrators=concentrators)
     for concentrator in range(concentrators - 1):
         cut_from_hosts(cluster, concentrator, 10.0)
@@ -329,9 +298,9 @@ def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentra
     assert outcomes(cluster) == [FRESH, ("fresh", left_out), FRESH]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("period_s", [2, 5, 10])
 def test_a_cell_whose_hosts_are_all_down_does_not_hold_up_the_gates(period_s):
-    """N212."""
     cluster = cluster_of(8, timetable=Timetable(period_s, EPOCH + 5, 0.9 * period_s, 8))
     play_until(cluster, 3)
     for host in cluster.hosts[2::3]:
@@ -340,9 +309,10 @@ def test_a_cell_whose_hosts_are_all_down_does_not_hold_up_the_gates(period_s):
     assert statuses(cluster) == ["fresh"] * 8
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("period_s", "deadline_s"), [(5, 4.5), (30, 5)])
 def test_nor_does_one_host_that_is_down_in_a_cell_that_moves(period_s, deadline_s):
-    """N270. It moves just before a gate, and back just before another."""
+    """It moves just before a gate, and back just before another."""
     cluster = cluster_of(6, timetable=Timetable(period_s, EPOCH + 5, deadline_s, 6))
     play_until(cluster, 3)
     cluster.kill(cluster.hosts[1], down_s=1e6)
@@ -382,7 +352,7 @@ def test_a_cell_that_stays_cut_off_is_left_out():
     [("missed_the_gate", 11), ("missed_the_gate", 13), ("stalled", 11)],
 )
 def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fault, lost):
-    """N84. Three cells of 15 homes."""
+    """Three cells of 15 homes."""
     market = steady(45, 1)
     cluster = cluster_for(
         market,
@@ -408,6 +378,7 @@ def test_a_cell_that_loses_most_of_its_homes_does_not_make_the_interval_stale(fa
     assert cluster.ledger.records[0].passes == 1
 
 
+@pytest.mark.slow
 def test_an_empty_cell_is_no_reason_to_go_on_from_a_restored_ledger():
     cluster = cluster_of(4, empty_cells=1)
     play_until(cluster, 2 * PERIOD_S)
@@ -420,6 +391,7 @@ def test_an_empty_cell_is_no_reason_to_go_on_from_a_restored_ledger():
     assert cluster.ledger.records[:2] == confirmed
 
 
+@pytest.mark.slow
 def test_a_leader_that_is_cut_off_from_the_generators_alone_gives_way():
     cluster = cluster_of(3, coordinators=2)
     play_until(cluster, PERIOD_S)
@@ -429,8 +401,60 @@ def test_a_leader_that_is_cut_off_from_the_generators_alone_gives_way():
     assert outcomes(cluster) == [FRESH] * 3
 
 
+@pytest.mark.slow
 def test_an_honest_leader_draws_no_warning_of_its_outlook():
     cluster, lookout = cluster_of(5 * HOUR), Lookout()
     cluster.run()
     logs = itertools.groupby(cluster.audit_log.entries, lambda entry: entry.interval)
     assert [warning for _, log in logs for warning in lookout.see(IntervalLog(tuple(log)))] == []
+
+
+LIAR = Peer("concentrator", 1)
+ITS_OWN_HOSTS = {*range(2, HOSTS + 1, 3)}
+"""Cell 2. It has less than half of the agents."""
+
+
+def with_a_liar(kind, lie, intervals=3, **setup):
+    def wrap(node, world, build):
+        class Altered(Relay):
+            def send(self, peers, said):
+                self.world.send(peers, lie(said) if node == LIAR and isinstance(said, kind) else said)
+
+        return build(Altered(world))
+
+    return cluster_of(intervals, wrap=wrap, **setup)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("moves", [2**31 - 1, 2**30 - 2])
+def test_a_count_of_moves_cannot_be_made_to_overflow(moves):
+    """Concentrator 0 is cut off, so cell 1 must move."""
+    cluster = with_a_liar(m.CellStates, lambda said: replace(said, moves={1: moves, 2: moves, 3: moves}), 4)
+    cut_from_hosts(cluster, 0, 10.0)
+    play_until(cluster, 5 * PERIOD_S)
+    assert outcomes(cluster)[2:] == [FRESH] * 2
+
+
+@pytest.mark.slow
+def test_a_concentrator_cannot_take_the_cells_of_another():
+    def lie(said):
+        cells = {
+            cell: replace(state, reply=None) if isinstance(state.reply, m.Summed) else state
+            for cell, state in said.cells.items()
+        }
+        return replace(said, cells=cells, moves={1: 1, 3: 1})
+
+    cluster = with_a_liar(m.CellStates, lie)
+    play_until(cluster, 4 * PERIOD_S)
+    assert outcomes(cluster) == [("fresh", ITS_OWN_HOSTS)] * 3
+
+
+@pytest.mark.slow
+def test_nor_keep_sending_one_back_to_a_concentrator_that_is_cut_off():
+    def lie(said):
+        return replace(said, moves={1: 3 * int(said.uptime_s)})
+
+    cluster = with_a_liar(m.CellStates, lie, concentrators=3)
+    cut_from_hosts(cluster, 0, 10.0)
+    play_until(cluster, 4 * PERIOD_S)
+    assert outcomes(cluster)[2:] == [FRESH]

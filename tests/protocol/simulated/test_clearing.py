@@ -9,6 +9,8 @@ import pytest
 
 from hushgrid.consensus.tally import Tally
 from hushgrid.fleet.names import Peer
+from hushgrid.market.crossing import Crossing
+from hushgrid.market.dispatch import row_setpoints_kw
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
@@ -16,13 +18,13 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, one_after_an
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.transcripts.recorder import Recorder
-from tests.findings.simulated import once_at
 from tests.protocol.simulated.support import STANDARD, TUNINGS, cluster_for
+from tests.protocol.support import once_at, steady
 
 STALLED_HOST_S = 2.5
 """Virtual seconds, if it is ready by the gate and then stalls for two."""
 
-known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N45: nothing remembers a stall")
+known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing remembers a stall")
 
 
 def ordinary(homes: int, intervals: int) -> Market:
@@ -65,6 +67,7 @@ def test_a_seed_replays_exactly():
     assert hashes(1) == hashes(1) != hashes(2)
 
 
+@pytest.mark.slow
 def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it():
     def played():
         cluster = cluster_for(ordinary(12, 1), hosts=15, deadline_s=8.0)
@@ -180,6 +183,7 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     assert [bool(setpoints.expired.all()) for setpoints in held] == [False] * 12 + [True] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("period_s", "limit_s"), [(4.0, STALLED_HOST_S), pytest.param(2.5, 0.5, marks=known_stall)]
 )
@@ -205,7 +209,9 @@ def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on(period_s, limi
         pytest.param(
             "inelastic_on_steep_supply",
             700,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: it takes 808"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a price jump takes 808 probes"
+            ),
         ),
     ],
 )
@@ -244,6 +250,7 @@ def test_gossip_that_would_miss_the_deadline_gives_way_to_the_sum():
     assert audit(cluster) == []
 
 
+@pytest.mark.slow
 def test_after_an_outage_passes_that_take_a_whole_period_still_catch_up():
     timetable = Timetable(0.6, EPOCH + 1, 5.0, 40)
     cluster = cluster_for(ordinary(10, 40), hosts=2, faults=Faults(delay_ms=30), timetable=timetable)
@@ -262,3 +269,24 @@ def test_gossip_is_spent_only_once_the_price_is_known():
     assert [name for name, _ in itertools.groupby(steps)] == ["sending AskOpening", "sending Share"] * 2
     assert [record.consensus for record in cluster.ledger.records] == ["gossip"] * 2
     assert audit(cluster) == []
+
+
+def test_a_dispatch_that_is_out_of_balance_shows_in_the_ledger(monkeypatch):
+    finding = Crossing.finding
+
+    def with_a_wrong_fill(*arguments):
+        found = finding(*arguments)
+        return found and replace(found, fill=float(found.fill < 0.5))
+
+    monkeypatch.setattr(Crossing, "finding", with_a_wrong_fill)
+    for checker in ("coordinator.clearing", "auditor.auditor"):
+        monkeypatch.setattr(f"hushgrid.protocol.{checker}.contradiction", lambda *_: None)
+    cluster = cluster_for(steady(40, 1))
+    cluster.run()
+    (record,) = cluster.ledger.records
+    limits = cluster.setup.fleet.limits
+    scheduled_kw = row_setpoints_kw(cluster.bids_of(0), record.price_lo, record.price_hi, record.fill, limits)
+    true_net_kw = float(scheduled_kw.sum())
+    assert all(setpoints.stale_for.all() for setpoints in cluster.setpoints(0)), "devices must refuse it"
+    assert abs(true_net_kw) > 0.01
+    assert record.homes_kw + sum(record.generators.values()) == pytest.approx(true_net_kw, abs=1e-4)

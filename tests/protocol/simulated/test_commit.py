@@ -4,14 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
+from hushgrid_testbed.simulator.campaign import Telling
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.restores import Town
 from hushgrid_testbed.simulator.stores import SharedAuditLog
-from tests.findings.simulated import once_at
-from tests.findings.slow_worker import SlowWorker
 from tests.protocol.simulated.stories import INTERVALS, LEADER, Story, gate_s, in_any_layout
+from tests.protocol.slow_worker import SlowWorker
+from tests.protocol.support import once_at
+from tests.testbed.simulator.support import story_of_a_street
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("boots", [False, True])
 def test_while_the_auditor_is_away_devices_hold_on_time_and_stale_records_come_afterwards(layout, boots):
@@ -28,6 +31,7 @@ def test_while_the_auditor_is_away_devices_hold_on_time_and_stale_records_come_a
     assert all(each.committed_at > EPOCH + gate_s(4.95) for each in story.ledger.records[2:])
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("replicas", [1, 2])
 @pytest.mark.parametrize("back_at", [1.6, 1.99, 2.1])
@@ -39,6 +43,7 @@ def test_an_auditor_that_boots_between_two_gates_costs_no_interval(layout, repli
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_stale", [False, True])
 def test_a_record_whose_leader_died_before_the_append_is_appended_however_late_and_moves_nobody(is_stale):
     story = Story()
@@ -55,6 +60,7 @@ def test_a_record_whose_leader_died_before_the_append_is_appended_however_late_a
     assert len(story.ledger.records[3].not_acted) == (0 if is_stale else 18)
 
 
+@pytest.mark.slow
 def test_a_fresh_record_whose_answer_is_lost_until_the_deadline_is_still_the_intervals_record():
     story = Story()
     story.play_to(1.5)
@@ -70,6 +76,7 @@ def test_a_fresh_record_whose_answer_is_lost_until_the_deadline_is_still_the_int
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 def test_a_leader_that_wakes_up_deposed_has_nothing_signed():
     story = Story(coordinators=2)
     story.play_to(1.5)
@@ -83,6 +90,7 @@ def test_a_leader_that_wakes_up_deposed_has_nothing_signed():
     assert deposed.number not in [record.coordinator for record in story.ledger.records[2:]]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("write_s", [1.5, 3.0])
 @pytest.mark.parametrize("stalls", [False, True], ids=["its disk", "its whole process"])
 def test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader(write_s, stalls, monkeypatch):
@@ -109,6 +117,7 @@ def test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader(write
     assert stalls or town.cluster.audit_log.ends[-1].term == term
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("trick", ["begins a later interval", "holds the term", "has a record signed"])
 def test_a_thief_of_a_coordinators_key_holds_nothing_up_once_it_is_shut_out(trick):
     """It has the term while the leader is down. No host ever sees its record, but that is the interval's."""
@@ -157,3 +166,19 @@ def test_a_thief_gets_no_second_record_from_an_auditor_that_has_just_lost_its_lo
     thief.send(story.auditors, m.AskCountersignature(2, 2, second.body, term.number))
     story.play_to(2.95)
     assert not any(isinstance(each, m.Countersignature) for each in replies)
+
+
+def test_the_market_goes_on_after_its_log_is_put_back_and_the_power_fails():
+    telling = Telling(story_of_a_street(), most_blows=0)
+    cluster, nemesis = telling.cluster, telling.nemesis
+    (auditor,) = cluster.auditors
+
+    def put_back():
+        nemesis.deal(nemesis.roll_back_log, auditor, 1.5)
+        once_at(cluster, "after giving a term", 1, lambda: nemesis.deal(nemesis.black_out, auditor, 0.3))
+
+    once_at(cluster, "sending Countersignature", 1, put_back)
+    played = telling.play()
+    if played.struck != ["roll_back_log", "black_out"]:
+        raise RuntimeError("a fault did not strike")
+    assert cluster.ledger.records[-1].interval >= 4 and cluster.ledger.records[-1].status == "fresh"

@@ -30,6 +30,7 @@ def steps_before_the_auditor_logs_the_record(market, coordinators: int) -> list[
     return steps[: [name for _, name in steps].index("sending Countersignature") - 1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("coordinators", [1, 3])
 @pytest.mark.parametrize("blow", ["kill", "power_loss", "blackout", "pause"])
 @pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
@@ -40,7 +41,7 @@ def test_a_crash_at_every_step_between_the_equation_and_the_devices_acting(marke
     check_a_crash_at([step for step in steps if step not in in_the_next_two], market, blow, coordinators)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N70: its disk may as well have been put back")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its disk may as well have been put back")
 @pytest.mark.parametrize("coordinators", [1, 3])
 @pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
 def test_a_lone_auditors_power_loss_before_it_has_logged_the_record(market, coordinators):
@@ -48,6 +49,7 @@ def test_a_lone_auditors_power_loss_before_it_has_logged_the_record(market, coor
     check_a_crash_at(steps, market, "power_loss", coordinators)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("coordinators", [1, 3])
 @pytest.mark.parametrize("market", [MARKET, ONE_GENERATOR], ids=["solar", "one generator"])
 def test_such_a_power_loss_costs_nothing_but_that_interval(market, coordinators):

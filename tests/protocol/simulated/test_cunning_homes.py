@@ -14,8 +14,8 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import Misbehaving, misbehaving
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import health, once_at, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import health, once_at, outcomes, play_until, sending_through, steady
 
 LIAR = Peer("host", 4)
 
@@ -63,6 +63,7 @@ def test_a_hello_that_invents_an_earlier_pass():
     assert_fine(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stall", [False, True])
 def test_one_stall_and_one_silent_link_do_not_leave_an_honest_home_out_for_good(stall):
     """Nobody lies: the link from host 4 to one neighbour carries nothing, from interval 1 on."""
@@ -94,6 +95,7 @@ def test_a_slow_clock_and_a_late_commit(clock_s):
     assert age_s > 40 and (got.stale_for > 0).all(), age_s
 
 
+@pytest.mark.slow
 def test_two_homes_cannot_frame_a_third():
     cluster = cluster_for(steady(20, 1), 21)
     liars = [host for host in Wiring(cluster.setup.fleet, 7).into if host > 2][:2]
@@ -108,6 +110,7 @@ def test_two_homes_cannot_frame_a_third():
     assert {host.host for host in health(cluster).hosts if host.complaint} == {*liars}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_homes_that_crash_beside_a_liar_are_not_held_against_their_hosts(seed):
     faults = Faults(seed, agent_churn=0.1)

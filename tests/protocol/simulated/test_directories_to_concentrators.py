@@ -9,8 +9,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import LEADER, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, play_until, sending_through, steady
 
 CONCENTRATOR = Peer("concentrator", 0)
 

@@ -5,9 +5,9 @@ import pytest
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import health
+from tests.protocol.simulated.grid import order, town
 from tests.protocol.simulated.stories import INTERVALS, LEADER, Keys, Story, in_any_layout
-from tests.protocol.simulated.test_grid import order, town
+from tests.protocol.support import health
 from tests.signed import committed
 
 for_any_keys = pytest.mark.parametrize(
@@ -25,6 +25,7 @@ def ended(monkeypatch, roles, layout="one cell", later_records=True):
     return story
 
 
+@pytest.mark.slow
 @in_any_layout
 @for_any_keys
 @pytest.mark.parametrize("later_records", [False, True])
@@ -34,6 +35,7 @@ def test_the_auditor_gives_every_record_back(monkeypatch, layout, roles, later_r
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 @for_any_keys
 def test_hosts_give_them_back_by_the_hashes_from_a_later_one(monkeypatch, layout, roles):
@@ -45,6 +47,7 @@ def test_hosts_give_them_back_by_the_hashes_from_a_later_one(monkeypatch, layout
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 def test_they_need_no_later_one_if_only_a_coordinators_key_has_ended(monkeypatch, layout):
     story = ended(monkeypatch, ["coordinator"], layout, later_records=False)
@@ -52,6 +55,7 @@ def test_they_need_no_later_one_if_only_a_coordinators_key_has_ended(monkeypatch
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("kept", [0, 2])
 def test_with_no_log_and_no_later_record_the_leader_waits_for_a_backup(monkeypatch, layout, kept):
@@ -64,6 +68,7 @@ def test_with_no_log_and_no_later_record_the_leader_waits_for_a_backup(monkeypat
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 @for_any_keys
 def test_a_whole_ledger_goes_on_with_an_empty_log(monkeypatch, layout, roles):
@@ -73,6 +78,7 @@ def test_a_whole_ledger_goes_on_with_an_empty_log(monkeypatch, layout, roles):
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("liars", [1, 7])
 def test_a_thief_of_both_keys_gets_no_record_in_once_they_have_ended(monkeypatch, liars):
     keys, story = Keys(monkeypatch), Story()
@@ -87,6 +93,7 @@ def test_a_thief_of_both_keys_gets_no_record_in_once_they_have_ended(monkeypatch
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("thief_has", ["a coordinator's key", "both keys, which have ended"])
 def test_no_host_follows_a_thief(monkeypatch, thief_has):
     keys, story, standings = Keys(monkeypatch), Story(), {}
@@ -108,6 +115,7 @@ def test_no_host_follows_a_thief(monkeypatch, thief_has):
     assert forged.hash not in [act.setpoints.hash for act in story.cluster.acts]
 
 
+@pytest.mark.slow
 @for_any_keys
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("leader_until", [None, 5.5])
@@ -132,6 +140,7 @@ def test_devices_never_go_back_and_hosts_report_nothing(monkeypatch, roles, rest
     assert ([each.host for each in seen.hosts if each.damaged], seen.price_checks.holding) == ([], {})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("batch", [1, 64])
 def test_a_host_that_has_missed_records_under_an_ended_key_catches_up(monkeypatch, batch):
     for module in ("coordinator.catching_up", "cell.shelf"):

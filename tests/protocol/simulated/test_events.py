@@ -51,6 +51,7 @@ def post(cluster, call):
     cluster.ledger.notices["grid"] = posted.with_order(Order("ana", 1.0, call=call), None).to_bytes()
 
 
+@pytest.mark.slow
 def test_an_event_outlasts_its_leader_and_the_loss_of_its_post(cluster):
     killed = []
 
@@ -82,6 +83,7 @@ def test_a_leader_lists_an_event_outside_the_programme_as_refused_and_clears_wit
     assert record.controls.changes[0].what.startswith("refused: event 12")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("claimed", [replace(PROGRAMME, premium=900.0), replace(PROGRAMME, most_hours=2)])
 def test_the_auditor_signs_nothing_for_a_leader_that_goes_by_another_programme(cluster, monkeypatch, claimed):
     post(cluster, CALL._replace(end=HOUR + claimed.most_hours * HOUR))

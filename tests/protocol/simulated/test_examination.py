@@ -11,8 +11,8 @@ from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.faults.misdeeds import SPOILERS, misbehaving
 from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
-from tests.findings.simulated import health, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import health, outcomes, sending_through, steady
 
 LIAR = Peer("host", 4)
 
@@ -59,6 +59,7 @@ LAST_MESSAGES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("consensus", "last"), [*(("tree", last) for last in LAST_MESSAGES), ("gossip", "its bid")]
 )

@@ -10,8 +10,8 @@ from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import Nemesis
-from tests.findings.simulated import LEADER, once_at, outcomes, play_until, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, once_at, outcomes, play_until, steady
 
 
 def under_a_nemesis(intervals):
@@ -103,11 +103,13 @@ def a_cell_loses_one_home_and_then_the_other_four(down_s, at_the_second=lambda: 
     return cluster
 
 
+@pytest.mark.slow
 def test_a_home_that_is_back_before_the_gate_can_be_the_cause_of_too_little_cover():
     cluster = a_cell_loses_one_home_and_then_the_other_four(down_s=10.0)
     assert (cluster.ledger.records[2].reason, audit(cluster)) == ("too_little_cover", [])
 
 
+@pytest.mark.slow
 def test_one_that_is_still_down_cannot(monkeypatch):
     assert a_cell_loses_one_home_and_then_the_other_four(down_s=78.0).ledger.records[2].status == "fresh"
     cluster = a_cell_loses_one_home_and_then_the_other_four(

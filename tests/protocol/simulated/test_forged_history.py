@@ -17,6 +17,7 @@ def of_version_5(count):
     return records
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("leader", ["honest", "a thief"])
 def test_no_record_follows_a_forged_history_although_the_auditor_has_lost_its_log(
@@ -34,5 +35,5 @@ def test_no_record_follows_a_forged_history_although_the_auditor_has_lost_its_lo
         story.play_to(5.5)
     assert len(story.ledger.records) == 4
     assert leader == "a thief" or "may be forged" in story.problem
-    story.put_back(0, auditor_too=True)
+    story.put_back(0, auditor_too=leader == "a thief")  # a thief has begun a later interval in the log
     story.assert_one_chain_that_clears()

@@ -9,46 +9,14 @@ from msgspec.structs import replace
 from benchmarks.clearing.clarabel_market import solve_with_clarabel
 from hushgrid.market.bids import Row
 from hushgrid.market.connection import Terms
-from hushgrid.market.controls import Order, Posted
 from hushgrid.market.price_grid import price_grid
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.check.central import Curves
-from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.markets import CAP, FLOOR, Market
 from hushgrid_testbed.simulator.audit import audit
+from tests.protocol.simulated.grid import TERMS, connected, order, played, town
 from tests.protocol.simulated.support import TUNINGS, cluster_for
-
-HOMES = 20
-TERMS = Terms(target_kw=100.0, limit_kw=150.0, export_limit_kw=30.0, peak_price=400.0, export_spread=5.0)
-
-
-def town(*loads_kw: float, homes: int = HOMES) -> Market:
-    """A home's battery charges below 40 and discharges above 600. Agent 0 makes 5 to 40 kW, at 70."""
-
-    def rows(load_kw: float) -> list[Row]:
-        each = [("base", load_kw, load_kw, 0, 0), ("battery", 2, 0, 20, 40), ("battery", 0, -2, 600, 900)]
-        unit = Row(0, "unit", -5, -40, 70, 70)
-        return [unit, *(Row(home, *row) for home in range(1, homes + 1) for row in each)]
-
-    return Market(("generator",) + ("home",) * homes, [rows(load_kw) for load_kw in loads_kw])
-
-
-def connected(market: Market, prices, other_kw, terms: Terms = TERMS, **setup):
-    return cluster_for(market, grid=Grid(terms, np.array(prices, float), np.array(other_kw, float)), **setup)
-
-
-def played(*arguments, **setup):
-    cluster = connected(*arguments, **setup)
-    cluster.run()
-    assert audit(cluster) == []
-    return cluster
-
-
-def order(cluster, **settings) -> None:
-    recorded = cluster.ledger.records[-1].controls if cluster.ledger.records else None
-    posted = Posted.from_bytes(cluster.ledger.notices.get("grid", b""))
-    cluster.ledger.notices["grid"] = posted.with_order(Order("ana", 1.0, **settings), recorded).to_bytes()
 
 
 @pytest.mark.parametrize("tuning", ["tree", "gossip"])
@@ -174,3 +142,30 @@ def test_the_judge_sees_a_meter_that_is_a_kilowatt_off():
     cluster.setup = dataclasses.replace(cluster.setup, grid=grid)
     (finding,) = audit(cluster)
     assert "interval 2: residual_kw is 10" in finding
+
+
+CONNECTED = Terms(target_kw=10.0, limit_kw=10.0, export_limit_kw=10.0)
+
+
+def cleared(unit: tuple[float, float, float], base_kw: float, terms: Terms, tuning: str):
+    most_kw, least_kw, price = unit
+    rows = [Row(0, "unit", most_kw, least_kw, price, price)]
+    rows += [Row(home, "base", base_kw, base_kw, 0, 0) for home in range(1, 21)]
+    market = Market(("generator",) + ("home",) * 20, [rows])
+    (record,) = played(market, [0.0], [0.0], terms, tuning=TUNINGS[tuning]).ledger.records
+    return record
+
+
+@pytest.mark.parametrize("tuning", ["tree", "gossip"])
+@pytest.mark.parametrize("inside", [1e-6, 1.0])
+@pytest.mark.parametrize(("terms", "unit_kw"), [(CONNECTED, -50), (Terms(island=True), -60)])
+def test_an_offer_under_the_cap_comes_before_any_excess(terms, unit_kw, inside, tuning):
+    record = cleared((0, -100, CAP - inside), 3, terms, tuning)
+    assert (record.generators[0], record.over_limit_kw) == pytest.approx((unit_kw, 0), abs=0.01)
+
+
+@pytest.mark.parametrize("tuning", ["tree", "gossip"])
+@pytest.mark.parametrize("inside", [1e-6, 1.0])
+def test_so_does_one_that_curtails_above_the_floor(inside, tuning):
+    record = cleared((0, -100, FLOOR + inside), 1, CONNECTED, tuning)
+    assert (record.generators[0], record.over_limit_kw) == pytest.approx((-30, 0), abs=0.01)

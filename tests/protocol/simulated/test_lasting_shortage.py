@@ -16,10 +16,10 @@ from hushgrid.protocol.cell.step_poll import StepPoll
 from hushgrid.protocol.coordinator import clearing
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.stores import VirtualEquipment
-from tests.findings.one_street import GENERATOR, HOME, Street
-from tests.findings.test_shortage_of_ramp import LIMITS, PERIOD_S, UNIT
+from tests.protocol.simulated.shortages import LIMITS, PERIOD_S, UNIT
+from tests.services.host.one_street import GENERATOR, HOME, Street
 from tests.testbed.check.correct_run import correct_run
-from tests.testbed.check.test_judge import ROLES, assert_breaks, bids
+from tests.testbed.check.support import ROLES, assert_breaks, bids
 
 
 def stating(rows: Bids, agent: int, device: str, limits_kw: tuple[float, float]) -> Bids:

@@ -16,8 +16,8 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import Nemesis
-from tests.findings.simulated import LEADER, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, outcomes, play_until, sending_through, steady
 
 GENERATORS = 3
 
@@ -185,12 +185,7 @@ def tiny_cells_under_heavy_faults(timing):
     return audit(cluster)
 
 
-@pytest.mark.parametrize("timing", range(3))
-def test_tiny_cells_under_heavy_faults_fail_in_no_other_way_than_for_want_of_time(timing):
-    assert all("stale for 'too_little_cover'" in finding for finding in tiny_cells_under_heavy_faults(timing))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N20: its passes outlast the deadline")
-def test_and_they_clear_however_their_messages_are_timed():
-    for timing in range(12, 80):
-        assert tiny_cells_under_heavy_faults(timing) == []
+@pytest.mark.slow
+@pytest.mark.parametrize("timing", [*range(3), *range(12, 19)])
+def test_tiny_cells_clear_under_heavy_faults_however_their_messages_are_timed(timing):
+    assert tiny_cells_under_heavy_faults(timing) == []

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import once_at
 from tests.protocol.simulated.stories import INTERVALS, LEADER, ONE_HAS_MOST, Story, in_any_layout
+from tests.protocol.support import once_at
 from tests.signed import committed, countersigned
 
 with_or_without_the_log = pytest.mark.parametrize("log_too", [False, True], ids=["whole log", "old log"])
@@ -18,6 +18,7 @@ with_or_without_the_log = pytest.mark.parametrize("log_too", [False, True], ids=
 # The auditor gives records back.
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("kept", [0, 2, 3])
 def test_the_auditor_alone_gives_back_fresh_and_stale_records(layout, kept):
@@ -36,6 +37,7 @@ def test_the_auditor_alone_gives_back_fresh_and_stale_records(layout, kept):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 @with_or_without_the_log
 def test_more_than_a_batch_come_back(layout, log_too, monkeypatch):
@@ -46,6 +48,7 @@ def test_more_than_a_batch_come_back(layout, log_too, monkeypatch):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", [m.AskRecords, m.KeptRecords])
 def test_they_come_back_although_the_first_questions_or_answers_are_lost(kind):
     story, lost = Story(), []
@@ -64,6 +67,7 @@ def test_they_come_back_although_the_first_questions_or_answers_are_lost(kind):
     assert len(lost) == 3
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("hosts", ["wiped", "put back", "whole"])
 def test_nothing_is_written_while_the_auditor_is_away(layout, hosts):
@@ -83,6 +87,7 @@ def test_nothing_is_written_while_the_auditor_is_away(layout, hosts):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_an_auditor_that_has_kept_running_does_not_go_back_with_its_log():
     story = Story()
     story.play_to(2.5)
@@ -92,6 +97,7 @@ def test_an_auditor_that_has_kept_running_does_not_go_back_with_its_log():
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_no_order_gives_up_a_record_that_the_auditor_knows_of():
     story = Story()
     story.play_to(3.5)
@@ -111,6 +117,7 @@ def test_no_order_gives_up_a_record_that_the_auditor_knows_of():
 # With its log put back too, silence proves nothing.
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("kept", [0, 2, 3])
 def test_a_restored_ledger_does_not_go_by_a_few_hosts_that_were_away(layout, kept, caplog):
@@ -128,6 +135,7 @@ def test_a_restored_ledger_does_not_go_by_a_few_hosts_that_were_away(layout, kep
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_nor_by_hosts_that_have_lost_their_disks_along_with_the_auditor():
     story = Story()
     story.play_to(3.5)
@@ -138,6 +146,7 @@ def test_nor_by_hosts_that_have_lost_their_disks_along_with_the_auditor():
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 def test_nor_by_hosts_whose_records_it_cannot_verify(layout):
     story = Story(layout)
@@ -152,6 +161,7 @@ def test_nor_by_hosts_whose_records_it_cannot_verify(layout):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_a_leader_that_runs_on_asks_the_hosts_again_after_the_auditors_boot():
     """Its store is a copy, and it slept while the other coordinator wrote a record that the log has lost."""
     story = Story(coordinators=2)
@@ -170,6 +180,7 @@ def test_a_leader_that_runs_on_asks_the_hosts_again_after_the_auditors_boot():
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 def test_one_host_is_enough_to_give_records_back(layout):
     story = Story(layout)
@@ -189,10 +200,12 @@ def a_record_that_only_two_absent_hosts_hold(auditor_too):
     return story
 
 
+@pytest.mark.slow
 def test_a_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again():
     a_record_that_only_two_absent_hosts_hold(auditor_too=False).assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_if_every_copy_in_reach_is_put_back_the_fork_is_named_and_its_hosts_hold():
     story = a_record_that_only_two_absent_hosts_hold(auditor_too=True)
     story.play_to(INTERVALS - 0.1)
@@ -202,6 +215,7 @@ def test_if_every_copy_in_reach_is_put_back_the_fork_is_named_and_its_hosts_hold
     assert all(each.stale_for.all() for each in since)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("host", [None, ONE_HAS_MOST], ids=["of one home", "with most of the agents"])
 @pytest.mark.parametrize("also", ["nothing", "an old log", "the other hosts away", "the auditor away too"])
 def test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back(host, also):
@@ -224,6 +238,7 @@ def test_a_host_that_holds_records_which_were_given_up_does_not_bring_them_back(
 # The operator.
 
 
+@pytest.mark.slow
 @in_any_layout
 def test_only_an_order_that_is_given_during_the_wait_and_names_the_interval_ends_it(layout):
     story = Story(layout)
@@ -243,6 +258,7 @@ def test_only_an_order_that_is_given_during_the_wait_and_names_the_interval_ends
     assert story.problem is None
 
 
+@pytest.mark.slow
 def test_an_order_gives_up_nothing_that_the_few_hosts_in_reach_can_give_back():
     story = Story()
     story.play_to(3.5)
@@ -255,6 +271,7 @@ def test_an_order_gives_up_nothing_that_the_few_hosts_in_reach_can_give_back():
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_an_order_also_gives_up_records_that_hosts_hold_beyond_a_gap():
     story = Story()
     story.play_to(3.5)
@@ -268,6 +285,7 @@ def test_an_order_also_gives_up_records_that_hosts_hold_beyond_a_gap():
     assert len(story.ledger.records) == 6
 
 
+@pytest.mark.slow
 def test_an_empty_ledger_beside_an_empty_log_needs_an_order_once_the_first_day_is_over(monkeypatch):
     monkeypatch.setattr(timeouts, "STARTS_UNAIDED_WITHIN_S", 60.0)
     story = Story()
@@ -285,6 +303,7 @@ def test_an_empty_ledger_beside_an_empty_log_needs_an_order_once_the_first_day_i
 # What still clears unaided.
 
 
+@pytest.mark.slow
 @in_any_layout
 def test_a_first_start_and_a_restart_with_a_tenth_of_the_hosts_gone_for_good(layout):
     story = Story(layout)
@@ -296,6 +315,7 @@ def test_a_first_start_and_a_restart_with_a_tenth_of_the_hosts_gone_for_good(lay
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("moment", ["before appending", "after appending"])
 @pytest.mark.parametrize("interval", [0, 2])
@@ -319,6 +339,7 @@ def test_a_new_leader_writes_stale_records_though_every_host_is_down():
     assert story.statuses[2:] == ["too_few_homes"] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("large", [False, True], ids=["one home", "most homes"])
 @pytest.mark.parametrize("auditor_boots", [False, True])
 @pytest.mark.parametrize(
@@ -342,6 +363,7 @@ def test_no_one_host_holds_up_a_new_leader(trick, auditor_boots, large):
     assert story.statuses == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("others_gone", [0, 1])
 @pytest.mark.parametrize("fault", ["between intervals", "before appending", "the auditor boots"])
 def test_nor_does_a_large_one_that_has_long_been_silent(fault, others_gone):
@@ -362,6 +384,7 @@ def test_nor_does_a_large_one_that_has_long_been_silent(fault, others_gone):
 # Nobody can make a record up.
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("hosts", [1, 2])
 @pytest.mark.parametrize(
@@ -376,6 +399,7 @@ def test_a_coordinators_key_and_a_few_hosts_neither_reach_the_ledger_nor_stop_it
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kept", [1, 3])
 def test_nor_do_that_key_and_every_host_while_the_log_is_whole(kept):
     story = Story()
@@ -390,6 +414,7 @@ def test_nor_do_that_key_and_every_host_while_the_log_is_whole(kept):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 def test_the_auditor_cannot_make_up_a_lost_record():
     story = Story()
     story.play_to(2.9)
@@ -407,6 +432,7 @@ def test_the_auditor_cannot_make_up_a_lost_record():
     assert "has lost record 3" in story.problem
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("auditor_boots", [False, True])
 @pytest.mark.parametrize("version", [5, 6])
 def test_a_record_that_a_thief_has_put_in_the_store_is_not_built_on_and_reaches_no_host(
@@ -428,6 +454,7 @@ def test_a_record_that_a_thief_has_put_in_the_store_is_not_built_on_and_reaches_
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("ledger_is_ahead", [False, True])
 def test_a_market_that_moves_back_to_machines_that_never_booted_gets_its_records_from_hosts(

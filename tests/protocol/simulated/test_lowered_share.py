@@ -9,8 +9,8 @@ from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import outcomes, play_until, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import outcomes, play_until, steady
 
 HOMES = 48
 AWAY = set(range(1, 17))
@@ -33,6 +33,7 @@ def play(cells, **setup):
     return outcomes(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cells", [0, 2])
 def test_the_market_clears_in_just_those_intervals(cells):
     played = play(cells)
@@ -40,6 +41,7 @@ def test_the_market_clears_in_just_those_intervals(cells):
     assert played[1][1] == played[2][1] == AWAY
 
 
+@pytest.mark.slow
 def test_the_auditor_ends_it_even_if_every_other_node_would_go_on():
     def prolonged(peer, membership):
         if peer.role != "auditor":

@@ -6,8 +6,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
 from hushgrid_testbed.simulator.audit import audit
-from tests.findings.simulated import health, outcomes, steady
 from tests.protocol.simulated.support import TUNINGS, cluster_for
+from tests.protocol.support import health, outcomes, steady
 
 LIAR = 4
 

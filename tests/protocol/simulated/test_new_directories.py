@@ -13,8 +13,8 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.simulated import once_at, play_until, steady
-from tests.protocol.simulated.support import cluster_for
+from tests.protocol.simulated.support import cluster_for, leader_of, publishing
+from tests.protocol.support import once_at, play_until, steady
 
 _HOSTS = 12
 _COORDINATOR = [1]
@@ -54,30 +54,6 @@ def test_every_home_takes_part(monkeypatch, story):
     cluster.run()
     assert not steps
     assert [(record.status, len(record.left_out)) for record in cluster.ledger.records] == [("fresh", 0)] * 3
-
-
-def publishing(monkeypatch, cluster_of):
-    """A cluster, and a way to give all its nodes, present and future, another fleet."""
-    memberships, newest = [], []
-
-    def remembered(fleet, number, **named):
-        memberships.append(FixedMembership(newest[-1] if newest else fleet, number, **named))
-        return memberships[-1]
-
-    def publish(**changes):
-        newest.append(dataclasses.replace(cluster.setup.fleet, version=2, **changes))
-        for membership in memberships:
-            object.__setattr__(membership, "fleet", newest[-1])
-
-    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", remembered)
-    cluster = cluster_of()
-    return cluster, publish
-
-
-def leader_of(cluster):
-    return next(
-        peer for peer in cluster.coordinators if cluster.network.processes[peer].node.node.health().leading
-    )
 
 
 def test_agents_that_are_retired_after_their_bids_were_frozen_get_no_setpoint(monkeypatch):

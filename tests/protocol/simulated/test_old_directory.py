@@ -15,6 +15,7 @@ def with_the_first(fleet, agents: int):
     return dataclasses.replace(fleet, version=fleet.version - 1, rating_kw=None, **columns)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("agents", "kept"), [(0, 0), (0, 2), (5, 2)])
 def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
     """The auditor has lost its log. The hosts that the leader knows of were away for the lost records."""
@@ -45,6 +46,7 @@ def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("calls_after_s", "first_day_s"), [(0.0, 86_400), (0.75, 86_400), (6.0, 86_400), (60.0, 60)]
 )

@@ -18,8 +18,8 @@ from hushgrid_testbed.simulator import cluster as simulated
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.simulated import outcomes, play_until, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import outcomes, play_until, steady
 
 PERIOD_S, INTERVALS = 20.0, 4 * HOUR + 2
 ALL_IN = "fresh", set()
@@ -51,6 +51,7 @@ def troubles(cluster):
     return {interval: outcome for interval, outcome in enumerate(outcomes(cluster)) if outcome != ALL_IN}
 
 
+@pytest.mark.slow
 def test_one_is_signed_each_hour_from_the_prices_so_far_and_applies_an_hour_later(cluster):
     assert not troubles(cluster)
     prices = [record.price for record in cluster.ledger.records]
@@ -60,6 +61,7 @@ def test_one_is_signed_each_hour_from_the_prices_so_far_and_applies_an_hour_late
     ]
 
 
+@pytest.mark.slow
 def test_any_record_of_the_hour_before_gives_the_same_one_and_a_forged_one_is_passed_over(cluster):
     cluster.run()
     records, membership = cluster.ledger.records, FixedMembership(cluster.setup.fleet, 0)
@@ -71,6 +73,7 @@ def test_any_record_of_the_hour_before_gives_the_same_one_and_a_forged_one_is_pa
     assert outlook_for(newer.first_interval, forged, membership) == older
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wiped", [False, True], ids=["after two hours", "new"])
 def test_a_host_that_has_had_no_record_by_the_gate_sits_out_that_interval_only(cluster, wiped):
     host, back = cluster.hosts[-1], 3 * HOUR + 4
@@ -81,6 +84,7 @@ def test_a_host_that_has_had_no_record_by_the_gate_sits_out_that_interval_only(c
     assert troubles(cluster) == dict.fromkeys(range(HOUR, back + 1), ("fresh", {host.number}))
 
 
+@pytest.mark.slow
 def test_a_host_that_is_back_before_the_gate_takes_part_at_once(cluster):
     host, back = cluster.hosts[-1], 3 * HOUR + 4
     play_to(cluster, HOUR)
@@ -88,6 +92,7 @@ def test_a_host_that_is_back_before_the_gate_takes_part_at_once(cluster):
     assert troubles(cluster) == dict.fromkeys(range(HOUR, back), ("fresh", {host.number}))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("node", ["coordinators", "auditors"])
 def test_an_outage_over_the_turn_of_two_hours_costs_no_more_than_its_own_intervals(cluster, node):
     play_to(cluster, HOUR + 1)
@@ -95,6 +100,7 @@ def test_an_outage_over_the_turn_of_two_hours_costs_no_more_than_its_own_interva
     assert list(troubles(cluster)) == list(range(HOUR + 1, 3 * HOUR + 1))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost_before", [2 * HOUR, 2 * HOUR + 1])
 def test_an_auditor_that_loses_its_log_between_intervals_stops_nothing(cluster, lost_before):
     play_to(cluster, lost_before)
@@ -105,6 +111,7 @@ def test_an_auditor_that_loses_its_log_between_intervals_stops_nothing(cluster, 
     assert cluster.ledger.records[-1].outlooks[-1]._replace(signature="") == outlook_from(prices, 5 * HOUR)
 
 
+@pytest.mark.slow
 def test_an_auditor_whose_log_is_put_back_to_hours_ago_stops_nothing(cluster):
     play_to(cluster, 2 * HOUR + 1)
     backup = list(cluster.audit_log.entries)
@@ -120,6 +127,7 @@ def alter_records(monkeypatch, change):
     monkeypatch.setattr(leader, "record_of", lambda gate, *rest: change(record_of, gate, *rest))
 
 
+@pytest.mark.slow
 def test_an_operator_cannot_take_anybody_back_to_an_old_outlook_with_a_stale_record(cluster, monkeypatch):
     back = 3 * HOUR + 4
 
@@ -135,6 +143,7 @@ def test_an_operator_cannot_take_anybody_back_to_an_old_outlook_with_a_stale_rec
     assert cluster.taken[back * len(cluster.hosts)].first_interval == 3 * HOUR
 
 
+@pytest.mark.slow
 def test_an_operator_cannot_keep_an_outlook_by_wasting_the_first_interval_of_each_hour(cluster):
     for hour in range(1, 5):
         play_to(cluster, hour * HOUR)
@@ -143,6 +152,7 @@ def test_an_operator_cannot_keep_an_outlook_by_wasting_the_first_interval_of_eac
     assert cluster.taken[-1].first_interval == 3 * HOUR
 
 
+@pytest.mark.slow
 def test_outlooks_whose_key_has_been_revoked_stop_nothing(cluster, monkeypatch):
     play_to(cluster, 3 * HOUR + 4)
     revoked = {each.signed_part for record in cluster.ledger.records for each in record.outlooks}

@@ -20,8 +20,8 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import Cluster
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import health, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import health, play_until, sending_through, steady
 
 HOMES = 40
 PERIOD_S = 20.0

@@ -7,8 +7,10 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid_testbed.simulator.directories import Authority
-from tests.findings.simulated import health, play_until
+from tests.protocol.clocks.suspended import CONCENTRATOR, EVERYONE, in_its_second_pass, two_concentrators
+from tests.protocol.clocks.wrong_clocks import gate_s
 from tests.protocol.street import A_HOME, ALL_IN, GENERATORS, LEADER, Street
+from tests.protocol.support import health, play_until, sending_through
 
 SECOND_GATE_S = 63.0
 
@@ -130,3 +132,18 @@ def test_a_cell_that_withholds_any_other_reply_does_not_stop_the_market(kind):
     street = Street("cells", intervals=2)
     street.alter(Peer("concentrator", 1), m.CellStates, withhold)
     assert street.outcomes == [ALL_IN] * 2 and street.struck
+
+
+def test_late_orders_of_an_earlier_leader_end_no_pass(monkeypatch):
+    orders = []
+
+    def send(world, peer, message):
+        if isinstance(message, m.Orders) and peer == CONCENTRATOR:
+            orders.append(message)
+        world.send([peer], message)
+
+    machines = two_concentrators(monkeypatch, wrap=sending_through(LEADER, send))
+    machines.play_to(gate_s(0.2))
+    late, concentrator = orders[-1], machines.network.processes[CONCENTRATOR].node
+    machines.restart([LEADER])
+    assert in_its_second_pass(machines, lambda: concentrator.receive(LEADER, late)) == ([EVERYONE] * 3, 1)

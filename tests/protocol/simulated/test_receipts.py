@@ -8,8 +8,8 @@ from hushgrid.protocol import agent_runs
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.receipts import bundle, bundled_in, codes_of
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
-from tests.findings.simulated import once_at
 from tests.protocol.simulated.stories import Story, lie_about_cells
+from tests.protocol.support import once_at
 
 
 @pytest.mark.parametrize(("host", "is_nonsense"), [(0, False), (0, True), (5, False)])

@@ -12,8 +12,8 @@ from hushgrid.protocol.timeouts import MOST_FOR_TRIPS_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import clearing_s, once_at, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import clearing_s, once_at, outcomes, sending_through, steady
 
 INTERVALS, PERIOD_S, HOSTS = 4, 60.0, 20
 ODD = Peer("host", HOSTS)
@@ -43,22 +43,26 @@ def on_a_slow_line(homes, delay_s):
     return cluster
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 5.0)])
 def test_a_host_on_a_slow_line_is_never_left_out(homes, delay_s):
     assert outcomes(on_a_slow_line(homes, delay_s)) == [ALL_IN] * INTERVALS
 
 
+@pytest.mark.slow
 def test_a_host_whose_reply_comes_too_late_is_never_waited_for():
     cluster = on_a_slow_line(2, 7.8)
     assert outcomes(cluster) == [ODD_OUT] * INTERVALS
     assert max(clearing_s(cluster)) < 2 * SILENCE_S
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay_s", [1.4, 2.0, 2.9, 5.0])
 def test_one_home_costs_a_bounded_time_however_slow_its_line(delay_s):
     assert max(clearing_s(on_a_slow_line(1, delay_s))) < SILENCE_S + MOST_FOR_TRIPS_S
 
 
+@pytest.mark.slow
 def test_a_host_with_a_slow_disk_is_never_left_out():
     class SlowDisk(Relay):
         def submit(self, work):
@@ -73,6 +77,7 @@ def test_a_host_with_a_slow_disk_is_never_left_out():
     assert outcomes(cluster) == [ALL_IN] * INTERVALS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("saving", [CloseGate, NotePass])
 def test_on_a_narrow_ladder_a_far_home_with_a_slow_disk_is_never_left_out(saving):
     class FarWithASlowDisk(Relay):
@@ -94,6 +99,7 @@ def test_on_a_narrow_ladder_a_far_home_with_a_slow_disk_is_never_left_out(saving
     assert len(cluster.network.processes[ODD].node.device._joined[-1].probes) < 200
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("moment", ["sending Seed", "sending Begin", "sending HandIn"])
 def test_generators_that_stall_once_cause_no_shortage(moment):
     cluster = fleet_with(lambda generators, _: generators)
@@ -116,6 +122,7 @@ def test_a_host_with_a_generator_that_always_stalls_is_waited_for_five_seconds(d
     assert max(clearing_s(cluster)) < (2.5 if is_waited_for else 5.5) * SILENCE_S
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("homes", "outcome"), [(1, ODD_OUT), (2, ALL_IN)])
 def test_a_host_that_cuts_itself_off_costs_no_time_and_no_pass(homes, outcome):
     def send(world, peer, message):

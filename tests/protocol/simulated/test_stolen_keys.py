@@ -70,6 +70,7 @@ POISONS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("poison", [None, *POISONS])
 def test_the_auditor_signs_no_record_that_others_could_not_work_with(poison):
     theft = Theft("concentrators")
@@ -81,6 +82,7 @@ def test_the_auditor_signs_no_record_that_others_could_not_work_with(poison):
     theft.end()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("interval", [2, 1000])
 @pytest.mark.parametrize("auditor_has_booted", [False, True])
 def test_the_auditors_ended_key_does_not_move_a_log_that_its_next_has_signed(
@@ -100,6 +102,7 @@ def test_the_auditors_ended_key_does_not_move_a_log_that_its_next_has_signed(
     theft.end()
 
 
+@pytest.mark.slow
 def test_it_does_not_move_a_whole_log_before_its_next_has_signed_either(monkeypatch):
     keys, theft = Keys(monkeypatch), Theft()
     forged = committed(theft.story.forgery(price=999.0))
@@ -110,6 +113,7 @@ def test_it_does_not_move_a_whole_log_before_its_next_has_signed_either(monkeypa
     theft.end()
 
 
+@pytest.mark.slow
 def test_a_lost_log_takes_no_record_of_an_earlier_release_whose_gate_is_still_to_come():
     theft = Theft()
     unsigned = {"coordinator": None, "signature": None, "packed_leaves": b"", "lists_root": None}

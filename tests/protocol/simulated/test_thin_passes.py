@@ -12,8 +12,8 @@ from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.simulator.audit import audit
-from tests.findings.simulated import LEADER, outcomes, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, outcomes, sending_through, steady
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -6,6 +6,7 @@ from collections import Counter
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
@@ -72,6 +73,7 @@ def lines_of(entries):
             yield f"  {' '.join(map(name_of, senders))} -> {names}"
 
 
+@pytest.mark.slow
 def test_the_trace_of_five_homes():
     trace = HEADING + "\n".join(lines_of(second_interval(5))) + "\n"
     if os.environ.get("REWRITE"):
@@ -79,6 +81,7 @@ def test_the_trace_of_five_homes():
     assert trace == TRACE.read_text()
 
 
+@pytest.mark.slow
 def test_a_home_on_its_own_host_sends_at_most_15_messages_in_an_interval_of_one_pass():
     homes = 60
     sent = Counter(entry.node.number for entry in second_interval(homes) if entry.node.role == "host")

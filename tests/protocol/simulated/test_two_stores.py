@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.restores import play_restores
-from tests.findings.simulated import once_at
 from tests.protocol.simulated.stories import INTERVALS, Story, in_any_layout
+from tests.protocol.support import once_at
 
 
 def on_two_stores(layout="one cell", at=1.2, is_a_copy=True):
@@ -21,6 +21,7 @@ def on_two_stores(layout="one cell", at=1.2, is_a_copy=True):
     return story, first, second
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize(
     ("at", "is_a_copy"), [(-0.1, False), (1.5, False), (1.5, True), (1.98, True)], ids=str
@@ -34,6 +35,7 @@ def test_one_stands_aside_and_says_so_and_the_market_goes_on(layout, at, is_a_co
     assert f"writing no record: {story.problem_of(second)}" in caplog.messages
 
 
+@pytest.mark.slow
 def test_it_takes_over_with_all_the_records_once_the_other_is_stopped():
     story, first, _ = on_two_stores(at=0.5, is_a_copy=False)
     story.play_to(2.5)
@@ -42,6 +44,7 @@ def test_it_takes_over_with_all_the_records_once_the_other_is_stopped():
     assert [record.status for record in story.other.records] == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("moment", ["sending Countersignature", "before appending", "after appending"])
 @pytest.mark.parametrize("is_stale", [False, True])
 @pytest.mark.parametrize("leader_dies", [False, True])
@@ -64,6 +67,7 @@ def test_a_copy_that_is_made_in_mid_commit_gets_the_same_record(moment, is_stale
     assert story.longest[2].status == ("stale" if is_stale else "fresh")
 
 
+@pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize(
     ("without_the_auditor", "moved"), [*product(["first", "second", "both"], [0, 10, 16])]
@@ -78,6 +82,7 @@ def test_nor_do_they_fork_if_they_reach_different_nodes(layout, without_the_audi
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @in_any_layout
 def test_concentrators_obey_the_newer_term_while_the_old_leader_goes_on_giving_orders(layout):
     story, first, _ = on_two_stores(layout)
@@ -87,6 +92,7 @@ def test_concentrators_obey_the_newer_term_while_the_old_leader_goes_on_giving_o
     assert [record.status for record in story.other.records] == ["fresh"] * INTERVALS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", ["one cell", "concentrators"])
 @pytest.mark.parametrize("moment", ["sending AskCountersignature", "before appending", "after appending"])
 @pytest.mark.parametrize("status", ["stale", "fresh"])
@@ -104,6 +110,7 @@ def test_nor_if_one_is_paused_in_mid_commit(layout, moment, status, pause_s):
     story.assert_one_chain_that_clears()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("harms_the_log", [False, True])
 @pytest.mark.parametrize("seed", range(12))
 def test_random_restores_copies_and_partitions_fork_nothing(seed, harms_the_log):

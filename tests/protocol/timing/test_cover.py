@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Row
@@ -10,9 +11,9 @@ from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import once_at, outcomes, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 from tests.protocol.street import A_HOME, Street, home_at, sharing_a_host
+from tests.protocol.support import once_at, outcomes, play_until, sending_through, steady
 
 GENERATORS = 60
 HOMES_BY_HOST = [1000, 15, 0, *[600] * 5, 1, 1]
@@ -91,7 +92,7 @@ def test_a_fresh_interval_of_two_openings_lacks_no_more_homes_than_the_promise_a
     assert record.homes >= 0.995 * (sum(HOMES_BY_HOST[1:]) - killed_later)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N292: each pass has its own allowance")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each pass has its own allowance")
 def test_nor_if_those_homes_each_have_a_host_of_their_own():
     """Each of 16 cells has two homes. In 15, one is down. In the last, one dies at the first opening."""
     homes_by_host, cells = [0, 0, 0, *[600] * 5, *[1] * 32], [0] * 3 + [1] * 5 + [*np.arange(4, 36) // 2]
@@ -121,3 +122,51 @@ def test_a_slow_liar_beside_a_generator_costs_the_other_homes_of_its_cell_nothin
     cluster.kill(cluster.hosts[DEAD], down_s=1e6)
     cluster.network.run_until(lambda: len(cluster.ledger.records) == 1, 300)
     assert outcomes(cluster) == [("fresh", {LIAR, LONE, DEAD})]
+
+
+def with_one_home_left_on_a_host_of_two(generators: int = 0) -> tuple[Street, set[int]]:
+    """Returns the street, and that host's neighbours."""
+    host = sharing_a_host(2)
+    host[:generators] = A_HOME
+    role = Street(host=host).play().begun[A_HOME].role
+    street = Street(host=host, limits=(30.0, 80.0), fleet={"min_share": 0.1})
+    street.device(A_HOME).lose(np.array([A_HOME + 1]))
+    return street, {*role.out, *role.into}
+
+
+@pytest.mark.parametrize("generators", [0, 1])
+def test_the_last_home_of_a_host_takes_part_though_the_first_plan_came_before_its_seeds(generators):
+    street, _ = with_one_home_left_on_a_host_of_two(generators)
+    street.alter(A_HOME, m.Seed, lambda seed: seed if street.begun else None)
+    street.alter_by_receiver(
+        "host", m.Seed, lambda to, seed: seed if street.begun or to.number != A_HOME else None
+    )
+    street.delay("coordinator", lambda _: max(0.0, 2.9 - street.cluster.network.now), m.Prepare)
+    assert (street.record.status, [*street.record.left_out]) == ("fresh", [A_HOME + 1])
+
+
+@pytest.mark.slow
+def test_so_it_does_if_its_neighbours_with_homes_all_die_at_the_gate():
+    street, neighbours = with_one_home_left_on_a_host_of_two()
+    dead = [host for host in neighbours if street.fleet.host_homes[host]]
+    for host in dead:
+        street.silence_at_the_gate(host)
+    assert street.record.status == "fresh"
+    assert {*street.record.left_out} == {A_HOME + 1, *np.flatnonzero(np.isin(street.fleet.host, dead))}
+
+
+def test_a_host_that_always_says_that_it_lacks_cover_costs_nobody_else_a_place():
+    street = Street(host=sharing_a_host(2))
+    street.alter(
+        A_HOME, m.HandIn, lambda said: replace(said, bid=said.bid and replace(said.bid, lacks_cover=True))
+    )
+    assert street.outcome(A_HOME).left_out <= {A_HOME}
+    assert street.struck and street.clearing_s[0] < 1
+
+
+def test_a_home_that_cuts_itself_off_makes_no_interval_stale_by_outliving_the_rest_of_its_cell():
+    street = Street("cells", homes=10, wrap=misbehaving(Peer("host", A_HOME), "cuts_itself_off"))
+    its_cell = {*street.fleet.cell(street.fleet.cell_of(A_HOME)).host_numbers}
+    for host in its_cell - {A_HOME}:
+        street.silence_at_the_gate(host)
+    assert street.outcomes == [("fresh", its_cell)]

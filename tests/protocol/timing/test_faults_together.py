@@ -11,7 +11,6 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import NotePass
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import misbehaving
-from tests.findings.simulated import once_at, play_until
 from tests.protocol.street import (
     A_HOME,
     ALL_IN,
@@ -23,6 +22,7 @@ from tests.protocol.street import (
     home_at,
     sharing_a_host,
 )
+from tests.protocol.support import once_at, play_until
 
 EVERYONE = {*range(GENERATORS + HOMES)}
 THIN_BYTES_A_S = 0.5e6 / 8
@@ -58,6 +58,7 @@ def test_a_thin_line_carries_the_widest_proof_and_row_of_a_home_that_is_in_no_tr
     assert street.outcome() == (set(), {})
 
 
+@pytest.mark.slow
 def test_a_root_on_a_thin_line_has_time_to_show_its_childrens_branches():
     root, liar = home_at("root").host, home_at("leaf").host
     street = Street(limits=USUAL_LIMITS, wrap=misbehaving(Peer("host", liar), "false_row"))

@@ -56,6 +56,7 @@ def test_a_queue_that_moves_is_not_asked_again(monkeypatch):
     assert min(asked_at) > 3.0 + 0.8
 
 
+@pytest.mark.slow
 def test_a_chain_of_dead_neighbours_is_timed_together():
     """Each but the first has handed in, and is found dead only because the one before is."""
     street, chain = Street(homes=200, faults=Faults(delay_ms=30)), []

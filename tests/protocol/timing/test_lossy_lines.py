@@ -7,14 +7,16 @@ import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import NotePass
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import clearing_s, outcomes, steady
 from tests.protocol.simulated.support import cluster_for
-from tests.protocol.street import ALL_IN, Street
+from tests.protocol.street import A_HOME, ALL_IN, Street, sharing_a_host
+from tests.protocol.support import clearing_s, outcomes, steady
 
 LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
+GATE_S = 3.0
 LEGS = 2  # to the broker, and from it
 
 
@@ -49,6 +51,7 @@ def resending_s(losses: int) -> float:
     return FIRST_RESEND_S * (2**losses - 1)
 
 
+@pytest.mark.slow
 def test_every_interval_is_fresh_and_hosts_are_seldom_left_out():
     draw = random.Random(0)
 
@@ -81,9 +84,7 @@ def test_nor_are_a_third_of_the_hosts_whose_packets_are_all_lost_four_times():
     assert outcomes(stalling(dict.fromkeys((5, 6, 7), resending_s(4)))) == [("fresh", set())]
 
 
-ALONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="S26: a lone stall of 3 s looks like death"
-)
+ALONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone stall of 3 s looks like death")
 
 
 @pytest.mark.parametrize("losses", [3, pytest.param(4, marks=ALONE)])
@@ -92,12 +93,26 @@ def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out
     assert outcomes(cluster) == [("fresh", set())] * 4
 
 
+@pytest.mark.slow
 def test_hosts_that_have_stalled_win_a_dead_one_no_time():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
     assert max(clearing_s(cluster)[-2:]) < clearing_s(stalling({7: 30.0}))[0] + 0.1 < 2.0
 
 
+def test_a_dead_host_is_waited_for_little_longer_than_three_lost_packets_would_hold_up_a_live_one():
+    """Its patience is rounded up from that stall, and the echo clock is up to two rounds behind."""
+    dead, stalled = Street(host=sharing_a_host(8)), Street(host=sharing_a_host(8))
+    dead.silence_at_the_gate(A_HOME)
+    stalled.delay(
+        A_HOME,
+        lambda _: max(0.0, resending_s(3) + GATE_S - stalled.cluster.network.now) * bool(stalled.begun),
+    )
+    assert (dead.outcomes, stalled.outcomes) == ([("fresh", {A_HOME})], [ALL_IN])
+    assert dead.clearing_s[0] < stalled.clearing_s[0] + 3 * timeouts.ASK_EVERY_S
+
+
+@pytest.mark.slow
 def test_far_homes_slow_disks_and_thin_lines_take_part_when_one_packet_in_a_hundred_is_lost():
     draw, far, slow, thin = random.Random(0), {3, 4, 5}, {5, 6, 7}, {7, 8, 9}
     street = Street(intervals=10, first_gate_s=20.0)
@@ -116,3 +131,11 @@ def test_far_homes_slow_disks_and_thin_lines_take_part_when_one_packet_in_a_hund
     for host in slow:
         street.slow_job(host, NotePass, 1.5)
     assert street.outcomes == [ALL_IN] * 10
+
+
+def test_trees_carry_every_row_though_each_branch_is_as_late_as_a_reordered_one():
+    street, asks = Street(), []
+    street.delay("host", 0.3, m.Branch)
+    street.alter("coordinator", m.Ask, lambda ask: asks.append(ask) or ask)
+    assert street.outcomes == [ALL_IN]
+    assert street.struck and not any(ask.row for ask in asks)

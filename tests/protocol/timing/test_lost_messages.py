@@ -6,9 +6,9 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings.simulated import LEADER, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
 from tests.protocol.street import A_HOME, Street
+from tests.protocol.support import LEADER, sending_through, steady
 
 KINDS = [
     *(m.Summon, m.Hello, m.Prepare, m.Seed, m.Ready, m.Echo, m.Begin, m.Branch, m.Ask, m.HandIn),
@@ -34,6 +34,23 @@ def test_a_message_that_is_lost_costs_nobody_its_place(kind, times):
     assert street.outcome(silent).named == {silent: "silent"}
     assert street.outcomes == [("fresh", {silent})] * 3
     assert len(lost) == times and max(street.clearing_s) < 3
+
+
+def test_a_record_that_is_lost_three_times_takes_no_longer_than_one_that_is_lost_once():
+    def delay_s(losses):
+        street, sent_at = Street(), []
+
+        def lose(receiver, commit):
+            if receiver.number != A_HOME or not commit.records:
+                return commit
+            sent_at.append(street.cluster.network.now)
+            return commit if len(sent_at) > losses else None
+
+        street.alter_by_receiver(LEADER, m.Commit, lose)
+        assert street.outcome() == (set(), {})
+        return sent_at[losses] - sent_at[0]
+
+    assert delay_s(3) == delay_s(1) > 0
 
 
 def test_a_host_that_loses_the_very_first_record_does_not_start_from_the_second():

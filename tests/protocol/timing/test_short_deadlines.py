@@ -1,6 +1,9 @@
 """Waits that follow one another make no cell late, and no interval stale. Times are virtual."""
 
+from unittest.mock import patch
+
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
@@ -17,10 +20,12 @@ from tests.protocol.street import (
     home_at,
     sharing_a_host,
 )
+from tests.protocol.support import play_until
 
 GATE_S = 3.0
 
 
+@pytest.mark.slow
 def test_a_large_host_that_never_pays_does_not_make_its_cell_late_when_the_leader_was_late_too():
     street = Street(
         "cells", host=sharing_a_host(3), deadline_s=30.0, wrap=misbehaving(Peer("host", A_HOME), "stalls")
@@ -36,7 +41,7 @@ def test_a_host_wins_no_time_for_its_bid_by_paying_something_else():
     street.silence(dead, lambda _: street.cluster.network.now > GATE_S + 2.0)
     street.alter(home.host, m.HandIn, lambda said: replace(said, bid=None))
     assert street.outcome(dead, home.host).left_out == {dead, home.host}
-    assert street.clearing_s[0] < 4.1
+    assert street.clearing_s[0] < 3.6
 
 
 def test_a_host_that_has_given_its_bid_gets_no_more_time_for_its_disk():
@@ -45,6 +50,7 @@ def test_a_host_that_has_given_its_bid_gets_no_more_time_for_its_disk():
     assert street.clearing_s[0] < 5.0
 
 
+@pytest.mark.slow
 def test_a_crowd_that_has_died_wins_no_time_for_a_host_that_withholds_its_evidence():
     street = Street(
         "cells",
@@ -126,3 +132,62 @@ def test_a_generators_host_that_never_pays_leaves_time_for_a_second_plan():
     )
     assert street.outcome(0).left_out == {0}
     assert len(plans) == 2 and street.clearing_s[0] < 16.0
+
+
+def test_a_cell_asks_for_its_seals_as_soon_as_it_has_sent_its_proofs_again():
+    street, sent_at = Street(), []
+    network = street.cluster.network
+    street.alter(LEADER, m.Proofs | m.AskSeals, lambda said: said if network.now > GATE_S + 8 else None)
+    street.alter(LEADER, m.Proofs, lambda said: sent_at.append(network.now) or said)
+    assert street.outcome() == (set(), {})
+    assert GATE_S + street.clearing_s[0] < sent_at[0] + 0.5
+
+
+def test_a_pass_that_begins_just_before_its_deadline_drops_no_cell_for_one_slow_disk():
+    street = Street("cells", deadline_s=15.0)
+    street.slow_job(A_HOME, NotePass, 2.0)
+    street.delay("auditor", lambda _: max(0.0, 15.0 - street.cluster.network.now), m.AuditStanding)
+    assert street.outcomes == [("fresh", set())]
+    assert street.clearing_s[0] > 14
+
+
+def test_the_only_host_with_generators_does_not_stall_a_second_plan_until_the_deadline():
+    host = np.arange(GENERATORS + HOMES).clip(1)
+    street = Street("cells", host=host, deadline_s=25.0, wrap=misbehaving(Peer("host", 1), "stalls"))
+    assert street.record.reason == "shortage"
+
+
+def test_a_leader_that_wakes_up_deposed_begins_no_plan_that_would_busy_a_slow_disk():
+    street, begun_by = Street(coordinators=3), set()
+    network = street.cluster.network
+
+    def pause_the_first_leader(peer, moment):
+        if moment == "sending AskCellSums":
+            street.cluster.on_moment = lambda peer, moment: moment == "sending Begin" and begun_by.add(peer)
+            network.processes[peer].pause(8.0)
+
+    street.cluster.on_moment = pause_the_first_leader
+    street.delay(A_HOME, lambda _: max(0.0, GATE_S + 0.5 - network.now), m.Ready)
+    street.slow_job(A_HOME, NotePass, 3.0)
+    play_until(street.cluster, 15.0)
+    assert street.outcomes == [("fresh", set())]
+    assert len(begun_by) == 1
+
+
+def test_a_cell_can_send_its_proofs_again_however_late_the_auditor_says_that_it_lacks_them():
+    street = Street("cells", deadline_s=25.0)
+    network = street.cluster.network
+
+    def late_and_without_a_cell(sums):
+        if sums.cells and network.now < 22.0:
+            return None
+        if sums.cells and not lacked:
+            lacked.append(sums)
+            return replace(sums, cells={cell: each for cell, each in sums.cells.items() if cell != 2})
+        return sums
+
+    lacked = []
+    street.alter("auditor", m.CellSums, late_and_without_a_cell)
+    with patch("hushgrid.protocol.coordinator.summing._HELD_BELOW_SHARE", 0.0):  # as if that cell were small
+        assert street.outcomes == [("fresh", set())]
+    assert lacked

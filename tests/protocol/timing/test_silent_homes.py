@@ -12,7 +12,7 @@ from hushgrid_testbed.faults.injection import Faults
 from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street, at_every_place, home_at, in_every_form
 
 INTERVALS = 3
-LIKE_A_SLOW_DISK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N45: no host has a history")
+LIKE_A_SLOW_DISK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host has a history")
 EVERYONE = {*range(GENERATORS + HOMES)}
 
 
@@ -32,7 +32,7 @@ def that_never_pays(how: str) -> Street:
 def test_a_home_that_never_pays_is_named_and_costs_one_patience(how):
     street = that_never_pays(how)
     assert street.named == {A_HOME: "silent"}
-    assert max(street.clearing_s) < 4.1
+    assert max(street.clearing_s) < 3.6
 
 
 @pytest.mark.parametrize(
@@ -95,6 +95,7 @@ def test_a_cell_that_never_gives_its_total_does_not_use_up_a_short_deadline():
     assert street.outcomes == [("fresh", {*range(GENERATORS + 1, GENERATORS + HOMES, 2)})]
 
 
+@pytest.mark.slow
 def test_gossip_converges_though_homes_die_more_often_than_it_takes_to_converge():
     """Its rounds take 30 ms, and a home dies every 2 s until the record. So does the first host."""
     street, dead = Street("gossip", homes=100, deadline_s=240.0, faults=Faults(delay_ms=30)), []

@@ -99,6 +99,7 @@ def test_a_cells_wait_for_the_auditor_costs_such_a_host_none_of_its_time():
     assert street.outcome() == (set(), {})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("host", [None, sharing_a_host(15)], ids=["a host each", "a shared host"])
 def test_gossip_among_homes_that_are_all_far_apart_still_converges(host):
     street = Street("gossip", host=host, faults=Faults(delay_ms=30, jitter_ms=20, loss=0.01))

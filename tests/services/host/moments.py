@@ -1,7 +1,7 @@
 """Moments inside a host's job, at which a test strikes."""
 
 from hushgrid.services.host.store import Store
-from tests.findings.simulated import LEADER
+from tests.protocol.support import LEADER
 
 
 def before_it_acts(monkeypatch, cluster, host, interval, strike):

@@ -3,6 +3,9 @@
 import time
 from unittest import mock
 
+import numpy as np
+
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.protocol.device.memory import Memory
 from hushgrid.protocol.device.steering import Steady
 from hushgrid.services.host.bidding import Bidding
@@ -26,3 +29,8 @@ def switch_the_generator_off(monkeypatch, is_out):
     monkeypatch.setattr(
         "hushgrid.protocol.device.memory.switched_off_by", lambda record, _: (0,) * is_out(record)
     )
+
+
+def setpoints_of(interval: int) -> Setpoints:
+    zero = np.zeros(1, np.int32)
+    return Setpoints(interval, "ab", 40.0, ("unit",), zero, zero, np.ones(1), zero, zero > 0, np.zeros(1))

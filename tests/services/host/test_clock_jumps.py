@@ -3,11 +3,11 @@
 import pytest
 
 from hushgrid.services.host.store import Store
-from tests.findings.one_street import Street
-from tests.findings.simulated import LEADER, once_at, outcomes
-from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells
-from tests.findings.wrong_clocks import gate_s
+from tests.protocol.clocks.suspended import EVERYONE, HOST, Machines, in_cells
+from tests.protocol.clocks.wrong_clocks import gate_s
+from tests.protocol.support import LEADER, once_at, outcomes
 from tests.services.host.moments import alone_from_the_save, before_it_acts
+from tests.services.host.one_street import Street
 
 
 def fresh_intervals(machines, host=HOST):

@@ -16,7 +16,7 @@ from hushgrid.protocol.device.steering import OVER
 from hushgrid.protocol.record import parse_record
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.simulator.stores import VirtualEquipment
-from tests.findings.one_street import GENERATOR, HOME, Street, output_kw
+from tests.services.host.one_street import GENERATOR, HOME, Street, output_kw
 from tests.services.host.support import worker_of
 
 HEAD = "e301fd803afe6230ed96d10be36fe81113ee3391fca8081bacbe459266c2c1d4"

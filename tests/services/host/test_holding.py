@@ -17,8 +17,9 @@ from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.setpoints_file import SETPOINTS_FILE
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings import one_street
-from tests.findings.one_street import (
+from tests.protocol.support import LEADER, once_at
+from tests.services.host import one_street
+from tests.services.host.one_street import (
     AS_AT_FIRST,
     BASE,
     CUT,
@@ -31,10 +32,9 @@ from tests.findings.one_street import (
     output_kw,
     restart_with,
 )
-from tests.findings.simulated import LEADER, once_at
 from tests.services.host.support import worker_of
 from tests.testbed.check.correct_run import correct_run
-from tests.testbed.check.test_judge import ROLES, assert_breaks, assert_clean, bids
+from tests.testbed.check.support import ROLES, assert_breaks, assert_clean, bids
 
 
 def outputs_kw(street: Street, since: int) -> set[float]:
@@ -171,6 +171,7 @@ def on_a_new_chain(monkeypatch, tmp_path, first_gate_in: int, stopped_for: float
     return street
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_the_old_chains_setpoints_are_held_and_cut_until_they_expire(monkeypatch, tmp_path, restarts):
     street = on_a_new_chain(monkeypatch, tmp_path, first_gate_in=25)

@@ -10,8 +10,9 @@ import pytest
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.last_told import LastTold, note_for
-from tests.findings.enrolled import Enrolled
-from tests.findings.one_street import (
+from tests.authority.enrolled import Enrolled
+from tests.protocol.support import LEADER, once_at
+from tests.services.host.one_street import (
     BASE,
     EMPTY_BATTERY,
     FULL_CAR,
@@ -25,9 +26,7 @@ from tests.findings.one_street import (
     output_kw,
     restart_with,
 )
-from tests.findings.simulated import LEADER, once_at
-from tests.findings.test_w13_old_setpoints_called_fresh import setpoints_of
-from tests.services.host.support import switch_the_generator_off
+from tests.services.host.support import setpoints_of, switch_the_generator_off
 from tests.support import eventually
 
 
@@ -216,6 +215,7 @@ def test_no_note_is_kept_where_another_user_could_replace_it(tmp_path, monkeypat
     assert note_for(tmp_path / "journal", Timetable()) is None
 
 
+@pytest.mark.processes
 def test_a_real_host_marks_its_rows_as_it_stops_and_holds_them_without_its_journal(tmp_path, monkeypatch):
     monkeypatch.setenv("RUNTIME_DIRECTORY", str(tmp_path / "run"))
     with Enrolled(tmp_path, 6, "--period-s", 3) as enrolled:
@@ -321,7 +321,7 @@ def test_a_machine_that_another_stood_in_for_sends_no_device_back_if_anything_li
 
 
 def test_nor_do_a_wiped_hosts_when_the_deadline_is_close_to_the_next_gate(monkeypatch, tmp_path):
-    monkeypatch.setattr("tests.findings.one_street.DEADLINE_S", 19.5)
+    monkeypatch.setattr("tests.services.host.one_street.DEADLINE_S", 19.5)
     street = Street(monkeypatch, note=tmp_path / "note")
     street.play_to(gate_s(2) - 1.9)
     street.cluster.kill(LEADER, down_s=1000)

@@ -6,10 +6,23 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.market.bids import Row
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import parse_record
-from tests.findings.one_street import BASE, GENERATOR, HOME, UNIT, Street, gate_s, output_kw, restart_with
-from tests.findings.simulated import LEADER, health, once_at, sending_through
+from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, health, once_at, sending_through
+from tests.services.host.one_street import (
+    BASE,
+    GENERATOR,
+    HOME,
+    UNIT,
+    Street,
+    gate_s,
+    output_kw,
+    restart_with,
+)
 from tests.signed import committed
 
 
@@ -172,3 +185,25 @@ def test_a_copy_from_the_midst_of_a_pass_holds_what_that_record_gave_although_it
     street.play_to(gate_s(3) - 0.1)
     assert (street.acts[before].interval, street.stale_for(GENERATOR)) == (2, {1})
     assert {street.told_kw(GENERATOR, each)["unit"] for each in street.acts[before:]} == {-36}
+
+
+@pytest.mark.parametrize("has_a_copy", [False, True])
+def test_its_devices_are_told_nothing_that_contradicts_the_record(has_a_copy):
+    market = one_after_another([HARD_MARKETS["negative_price"](20)] * 2)
+    cluster = cluster_for(market, timetable=Timetable(20.0, EPOCH + 1, 10.0, 2))
+    cluster.network.run_until(lambda: False, 5)
+    wiped, acts_before = cluster.hosts[0], len(cluster.acts)
+    cluster.kill(wiped, down_s=1.0)
+    cluster.disks[wiped].become({})
+    if not has_a_copy:
+        cluster.kill(cluster.coordinators[0], down_s=0.1)
+    cluster.run()
+    assert [(r.status, len(r.left_out)) for r in cluster.ledger.records] == [("fresh", 0)] * 2
+    told = [act.setpoints for act in cluster.acts[acts_before:] if act.host == wiped.number]
+    (first,) = (act.setpoints for act in cluster.acts[:acts_before] if act.host == wiped.number)
+    kept = first if has_a_copy else first.select(first.agent == 0)
+    assert told[:-1] and all(each.interval == 0 for each in told[:-1])
+    for each in told[:-1]:
+        assert each.agent.tolist() == kept.agent.tolist()
+        assert each.setpoint_kw == pytest.approx(kept.setpoint_kw, abs=1e-6)
+    assert told[-1].interval == 1 and len(set(told[-1].agent.tolist())) == 6

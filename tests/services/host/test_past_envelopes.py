@@ -7,8 +7,8 @@ from hushgrid.authority.deployment import opened
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import HomeTerms
 from hushgrid.services.host.past_envelopes import past_envelopes
+from tests.authority.enrolled import BID_HEADER
 from tests.devices.site import CHEAP, Site
-from tests.findings.enrolled import BID_HEADER
 from tests.support import eventually
 
 
@@ -48,6 +48,7 @@ class SiteWithAnEnvelope(Site):
         return folder / "problems.txt"
 
 
+@pytest.mark.processes
 def test_a_real_gateway_is_scheduled_at_its_duty_and_no_more_and_is_told_until_it_fits(tmp_path):
     with SiteWithAnEnvelope(tmp_path) as site:
         site.start(CHEAP, "")

@@ -16,9 +16,9 @@ from hushgrid.protocol.cell.copies import Copies, copy_sizes
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.findings.one_street import GENERATOR, HOME, Street, restart_with
-from tests.findings.simulated import LEADER, play_until, sending_through, steady
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import LEADER, play_until, sending_through, steady
+from tests.services.host.one_street import GENERATOR, HOME, Street, restart_with
 
 
 def copier(host: int = 0, first_gate_at: float = 0.0) -> SetpointsCopy:

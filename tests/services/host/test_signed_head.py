@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
-from tests.findings.one_street import HOME, Street, gate_s, restart_with
-from tests.findings.simulated import LEADER, sending_through
-from tests.findings.suspended import HOST, Machines, in_cells
-from tests.findings.wrong_clocks import gate_s as cells_gate_s
+from tests.protocol.clocks.suspended import HOST, Machines, in_cells
+from tests.protocol.clocks.wrong_clocks import gate_s as cells_gate_s
+from tests.protocol.support import LEADER, sending_through
+from tests.services.host.one_street import HOME, Street, gate_s, restart_with
 
 
 def booted_in_an_outage(monkeypatch, alter=lambda head: head) -> tuple[Street, int]:

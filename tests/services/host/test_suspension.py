@@ -16,13 +16,14 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.clocks import WallClock
 from hushgrid.services.host.setpoints_file import SETPOINTS_FILE, SetpointsFile
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.findings import one_street
-from tests.findings.simulated import LEADER, once_at, outcomes, sending_through
-from tests.findings.suspended import EVERYONE, HOST, Machines, in_cells, play_a_suspension
-from tests.findings.wrong_clocks import PERIOD_S, YEAR_S, gate_s
+from tests.protocol.clocks.suspended import EVERYONE, HOST, Machines, in_cells, play_a_suspension
+from tests.protocol.clocks.wrong_clocks import PERIOD_S, YEAR_S, gate_s
+from tests.protocol.support import LEADER, once_at, outcomes, sending_through
+from tests.services.host import one_street
 from tests.services.host.moments import alone_from_the_save, before_it_acts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("moment", ["sending Begin", "sending Branch", "sending Commit", 0.9])
 @pytest.mark.parametrize(
     "who",
@@ -105,6 +106,7 @@ def test_nor_are_they_read_after_a_suspension_that_came_just_after_the_gate(monk
     assert outcomes(machines.cluster) == [EVERYONE, ("fresh", {HOST.number}), EVERYONE]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("who", ["a host", "a concentrator and a host"])
 def test_a_fast_clock_that_is_set_right_at_the_resume_hides_no_suspension(monkeypatch, who):
     machines = Machines(monkeypatch, 6, **in_cells())
@@ -222,6 +224,7 @@ def sleep_through_a_commit(machines, asleep, behind, earlier_jump_s):
     assert outcomes(cluster)[5] == EVERYONE
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("earlier_jump_s", [0.0, 30.0])
 @pytest.mark.parametrize(
     ("setup", "asleep", "behind"),
@@ -318,6 +321,7 @@ def test_a_slow_auditor_costs_a_concentrator_whose_clock_jumps_no_pass(monkeypat
     assert outcomes(machines.cluster) == [EVERYONE] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("behind_s", [0.0, 3600.0, 35.0])
 def test_one_replica_that_is_behind_hides_no_suspension(monkeypatch, behind_s):
     machines = Machines(monkeypatch, 6, auditors=3)

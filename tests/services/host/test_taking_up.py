@@ -9,11 +9,18 @@ import pytest
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.jobs import Hold
 from hushgrid.services.host.store import Store
-from tests.devices.homes import AGENT, fresh
-from tests.findings.one_street import AS_AT_FIRST, CUT, GENERATOR, HOME, UNIT, Street, gate_s, restart_with
-from tests.findings.simulated import LEADER
-from tests.findings.test_n130_to_n133_taking_up_a_setpoint import ENVELOPE, SOLAR
-from tests.findings.test_n220_n221_restart_across_a_gate import restarted
+from tests.devices.homes import AGENT, ENVELOPE, SOLAR, fresh, restarted
+from tests.protocol.support import LEADER
+from tests.services.host.one_street import (
+    AS_AT_FIRST,
+    CUT,
+    GENERATOR,
+    HOME,
+    UNIT,
+    Street,
+    gate_s,
+    restart_with,
+)
 from tests.services.host.support import switch_the_generator_off, worker_of
 
 

@@ -6,7 +6,14 @@ from urllib.parse import urlencode
 
 from selenium.webdriver.common.by import By
 
-from tests.support import eventually
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.choices import Choices
+from hushgrid.devices.household import Household
+from hushgrid.services.home.config import PageConfig
+from hushgrid.services.home.page.site import Site
+from hushgrid.services.home.status import HomeStatus
+from hushgrid.services.home.traffic import Sent, Traffic
+from tests.support import eventually, free_port
 
 PASSWORD = "correct horse battery"
 PHONE_WIDTH = 360
@@ -56,3 +63,21 @@ class Phone:
 
     def fits(self) -> bool:
         return self.browser.execute_script("return document.documentElement.scrollWidth") <= PHONE_WIDTH
+
+
+class Home:
+    def __init__(self, folder, **config):
+        self.port, self.saved = free_port(), folder / "choices.json"
+        battery = parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test")
+        ports = {"battery": battery.port}
+        self.choices = Choices([battery], self.saved)
+        status = HomeStatus(Household(ports, 300).status(), Traffic(Sent(), 0, 0), "<script>")
+        config = PageConfig(PASSWORD, f"127.0.0.1:{self.port}", ("pi.example.org",), **config)
+        self.site = Site(config, self.choices, ports, lambda: status)
+        self.site.start()
+
+    def sign_in(self, password=PASSWORD):
+        return visit(self.port, "/sign-in", {"password": password})
+
+    def is_unchanged(self):
+        return not self.choices.values()["pause"] and not self.saved.exists()

@@ -7,38 +7,13 @@ import urllib.request
 
 import pytest
 
-from hushgrid.devices.adapters.settings import parse_device
-from hushgrid.devices.choices import Choices
-from hushgrid.devices.household import Household
-from hushgrid.services.home.config import PageConfig
 from hushgrid.services.home.page.access import SESSION_S, Sessions
 from hushgrid.services.home.page.server import Request
-from hushgrid.services.home.page.site import Site
-from hushgrid.services.home.status import HomeStatus
-from hushgrid.services.home.traffic import Sent, Traffic
 from hushgrid.system.errors import BadInput
-from tests.services.page.support import PASSWORD, visit
-from tests.support import eventually, free_port
+from tests.services.page.support import PASSWORD, Home, visit
+from tests.support import eventually
 
 PAUSE = {"pause": "on"}
-
-
-class Home:
-    def __init__(self, folder, **config):
-        self.port, self.saved = free_port(), folder / "choices.json"
-        battery = parse_device("battery", {"capacity_kwh": 10, "max_kw": 5}, "test")
-        ports = {"battery": battery.port}
-        self.choices = Choices([battery], self.saved)
-        status = HomeStatus(Household(ports, 300).status(), Traffic(Sent(), 0, 0), "<script>")
-        config = PageConfig(PASSWORD, f"127.0.0.1:{self.port}", ("pi.example.org",), **config)
-        self.site = Site(config, self.choices, ports, lambda: status)
-        self.site.start()
-
-    def sign_in(self, password=PASSWORD):
-        return visit(self.port, "/sign-in", {"password": password})
-
-    def is_unchanged(self):
-        return not self.choices.values()["pause"] and not self.saved.exists()
 
 
 @pytest.fixture
@@ -131,6 +106,7 @@ def test_rubbish_and_idle_connections_leave_the_page_up(home):
         link.close()
 
 
+@pytest.mark.processes
 def test_with_a_certificate_it_serves_https(tmp_path):
     pem = tmp_path / "page.pem"
     with pytest.raises(BadInput, match="must hold a certificate"):

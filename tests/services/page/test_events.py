@@ -6,13 +6,14 @@ import time
 from datetime import datetime
 
 import httpx
+import pytest
 from selenium.webdriver.common.by import By
 
 from hushgrid.market.outlook import HOUR
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.console.browser import open_browser
 from tests.console.support import answers, bearer
 from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
-from tests.findings.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.services.page.support import PASSWORD, Phone
 from tests.support import eventually, free_port
 
@@ -27,6 +28,7 @@ devices.car.ocpp = {{ id = "garage", password = "{password}", energy_kwh = 10, d
 """
 
 
+@pytest.mark.processes
 def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the_event_is_cancelled(tmp_path):
     ports = {name: free_port() for name in ("mqtt", "ocpp", "page", "console")}
     url = f"http://127.0.0.1:{ports['console']}"

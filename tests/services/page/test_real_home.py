@@ -11,11 +11,13 @@ import psutil
 import pytest
 
 from hushgrid.devices.household import GRACE_S
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.console.browser import open_browser
 from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
-from tests.findings.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.services.page.support import PASSWORD, Phone
 from tests.support import eventually, free_port
+
+pytestmark = pytest.mark.processes
 
 HOME = "host-6"
 STATUS = "hushgrid/home/status"

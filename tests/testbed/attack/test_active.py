@@ -47,6 +47,7 @@ def test_each_defence_keeps_some_attack_from_gaining(defence: str, cells: int) -
     assert on.read == on.last_digits == 0
 
 
+@pytest.mark.slow
 def test_a_day_of_blurs_of_one_draw_would_give_a_home_away_at_their_edges() -> None:
     one, real = (errors_kw(seed=0, victims=20, one_draw=each) for each in (True, False))
     assert np.median(np.abs(one.midrange)) < 0.3
@@ -60,6 +61,7 @@ def test_a_random_cheat_reads_no_home(seed: int, cells: int) -> None:
     assert match.play(seed).read == 0
 
 
+@pytest.mark.slow
 def test_a_random_cheat_mostly_wins_without_the_rules_or_with_the_keys() -> None:
     scores = [Match(cheat_at_random, 0.3, RULES, SMALL, cells=seed % 4).play(seed) for seed in range(25)]
     assert sum(score.read > 0 for score in scores) >= 15

@@ -27,7 +27,7 @@ from hushgrid_testbed.scenario.recipe import Recipe
 from hushgrid_testbed.scenario.scenario import load_scenario
 from hushgrid_testbed.transcripts.recorder import Entry, append_to_log, read_log
 from tests.console.support import answers
-from tests.console.test_real_run import HOMES, telltale_market
+from tests.privacy.telltale import HOMES, telltale_market
 from tests.support import eventually, free_port
 from tests.testbed.check.correct_run import write_market
 from tests.testbed.cluster.runs import hushgrid, lines
@@ -51,6 +51,7 @@ def check_recorded_whole(played) -> None:
     )
 
 
+@pytest.mark.processes(minutes=2)
 def test_runs_whose_homes_crash_are_recorded_whole_with_fresh_masks_and_hold(tmp_path: Path) -> None:
     scenario, runs = tmp_path / "scenario", [tmp_path / "first", tmp_path / "second"]
     faults = Faults(seed=1, agent_churn=0.04, loss=0.01, duplicate=0.01)
@@ -82,6 +83,7 @@ def test_runs_whose_homes_crash_are_recorded_whole_with_fresh_masks_and_hold(tmp
     assert {"regression", "kinks"} <= {outcome["estimator"] for outcome in outcomes if not outcome["control"]}
 
 
+@pytest.mark.processes(minutes=2)
 def test_a_run_of_several_cells_behind_concentrators_is_recorded_and_attacked(tmp_path: Path) -> None:
     scenario, run = tmp_path / "scenario", tmp_path / "run"
     faults = Faults(seed=1, agent_churn=0.02, host_churn=0.1, loss=0.01)
@@ -139,6 +141,7 @@ def capture(path: Path, ports: list[int]) -> Iterator[None]:
                 tcpdump.terminate()
 
 
+@pytest.mark.processes(minutes=2)
 def test_no_bid_or_setpoint_is_on_the_coordinators_side_or_on_the_wire(tmp_path: Path) -> None:
     market, out, pcap = telltale_market(), tmp_path / "run", tmp_path / "packets.pcap"
     scenario = load_scenario(write_market(tmp_path / "scenario", market))

@@ -1,6 +1,7 @@
 """The slow attacks win where they should, and find nothing where there is nothing."""
 
 import numpy as np
+import pytest
 
 from hushgrid.market.price_grid import price_grid
 from hushgrid_testbed.attack import report
@@ -13,6 +14,7 @@ from hushgrid_testbed.scenario.plain_sums import OpenedSet, PlainMarket, plain_f
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 
 
+@pytest.mark.slow
 def test_both_attacks_gain_on_whole_ladders() -> None:
     outcomes = list(report.slow_control_outcomes(seed=1))
     assert len(outcomes) == 2
@@ -34,6 +36,7 @@ def test_regression_reads_the_one_home_by_which_two_sets_differ() -> None:
     assert abs(estimate_kw / truth_kw.max() - 1) < 0.1
 
 
+@pytest.mark.slow
 def test_useless_estimates_neither_gain_nor_spoil_the_baseline() -> None:
     draw = np.random.default_rng(1)
     truth_kw, estimates = draw.lognormal(size=1000) + 0.1, draw.normal(size=(1000, 5))
@@ -41,6 +44,7 @@ def test_useless_estimates_neither_gain_nor_spoil_the_baseline() -> None:
     assert all(abs(tally.gain) < 0.01 for tally in judge.tally(cases).values())
 
 
+@pytest.mark.slow
 def test_the_whole_ledger_takes_the_credit_only_for_what_it_shows() -> None:
     draw = np.random.default_rng(1)
     truth_kw, estimates = draw.lognormal(size=1000) + 0.1, draw.normal(size=(1000, 7))

@@ -41,6 +41,7 @@ def quiet_interval():
     return next(rehearsal.play(rehearsal.bids(1), 1)), rehearsal.home
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", CONTROLS)
 def test_every_control_wins(name):
     outcomes = list(report.control_outcomes(name, run_control(name, seed=1)))
@@ -51,6 +52,7 @@ def test_every_control_wins(name):
     assert all(outcome.passed and outcome.baseline_hit_rate < 0.7 for outcome in outcomes)
 
 
+@pytest.mark.slow
 def test_nobody_gains_under_the_standard_faults():
     scores = Rehearsal(500, faults=STANDARD_FAULTS, mishaps=(*mishaps.CRASHES, mishaps.WAKES_LATE)).attack(
         seed=1
@@ -65,6 +67,7 @@ def test_nobody_gains_under_the_standard_faults():
     assert {kind for attacker, _, kind in scores.exposures if attacker == NO_AUDITOR} == {Exposure.NONE}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fanout", [None, 4])
 def test_nobody_gains_on_gossip(fanout):
     scores = Rehearsal(
@@ -72,6 +75,23 @@ def test_nobody_gains_on_gossip(fanout):
     ).attack(seed=1)
     assert GOSSIP in {case.estimator for case in scores.tallies}
     assert not failures(scores)
+
+
+@pytest.mark.parametrize(
+    "rehearsal",
+    [
+        Rehearsal(3000, 2, 12, STANDARD_FAULTS, hosts=12),
+        Rehearsal(600, 1, 12, tuning=Tuning("gossip"), hosts=8),
+        Rehearsal(600, 1, 12, tuning=Tuning("gossip", 4), hosts=8),
+        Rehearsal(150, faults=Faults(loss=0.5), mishaps=mishaps.CRASHES),
+    ],
+    ids=["large hosts", "in gossip", "in wide gossip", "half is lost"],
+)
+def test_nor_on_large_hosts_or_in_a_storm(rehearsal):
+    scores = rehearsal.attack(seed=1)
+    assert not failures(scores) and not exposed(scores, OPERATOR, ORDINARY)
+    victims = scores.tallies[Case(OPERATOR, ORDINARY, "consumption", TOGETHER)].victims
+    assert victims > 0.9 * rehearsal.homes
 
 
 def test_a_coalition_takes_off_only_the_masks_of_its_own_edges():
@@ -113,6 +133,7 @@ def test_a_home_that_alone_is_missing_from_a_second_total_is_a_known_exposure():
     assert exposures[VICTIM] == exposures.sum() == Exposure.TWO_TOTALS
 
 
+@pytest.mark.slow
 def test_thin_masks_are_averaged_away():
     effort = Effort((ALL_BUT_ONE,), unions=30, classes=(ORDINARY,), set_apart=False)
     with patch.object(masks, "MASK_BITS", (58, 58, 58)):  # a few kW
@@ -123,6 +144,7 @@ def test_thin_masks_are_averaged_away():
     assert averaged.gain > max(0.2, once.gain)
 
 
+@pytest.mark.slow
 def test_a_liar_makes_every_row_reach_the_operator_but_exposes_no_home_that_stays_in():
     rehearsal = Rehearsal(100, mishaps=mishaps.CRASHES, liars=15, prover=prove_openly)
     (played,) = rehearsal.play(rehearsal.bids(1), 1)
@@ -131,6 +153,7 @@ def test_a_liar_makes_every_row_reach_the_operator_but_exposes_no_home_that_stay
     assert not exposures[played.opened_sets[-1].participants].any()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("consensus", ["tree", "gossip"])
 def test_a_row_that_the_network_holds_up_is_a_known_exposure(consensus):
     """With gossip, each row that is held up is a single home's. In a tree, that is so only by chance."""
@@ -168,6 +191,7 @@ def test_a_transcript_tells_blurred_totals_from_the_one_exact_set():
     assert 1 < max(blurs_kw) <= blur_kw(8000)
 
 
+@pytest.mark.slow
 def test_a_swap_shows_only_without_masks():
     rehearsal = Rehearsal(900, faults=Faults(loss=0.01), effort=Effort((ALL_BUT_ONE,), unions=200))
 

@@ -18,6 +18,7 @@ from tests.testbed.chaos.support import small_campaign
 _HOSTS = 5
 
 
+@pytest.mark.processes(minutes=3)
 @pytest.mark.parametrize("victims", [(LEADER,), ("ledger-0", "ledger-1")], ids=["leader", "quorum"])
 def test_a_record_caught_by_an_outage_at_the_commit_is_never_taken_as_fresh(
     tmp_path: Path, victims: tuple[str, ...]
@@ -34,6 +35,7 @@ def test_a_record_caught_by_an_outage_at_the_commit_is_never_taken_as_fresh(
     assert acts[0].setpoints.stale_for.all()
 
 
+@pytest.mark.processes(minutes=3)
 def test_damage_a_misdeed_and_a_new_key_cost_no_interval(tmp_path: Path) -> None:
     (tmp_path / "scenario").mkdir()
     generate(tmp_path / "scenario", Recipe(300, intervals=60))

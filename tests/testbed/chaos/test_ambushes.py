@@ -39,6 +39,7 @@ BLOWS = {
 }
 
 
+@pytest.mark.processes(minutes=2)
 @pytest.mark.parametrize("whom", BLOWS)
 def test_every_interval_is_fresh_with_every_other_home_in_it(tmp_path, whom):
     (tmp_path / "scenario").mkdir()

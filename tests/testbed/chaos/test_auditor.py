@@ -2,10 +2,14 @@
 
 from pathlib import Path
 
+import pytest
+
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.cluster.prepare import Options
 from tests.testbed.chaos.support import small_campaign
+
+pytestmark = pytest.mark.processes(minutes=3)
 
 
 def one_by_one(campaign: Campaign, blows: list[Blow]) -> None:

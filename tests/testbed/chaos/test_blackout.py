@@ -17,6 +17,7 @@ _NO_COORDINATOR = Blow("kill", ("coordinator-0",), lasts_s=1e9)
 _NO_QUORUM = Blow("cut", ("ledger-0", "ledger-1"), lasts_s=1e9, peers=("ledger-1", "ledger-2"))
 
 
+@pytest.mark.processes(minutes=3)
 @pytest.mark.parametrize("blow", [_NO_COORDINATOR, _NO_QUORUM], ids=["no coordinator", "no quorum"])
 def test_devices_hold_then_expire_and_each_missed_interval_gets_a_stale_record(
     tmp_path: Path, blow: Blow

@@ -4,6 +4,8 @@ import itertools
 import json
 from pathlib import Path
 
+import pytest
+
 from hushgrid_testbed.chaos.aimed import with_aimed_blows
 from hushgrid_testbed.chaos.storms import AIMED_KINDS, DISK_LOSSES, KINDS, draw_storms, of_role, role_of
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid
@@ -13,6 +15,7 @@ _NAMES = [
 ]
 
 
+@pytest.mark.processes(minutes=3)
 def test_a_short_campaign_keeps_every_promise(tmp_path: Path) -> None:
     flags = "--seed", 1, "--storms", 3, "--homes", 300, "--hosts", 6, "--intervals", 100
     done = hushgrid("chaos", "--out", tmp_path, *flags, "--kinds", *KINDS)

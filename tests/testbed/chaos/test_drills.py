@@ -5,11 +5,14 @@ benchmarks/clearing/drills.py times the same ones.
 
 from pathlib import Path
 
+import pytest
+
 from benchmarks.clearing.drills import INTERVALS_A_DRILL, drill, drills
 from hushgrid_testbed.cluster.prepare import Options
 from tests.testbed.chaos.support import small_campaign
 
 
+@pytest.mark.processes(minutes=2)
 def test_no_single_fault_costs_the_interval_that_it_hits(tmp_path: Path) -> None:
     with small_campaign(tmp_path, 4 * INTERVALS_A_DRILL, Options(9, 2, "etcd"), delay_ms=10) as campaign:
         campaign.start()

@@ -4,6 +4,7 @@ import dataclasses
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.services.host.journal import FileJournal
@@ -17,6 +18,7 @@ from hushgrid_testbed.scenario.scenario import Settings, load_scenario, write_sc
 _GENERATORS, _FOUNDERS, _AGENTS, _HOSTS, _INTERVALS = 60, 260, 360, 6, 40
 
 
+@pytest.mark.processes
 def test_homes_join_and_leave_between_intervals(tmp_path: Path) -> None:
     numbers = np.arange(_AGENTS, dtype=np.int32)
     sampled = sample_bids(Recipe(_AGENTS - _GENERATORS, _GENERATORS, _INTERVALS))

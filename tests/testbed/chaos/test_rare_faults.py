@@ -2,10 +2,14 @@
 
 from pathlib import Path
 
+import pytest
+
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.chaos.witness import true_time
 from hushgrid_testbed.cluster.prepare import Options
 from tests.testbed.chaos.support import small_campaign
+
+pytestmark = pytest.mark.processes
 
 _HOUR_S = 3600.0
 

@@ -4,12 +4,16 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
+
 from hushgrid.services.auditor.note import note_of
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.storms import Blow
 from hushgrid_testbed.cluster.prepare import Options
 from tests.testbed.chaos.support import small_campaign
 from tests.testbed.cluster.runs import hushgrid
+
+pytestmark = pytest.mark.processes(minutes=2)
 
 _PACED = Options(4, deadline_s=30.0, period_s=1.0)
 _ENOUGH_INTERVALS = 600

@@ -13,8 +13,8 @@ from hushgrid_testbed.check.central import Curves, dispatch_kw, solve
 from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.scenario import Settings, write_scenario
-from tests.market.test_rewriting import HOMES, LIMITS, cost_of, least_cost, random_market
-from tests.testbed.check.test_envelopes import with_column
+from tests.market.support import HOMES, LIMITS, cost_of, least_cost, random_market
+from tests.testbed.check.support import with_column
 from tests.testbed.cluster.runs import hushgrid, lines
 
 SEED = 0
@@ -39,6 +39,7 @@ def cheapest_split(rows: list[Row], setpoints_kw: dict) -> np.ndarray:
     return row_kw
 
 
+@pytest.mark.processes
 def test_what_check_accepts_costs_what_clarabel_finds(tmp_path):
     scenario, run = tmp_path / "scenario", tmp_path / "run"
     bids = [random_market(100 * SEED + interval)[0] for interval in range(len(OTHER_KW))]

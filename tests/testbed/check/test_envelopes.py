@@ -16,6 +16,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import make_fleet
 from tests.protocol.simulated.support import STANDARD, cluster_for
 from tests.testbed.check.correct_run import Run, write_market
+from tests.testbed.check.support import with_column
 from tests.testbed.cluster.runs import hushgrid, lines
 
 HOMES = 8
@@ -34,12 +35,7 @@ MARKET = Market(("generator",) + ("home",) * HOMES, [evening(0, 200), evening(3,
 IMPORT_KW = [None, 4.0, 4.0, 6.0, 0.0, 2.0, 20.0, None, None]
 
 
-def with_column(scenario, name, values):
-    table = pq.read_table(scenario / "agents.parquet")
-    pq.write_table(table.append_column(name, pa.array(values, pa.float64())), scenario / "agents.parquet")
-    return scenario
-
-
+@pytest.mark.processes
 def test_a_run_keeps_to_its_envelopes_and_one_that_does_not_is_caught(tmp_path):
     scenario = with_column(write_market(tmp_path / "scenario", MARKET), "import_kw", IMPORT_KW)
     result = hushgrid("run", scenario, "--out", tmp_path / "run", "--hosts", 3)

@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
-from tests.findings.simulated import steady
+from tests.protocol.support import steady
 from tests.testbed.check.correct_run import correct_run
 
 FIRST, ABSENT, AFTER_ABSENT, LATE, AFTER_LATE, SHORTAGE = range(6)

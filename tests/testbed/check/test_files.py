@@ -27,6 +27,7 @@ def scenario(tmp_path):
     return write_market(tmp_path / "scenario", MARKET)
 
 
+@pytest.mark.processes
 def test_a_correct_run_exits_0_with_its_figures(run, scenario, tmp_path):
     result = hushgrid("check", scenario, run.write(tmp_path / "run"))
     assert result.returncode == 0, result.stdout + result.stderr
@@ -34,6 +35,7 @@ def test_a_correct_run_exits_0_with_its_figures(run, scenario, tmp_path):
     assert "worst 10.50 s" in result.stdout
 
 
+@pytest.mark.processes
 def test_a_broken_promise_exits_1_and_is_named(run, scenario, tmp_path):
     run.faults.clear()
     text, machine = (
@@ -53,6 +55,7 @@ def test_fresh_records_are_held_to_the_deadline_in_the_summary(run, scenario, tm
     assert check_run(scenario, tmp_path / "run").broken == broken
 
 
+@pytest.mark.processes
 def test_a_run_that_does_not_exist_is_bad_input(scenario, tmp_path):
     result = hushgrid("check", scenario, tmp_path / "nowhere")
     assert result.returncode == 2

@@ -9,42 +9,16 @@ from hushgrid_testbed.check.evidence import Fault
 from hushgrid_testbed.check.verdict import ClearingTimes
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, nasty_market
 from tests.testbed.check.correct_run import Run, correct_run
+from tests.testbed.check.support import ROLES, assert_breaks, assert_clean, bids
 
-ROLES = ("generator",) * 2 + ("home",) * 4
 SLOPE, TIE, ABSENT, LATE, SHORTAGE, SURPLUS, AGAIN = range(7)
 CRASHED = 5
-
-
-def bids(load_kw: float, battery_kw: float = 2.0) -> list[Row]:
-    """With loads of 1 kW the price is 44, on a slope. With 6.5 kW it is 300, on a tie."""
-    rows = [
-        Row(0, "unit", 0, -20, 20, 60),
-        Row(0, "unit", 0, -10, 300, 300),
-        Row(1, "unit", 0, -30, 300, 300),
-    ]
-    for home in range(2, 6):
-        rows += [Row(home, "base", load_kw, load_kw, 0, 0), Row(home, "battery", battery_kw, 0, 100, 120)]
-    return rows
 
 
 @pytest.fixture
 def run() -> Run:
     intervals = [bids(1), bids(6.5), bids(1), bids(1, battery_kw=1.5), bids(30), bids(-9), bids(1)]
     return correct_run(Market(ROLES, intervals), left_out={ABSENT: [CRASHED]}, late=[LATE])
-
-
-def assert_breaks(run: Run, promise: int, interval: int | None, words: str, **terms) -> None:
-    verdict = run.judge(**terms)
-    assert not verdict.ok and promise in verdict.broken
-    named = [
-        f for f in verdict.findings if (f.promise, f.interval) == (promise, interval) and words in f.what
-    ]
-    assert named, [str(finding) for finding in verdict.findings]
-
-
-def assert_clean(run: Run, **terms) -> None:
-    verdict = run.judge(**terms)
-    assert verdict.ok and not verdict.findings, [str(finding) for finding in verdict.findings]
 
 
 def test_reports_on_a_correct_run(run):
@@ -60,6 +34,7 @@ def test_passes_correct_runs_of_hard_markets(name):
     assert_clean(correct_run(HARD_MARKETS[name](7)))
 
 
+@pytest.mark.slow
 def test_passes_correct_runs_of_nasty_markets():
     for seed in range(100):
         market = nasty_market(seed, homes=2 + seed % 12, intervals=5)
@@ -322,8 +297,6 @@ def test_no_healthy_home_is_left_out_again_and_again():
 
 @pytest.mark.parametrize("clocks_jumped", [False, True])
 def test_check_sees_a_participant_that_ignored_a_timely_record(clocks_jumped):
-    from tests.testbed.check.test_judge import assert_breaks
-
     run = without({}, intervals=2)
     run.row(1, 400, "base")["stale"] = True
     assert_breaks(

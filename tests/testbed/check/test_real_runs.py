@@ -12,6 +12,8 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS, Market, nasty_market
 from tests.testbed.check.correct_run import Run, curves_of, write_market
 from tests.testbed.cluster.runs import hushgrid, lines
 
+pytestmark = pytest.mark.processes
+
 ON_THEIR_OWN = ("five_homes", "one_agent")
 TOGETHER = one_after_another([make(40) for name, make in HARD_MARKETS.items() if name not in ON_THEIR_OWN])
 

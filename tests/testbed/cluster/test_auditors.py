@@ -3,6 +3,8 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from tests.support import PATIENCE_S
 from tests.testbed.cluster.runs import (
     assert_checks_clean,
@@ -12,6 +14,8 @@ from tests.testbed.cluster.runs import (
     running,
     wipe_and_kill,
 )
+
+pytestmark = pytest.mark.processes
 
 
 def test_every_opening_is_in_the_runs_files(tmp_path: Path) -> None:

@@ -14,6 +14,8 @@ from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.support import eventually
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines, processes
 
+pytestmark = pytest.mark.processes(minutes=1)
+
 ROOT = Path(__file__).parents[3]
 
 

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from hushgrid.market.bids import Bids, Row
 from hushgrid_testbed.cluster.feed import Feed, write_feeds
@@ -25,6 +26,7 @@ def test_each_host_reads_only_its_own_rows(tmp_path: Path) -> None:
         assert [secret in path.read_bytes() for path in paths] == [False, False, True]
 
 
+@pytest.mark.processes
 def test_a_node_loads_no_parquet_reader() -> None:
     code = "import sys, hushgrid_testbed.cluster.node, hushgrid_testbed.cluster.feed; "
     code += "sys.exit('pyarrow' in sys.modules)"

@@ -11,8 +11,8 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.markets import CAP, FLOOR
 from hushgrid_testbed.scenario.scenario import Settings, load_scenario, write_scenario
-from tests.findings import outside_verifier as outside
-from tests.protocol.simulated.test_grid import HOMES, TERMS, town
+from tests.ledger import outside_verifier as outside
+from tests.protocol.simulated.grid import HOMES, TERMS, town
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines
 
 
@@ -26,6 +26,7 @@ def written(folder):
     return folder
 
 
+@pytest.mark.processes
 @pytest.mark.parametrize(
     "flags", [("--ledger", "etcd"), ("--field", "--cell-hosts", 10)], ids=["etcd", "cells"]
 )

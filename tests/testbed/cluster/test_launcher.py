@@ -27,6 +27,8 @@ from tests.testbed.cluster.runs import (
     wipe_and_kill,
 )
 
+pytestmark = pytest.mark.processes(minutes=2)
+
 
 def test_a_run_with_faults_writes_every_file(tmp_path: Path) -> None:
     faults = Faults(agent_churn=0.02, host_churn=0.15, loss=0.01, duplicate=0.01, reorder=0.01, delay_ms=1)

@@ -6,6 +6,8 @@ from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.testbed.cluster.runs import hushgrid, lines, processes
 
+pytestmark = pytest.mark.processes
+
 FLEET = ("--homes", 30, "--generators", 6, "--intervals", 1, "--rating-kw", 50)
 
 

@@ -24,6 +24,7 @@ def started(folder: Path, *argv: str) -> closing[Supervisor]:
     return closing(supervisor)
 
 
+@pytest.mark.processes
 def test_a_held_program_stays_down_and_comes_back_on_a_wiped_disk(tmp_path: Path) -> None:
     with started(tmp_path, "sleep", "600") as supervisor:
         first = processes(tmp_path)["host-0"]
@@ -39,6 +40,7 @@ def test_a_held_program_stays_down_and_comes_back_on_a_wiped_disk(tmp_path: Path
         assert [(death.name, death.crash) for death in supervisor.deaths] == [("host-0", False)]
 
 
+@pytest.mark.processes
 def test_a_paused_program_that_ignores_sigterm_is_left_alone_and_then_stopped(tmp_path: Path) -> None:
     with started(tmp_path, "sh", "-c", f"trap '' TERM; touch {tmp_path}/deaf; exec sleep 600") as supervisor:
         pid = processes(tmp_path)["host-0"]["pid"]
@@ -49,6 +51,7 @@ def test_a_paused_program_that_ignores_sigterm_is_left_alone_and_then_stopped(tm
     assert state(pid) == "X"
 
 
+@pytest.mark.processes
 def test_the_meter_counts_the_cpu_time_of_the_dead(tmp_path: Path) -> None:
     burn = "import time\nwhile time.process_time() < 0.3: pass"
     with started(tmp_path, sys.executable, "-c", burn) as supervisor:

@@ -20,6 +20,8 @@ from tests.support import eventually
 from tests.testbed.cluster.runs import callers
 from tests.transport.support import free_addresses, provision_small
 
+pytestmark = pytest.mark.processes
+
 TO_NEIGHBOUR = subject("host-0", "host-1").encode()
 
 

@@ -29,6 +29,7 @@ def made(tmp_path: Path, intervals: int, faults: Faults, **more: int) -> tuple[P
     return tmp_path / "scenario", tmp_path / "run"
 
 
+@pytest.mark.processes(minutes=1)
 def test_homes_crash_alone_and_are_back_for_the_next_interval(tmp_path: Path) -> None:
     faults = Faults(agent_churn=0.04, host_churn=0.04, loss=0.01, duplicate=0.01, reorder=0.01, delay_ms=5)
     scenario, out = made(tmp_path, 3, faults)
@@ -51,6 +52,7 @@ def test_homes_crash_alone_and_are_back_for_the_next_interval(tmp_path: Path) ->
     assert summary["messages_per_home_mean"] > 6
 
 
+@pytest.mark.processes(minutes=1)
 def test_far_homes_slow_disks_and_thin_lines_take_part(tmp_path: Path) -> None:
     faults = Faults(far_homes=0.05, slow_disks=0.05, thin_lines=0.05)
     scenario, out = made(tmp_path, 1, faults)
@@ -61,6 +63,7 @@ def test_far_homes_slow_disks_and_thin_lines_take_part(tmp_path: Path) -> None:
     assert record["committed_at"] - record["gate_closed_at"] > FSYNC_S  # a bid counts only once it is saved
 
 
+@pytest.mark.processes(minutes=1)
 def test_churn_that_is_spread_over_the_period_strikes_each_home_at_its_own_moment(tmp_path: Path) -> None:
     faults = Faults(agent_churn=1.0, churn_over="period")
     scenario, out = made(tmp_path, 1, faults)
@@ -76,6 +79,7 @@ def test_churn_that_is_spread_over_the_period_strikes_each_home_at_its_own_momen
     assert all(fault["at"] - record.gate_closed_at > due_s[fault["agents"][0]] - 0.1 for fault in hit)
 
 
+@pytest.mark.processes(minutes=1)
 def test_each_home_has_its_own_connection_and_outlives_its_emulator(tmp_path: Path) -> None:
     scenario, out = made(tmp_path, 3, Faults(delay_ms=20), hosts=6)
     with Launcher(load_scenario(scenario), out, Options(field=True, brokers=1)) as launcher:
@@ -90,6 +94,7 @@ def test_each_home_has_its_own_connection_and_outlives_its_emulator(tmp_path: Pa
     assert set(pq.read_table(out / "setpoints" / "host-1.parquet")["interval"].to_pylist()) >= {0, 2}
 
 
+@pytest.mark.processes(minutes=1)
 def test_a_dead_broker_excuses_only_its_own_homes(tmp_path: Path) -> None:
     scenario, out = made(tmp_path, 3, Faults(delay_ms=20), hosts=2)
     with Launcher(load_scenario(scenario), out, Options(field=True)) as launcher:
@@ -105,6 +110,7 @@ def test_a_dead_broker_excuses_only_its_own_homes(tmp_path: Path) -> None:
     assert nodes - 3 <= len(excused) <= nodes  # the coordinator has connections too
 
 
+@pytest.mark.processes(minutes=1)
 def test_a_concentrator_that_is_killed_in_mid_clearing_costs_no_home_its_place(tmp_path: Path) -> None:
     scenario, out = made(tmp_path, 4, Faults(delay_ms=100), hosts=2)
     with Launcher(load_scenario(scenario), out, Options(field=True, cell_hosts=10)) as launcher:
@@ -124,6 +130,7 @@ def test_a_concentrator_that_is_killed_in_mid_clearing_costs_no_home_its_place(t
     assert [record["left_out"] for record in records] == [[]] * 4
 
 
+@pytest.mark.processes(minutes=1)
 @pytest.mark.parametrize(
     ("faults", "recipe", "flags", "complaint"),
     [

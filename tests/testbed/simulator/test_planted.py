@@ -7,7 +7,7 @@ from hushgrid_testbed.simulator.campaign import Telling, play
 from hushgrid_testbed.simulator.cheats import CHEATS
 from hushgrid_testbed.simulator.planted import BUGS
 from hushgrid_testbed.simulator.stories import draw_story
-from tests.findings.simulated import once_at
+from tests.protocol.support import once_at
 from tests.testbed.simulator.support import story_of_a_street
 
 # By bug: the most seeds that it may take, from 0 on and with 12 homes, and the words of its finding.

@@ -15,7 +15,7 @@ from hushgrid_testbed.faults.misdeeds import MISDEEDS
 from hushgrid_testbed.simulator.campaign import Telling, play
 from hushgrid_testbed.simulator.cheats import CHEATS
 from hushgrid_testbed.simulator.stories import draw_story
-from tests.findings.simulated import LEADER, play_until
+from tests.protocol.support import LEADER, play_until
 from tests.testbed.simulator.support import story_of_a_street
 
 AT_A_HOST = (
@@ -46,6 +46,7 @@ def outcomes(played):
     return {(record.status, tuple(record.left_out.tolist())) for record in played.cluster.ledger.records}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("seed", "flags"),
     [
@@ -60,8 +61,36 @@ def test_every_promise_is_kept(seed, flags):
     assert played.struck
 
 
+@pytest.mark.slow
 def test_a_host_that_withholds_its_evidence_does_not_make_its_cell_late_for_a_short_deadline():
     assert play(draw_story(40314, cells=True)).findings == []
+
+
+@pytest.mark.slow
+def test_a_record_that_came_too_late_takes_no_effect_after_a_power_cut_as_it_is_saved():
+    played = play(draw_story(301314, cells=True))
+    assert "black_out" in played.struck and played.findings == []
+
+
+def known_issue(seed, flags, symptom):
+    return pytest.param(
+        seed, flags, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=symptom)
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("seed", "flags"),
+    [
+        known_issue(300684, "", "a generator that has lost its bid holds up to a watt from its line"),
+        known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
+        known_issue(219107, "--grid", "gossip takes over 20 s when 30% of the homes crash"),
+        known_issue(301307, "--cells", "heavy crashes and loss outlast a deadline of 15 s"),
+        known_issue(302404, "--grid", "the one home that has stayed up is left out"),
+    ],
+)
+def test_stories_that_still_fail(seed, flags):
+    assert play(draw_story(seed, cells=flags == "--cells", grid=flags == "--grid")).findings == []
 
 
 @pytest.mark.parametrize("kind", [*AT_A_HOST, *AT_A_SERVER, "change_directory"])
@@ -88,6 +117,7 @@ def test_each_cheat_is_tried_and_gains_nothing(cheat):
     assert (played.struck, played.findings) == ([cheat], [])
 
 
+@pytest.mark.slow
 def test_each_fault_that_lasts_is_seen_to_strike():
     shares = (
         "agent_churn",
@@ -167,6 +197,7 @@ def test_a_clearing_that_takes_too_long_is_a_finding():
     assert findings and all("and 0.8 s are allowed" in finding for finding in findings)
 
 
+@pytest.mark.processes
 def test_the_command_tells_a_story_and_fails_on_a_planted_bug():
     command = [sys.executable, "-m", "hushgrid.cli", "simulate", "--seed", "1", "--homes", "12"]
     honest, planted = (

@@ -4,7 +4,6 @@ These modules read the options and write the reports. `hushgrid.authority` does 
 """
 
 import argparse
-import contextlib
 import itertools
 import sys
 from collections.abc import Callable
@@ -104,7 +103,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     action("list", None, "show every node")
     request = action("request", None, "on a node: make a key in DIR, and a request to send to the authority")
     # Gains: a key that a thief of the old one lacks (nothing to measure). Off so that a repeated request is
-    # for the same key. Turn it on to change the key. See journal/H3-revocations-that-did-nothing.md.
+    # for the same key. Turn it on to change the key. See journal/design/identity.md.
     request.add_argument("--new-key", action="store_true", help="even if DIR has one; that is kept too")
     for command in (agents, renew, revoke, move):
         command.add_argument("node", metavar="NODE", help="such as host-3")
@@ -143,14 +142,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         if command is renew:
             # Gains: a key that a thief of the old one lacks (nothing to measure). Off because a change of key
             # takes more steps than a renewal. Turn it on if the key is lost or may be known. See
-            # journal/identity.md.
+            # journal/design/identity.md.
             keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
     for command in (retire, rate):
         command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
     rate.add_argument("--rating-kw", type=parse_rating, required=True)
     change_rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
     # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
-    # should shut the node out. Turn it on as the last step of a change of key. See journal/identity.md.
+    # should shut the node out. Turn it on as the last step of a change of key.
+    # See journal/design/identity.md.
     revoke.add_argument("--superseded", action="store_true", help="spare the newest certificate")
     for command in (revoke, revoke_keys):
         command.add_argument(
@@ -159,7 +159,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             metavar="INTERVAL",
             help="for an auditor's key: its outlooks from then on are void; default: the next to close",
         )
-    for command in (revoke, revoke_keys, recover, change_chain):  # none of them goes by the clock any more
+    for command in (revoke, revoke_keys, recover, change_chain):  # they accept it, and ignore it
         command.add_argument("--trust-clock", action="store_true", help=argparse.SUPPRESS)
     AUDITOR_ETCD.add_to(auditor)
     files: dict[str, Any] = {"type": Path, "nargs": "+", "action": "extend", "default": [], "metavar": "FILE"}
@@ -168,7 +168,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     recover.add_argument("--certificate", **files, help=f"the {CERTIFICATE_FILE} of nodes certified since")
     # Gains: a recovery can finish without every certificate (nothing to measure). Off because those nodes are
-    # out until they get new keys. Turn it on if a certificate can't be had. See journal/identity.md.
+    # out until they get new keys. Turn it on if a certificate can't be had. See journal/design/identity.md.
     recover.add_argument("--drop-unknown", action="store_true", help="end the keys that have no certificate")
 
 
@@ -215,8 +215,7 @@ def _change(arguments: argparse.Namespace) -> int:
     for change in cut_short:
         print(f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}")
     lines = overview.listing(deployment.authority_folder) if action == "list" else [report]
-    with contextlib.suppress(BrokenPipeError):  # as with `list | head`
-        sys.stdout.writelines(f"{line}\n" for line in itertools.chain(lines, to_do))
+    sys.stdout.writelines(f"{line}\n" for line in itertools.chain(lines, to_do))
     return 0
 
 

@@ -72,6 +72,8 @@ def revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
                 "It can still hold up the ledger, since coordinators share one key to etcd, or need none. "
                 "Give each its own: see docs/ledger.md, under 'Who may write'."
             )
+    if peer.role == "host" and not arguments.superseded:
+        lines.append("Its agents count as missing until you `retire` them, or it gets a new key or box.")
     if peer.role == "concentrator" and not arguments.superseded:
         lines.append("Its cells go to the other concentrators. With none left, `retire` it or enrol another.")
     if peer.role == "auditor" and not arguments.superseded:

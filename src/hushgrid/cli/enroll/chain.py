@@ -8,6 +8,7 @@ from hushgrid.authority import chain
 from hushgrid.authority.deployment import Deployment
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE
+from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.transport.config import DIRECTORY_FILE
 
@@ -62,11 +63,21 @@ def _what_configs_must_say(deployment: Deployment) -> str:
 
     chain = deployment.register.servers.charter.chain
     assert chain is not None
-    log = (
-        f"\nUnder [log], each replica of the auditor needs:{lines(chain.log._asdict())}" if chain.log else ""
-    )
+    settings = deployment.settings
+    ledger = chain.ledger._asdict() | _tls_files(settings.etcd)
+    if settings.issues_ledger_keys:
+        ledger |= {"cert_file": LEDGER_KEY_FILE, "key_file": LEDGER_KEY_FILE}
+    log = ""
+    if chain.log:
+        table = chain.log._asdict() | _tls_files(settings.auditor_etcd)
+        log = f"\nUnder [log], each replica of the auditor needs:{lines(table)}"
     return (
         f"Under [timetable], each host, coordinator and auditor needs this, or it stops:"
         f"{lines(msgspec.structs.asdict(chain.timetable))}\n"
-        f"Under [ledger], each coordinator needs:{lines(chain.ledger._asdict())}{log}"
+        f"Under [ledger], each coordinator needs:{lines(ledger)}{log}"
     )
+
+
+def _tls_files(etcd: LedgerConfig | None) -> dict[str, str]:
+    paths = {key: getattr(etcd, key, None) for key in ("ca_file", "cert_file", "key_file")}
+    return {key: str(path) for key, path in paths.items() if path}

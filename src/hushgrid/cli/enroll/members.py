@@ -1,7 +1,6 @@
 """`hushgrid enroll DIR member` and `invite --from`: the board's work for its members, by their accounts."""
 
 import argparse
-import contextlib
 import io
 import itertools
 import sys
@@ -72,7 +71,8 @@ def move_out(deployment: Deployment, arguments: argparse.Namespace) -> str:
     members = _named(deployment.register, arguments)
     moved = membership.move_out(deployment, members)
     before = f" {len(members) - moved:,} were out already." if moved < len(members) else ""
-    return f"Moved out {moved:,} members.{before} They are still paid for the events that they took part in."
+    so_many = f"{moved:,} member{'s' * (moved != 1)}"
+    return f"Moved out {so_many}.{before} They are still paid for the events that they took part in."
 
 
 def show_or_invite(arguments: argparse.Namespace) -> None:
@@ -119,8 +119,7 @@ def _named(register: Register, arguments: argparse.Namespace) -> list[Member]:
 def _print(titles: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")
-    with contextlib.suppress(BrokenPipeError):  # as with `member | head`
-        write_rows(sys.stdout, itertools.chain([titles], rows))
+    write_rows(sys.stdout, itertools.chain([titles], rows))
 
 
 def _state(member: Member) -> str:

@@ -125,7 +125,8 @@ def place_brokers(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if pair in deployment.register.servers.notes.waiting_pairs:
         return f"Copy {folders} to the servers of pair {pair}. Cells move to it once they have all started."
     if had_brokers:
-        return f"Before you do, copy {folders} to the servers of pair {pair}, and start those that are new."
+        when = "Now" if deployment.is_served else "Before you do,"
+        return f"{when} copy {folders} to the servers of pair {pair}, and start those that are new."
     return (
         f"Then copy {folders} to the servers, and start them. Copy the directory, {TOKEN_FILE} and "
         f"{BROKER_AUTHORITY_FILE} to each host and coordinator, and restart them all between two gates."

@@ -193,7 +193,7 @@ ADVICE: dict[ProblemCode, Advice] = {
     "hosts_gone": Advice(
         "Hosts not connected",
         "Their devices hold their last setpoints, and then run on their own defaults.",
-        "Check their power and their links. They rejoin by themselves.",
+        "Check their power and their links. They rejoin by themselves, unless they are revoked.",
     ),
     "hosts_slow": Advice(
         "Hosts slow or silent",
@@ -203,7 +203,7 @@ ADVICE: dict[ProblemCode, Advice] = {
     "hosts_misbehaving": Advice(
         "Hosts sitting out or misbehaving",
         "They were left out of the latest interval.",
-        "If it goes on, read their logs, or ask the board to revoke them.",
+        "If it goes on, ask their owners what the home's page, or the host's log, says.",
     ),
     "host_disks_damaged": Advice(
         "Host disks damaged",

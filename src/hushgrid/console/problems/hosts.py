@@ -7,13 +7,14 @@ from hushgrid.console.health_views import CoordinatorState
 from hushgrid.console.problems.problem import MOST_NAMED, Problem, name_of, problem, some
 from hushgrid.console.report import Report
 from hushgrid.protocol.coordinator.health import Health
-from hushgrid.protocol.messages import TOO_SLOW
+from hushgrid.protocol.messages import PROVEN, TOO_SLOW
 
 _COMPLAINTS = {
     "disconnected": "lost its link or restarted in the middle of a pass",
     "silent": "did not answer in time; check its link, its load and its disk",
     "isolated": "can't reach its neighbours",
     "refused": "refused to take part; its log says why",
+    "no_bids": "had no usable bid, as when its meter is silent or its file of bids is missing",
     "missed_the_gate": "started, or had its clock set, after the gate, and joins the next interval",
     "gate_not_closed": "says that the gate has not closed yet; check its clock and its timetable",
     "other_outlook": "had not got this hour's outlook by the gate, and joins the next interval",
@@ -25,6 +26,8 @@ _COMPLAINTS = {
     "false_power": "could not prove that it bid within its rating; its software may have been altered",
     "keeps_restarting": "says again and again that it has restarted",
 }
+_OFFENCES = {*PROVEN, "nonsense", "keeps_restarting"}
+_FOR_OFFENDERS = "If it goes on, have the offenders' software checked, or ask the board to revoke them."
 
 
 def host_problems(report: Report, state: CoordinatorState, names: dict[str, str]) -> Iterator[Problem]:
@@ -42,7 +45,9 @@ def host_problems(report: Report, state: CoordinatorState, names: dict[str, str]
     misdeeds = {host.complaint for host in health.hosts if host.complaint} - {*TOO_SLOW}
     if found := _complaints(health, misdeeds):
         agents = f" Agents left out for it: {some(health.guilty)}." if health.guilty else ""
-        yield problem("hosts_misbehaving", "warning", (_in_words(found) + agents).strip(), found)
+        action = _FOR_OFFENDERS if misdeeds & _OFFENCES else ""
+        message = (_in_words(found) + agents).strip()
+        yield problem("hosts_misbehaving", "warning", message, found, action=action)
     if damaged := [host.host for host in health.hosts if host.damaged]:
         message = f"These hosts have set damaged files aside in the last day, and caught up: {some(damaged)}."
         yield problem("host_disks_damaged", "warning", message, damaged)

@@ -12,7 +12,7 @@ MOST_NAMED = 8
 _WITHOUT_NAMES = {
     "hosts_gone": "Some hosts are not connected.",
     "hosts_slow": "Some hosts were too slow to take part.",
-    "hosts_misbehaving": "Some hosts refused, sent nonsense or spoiled a total.",
+    "hosts_misbehaving": "Some hosts sat out, sent nonsense or spoiled a total.",
     "hosts_cut_off": "Some hosts are cut off for going over budget.",
     "other_protocol": "Some hosts sit out, because of the release that they or a server run.",
     "host_disks_damaged": "Some hosts have set damaged files aside in the last day.",

@@ -28,10 +28,12 @@ _CONTRADICTIONS = {
 
 def staleness(head: Record, report: Report | None, state: CoordinatorState | None) -> Problem:
     sentences = [f"Interval {head.interval} is stale ({head.reason}).", explain(head) or ""]
+    action = CURES_FOR_STALE.get(head.reason or "", "")
     if report and state and head.reason == "too_few_homes":
         sentences += _why_too_few(head, report, state)
+        if (lacking := (report.homes_needed_at(head.interval) or 0) - head.homes_enrolled) > 0:
+            action = f"Ask the board to invite or enrol more homes: at least {lacking:,}."
     cost = "There is no schedule yet, so devices run on their own defaults." if head.price is None else ""
-    action = CURES_FOR_STALE.get(head.reason or "", "")
     return problem(
         code="stale",
         severity="critical",
@@ -45,8 +47,6 @@ def staleness(head: Record, report: Report | None, state: CoordinatorState | Non
 def _why_too_few(head: Record, report: Report, state: CoordinatorState) -> Iterator[str]:
     if (needed := report.homes_needed_at(head.interval)) is not None:
         yield f"It needed {needed:,} of the {head.homes_enrolled:,} enrolled."
-        if needed > head.homes_enrolled:
-            yield "Enrol more."
     if lost := [address for address, state in report.brokers.items() if state != "up"]:
         yield f"Brokers are down or cut off: {', '.join(lost)}."
     if gone := hosts_that_are("gone", report, state):
@@ -55,7 +55,8 @@ def _why_too_few(head: Record, report: Report, state: CoordinatorState) -> Itera
         yield f"{dropped:,} messages have come from nodes of another release: upgrade them."
     if complaints := Counter(host.complaint for host in report.health.hosts if host.complaint):
         complaint, hosts = complaints.most_common(1)[0]
-        yield f"The commonest cause, at {hosts:,} hosts: the host {complaint_text(complaint)}."
+        so_many = f"{hosts:,} host{'s' * (hosts != 1)}"
+        yield f"The commonest cause, at {so_many}: the host {complaint_text(complaint)}."
     servers_are_well = not (lost or dropped) and all(report.health.concentrators.values())
     if needed is not None and report.health.leading and servers_are_well:
         yield from cure_for_an_outage(

@@ -13,7 +13,7 @@ import { byId, clock, dated, number, power, seconds, showFailure } from "./text.
 
 const POLL_MS = 1000;
 const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused"];
-let schedule, forecast, charted, heardAt;
+let latest, schedule, forecast, charted, heardAt;
 
 function tile(id, value, note) {
   byId(id).querySelector("strong").textContent = value ?? "–";
@@ -104,8 +104,9 @@ async function loadSchedule({ newest }) {
 }
 
 function showCharts(health) {
+  const canDraw = hasCharts(() => showCharts(latest)); // it loads while a new console still reads its ledger
   if (!health.newest) return;
-  if (hasCharts(() => showCharts(health)) && charted !== schedule) {
+  if (canDraw && charted !== schedule) {
     drawForecast(forecast);
     drawGenerators(schedule);
     charted = schedule;
@@ -149,7 +150,8 @@ async function poll() {
   document.body.classList.toggle("cut-off", !answers);
   if (answers) {
     heardAt = Date.now() / 1000;
-    await showParts(answers[0]);
+    [latest] = answers;
+    await showParts(latest);
   }
   setTimeout(poll, POLL_MS);
 }

@@ -4,6 +4,7 @@ import { givenName, nameOf } from "./api.js";
 import { byId, element, fill, row } from "./text.js";
 
 const MOST_HEALTHY = 4; // with more, only those in trouble are named
+const MOST_TROUBLED = 12;
 
 const chip = (state, text) => element("span", `chip ${state}`, text);
 
@@ -12,7 +13,8 @@ function group(title, up, troubled) {
   if (!all) return [];
   const healthy = up.length > MOST_HEALTHY ? [] : up.map((name) => chip("good", name));
   const count = element("b", !up.length ? "critical" : troubled.length ? "warning" : "good", `${up.length} of ${all} up`);
-  return [row(title, count, element("div", "chips", ...troubled.map((name) => chip("critical", name)), ...healthy))];
+  const named = troubled.length > MOST_TROUBLED ? [...troubled.slice(0, MOST_TROUBLED), `and ${troubled.length - MOST_TROUBLED} more`] : troubled;
+  return [row(title, count, element("div", "chips", ...named.map((name) => chip("critical", name)), ...healthy))];
 }
 
 function ledgerRow(problems) {

@@ -1,4 +1,4 @@
-"""Readings in and setpoints out, over the home's own MQTT broker. docs/home.md lists the topics.
+"""Readings in and setpoints out, over the home's own MQTT broker. docs/mqtt.md lists the topics.
 
 Rules:
 - A retained reading is ignored unless it says when it was taken. Setpoints are never retained, because they

@@ -53,7 +53,7 @@ class MqttConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     password: str | None = None
     # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a broker
     # with a certificate. Turn it on if the broker is on another machine. It has no journal entry of its own;
-    # this part's is journal/devices.md.
+    # this part's is journal/design/devices.md.
     ca_file: Path | None = None
     """Connect over TLS, and trust this authority."""
     home: Name = "home"
@@ -70,7 +70,7 @@ class OcppConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     port: PortNumber = 9000
     # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a
     # certificate that the charger trusts. Turn it on if the charger can use one. It has no journal entry of
-    # its own; this part's is journal/devices.md.
+    # its own; this part's is journal/design/devices.md.
     certificate_file: Path | None = None
     """Serve over TLS, with this PEM file of certificate chain and key."""
 
@@ -85,7 +85,7 @@ class ChargerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     departure: datetime.time
     connector: Annotated[int, msgspec.Meta(ge=1, le=64)] = 1
     # Gains: the agent can start a charger that waits for a card (not measured). Off because anybody who plugs
-    # in then charges. Turn it on for such a charger in a private place. See journal/real-devices.md.
+    # in then charges. Turn it on for such a charger in a private place. See journal/design/real-devices.md.
     start_tag: Annotated[str, msgspec.Meta(min_length=1, max_length=20)] | None = None
     """For a charger that waits for a card: start any car that is plugged in, under this tag."""
 

@@ -72,6 +72,9 @@ class Battery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             discharge_kw if self.gives_to_grid else np.minimum(discharge_kw, outlook.own_use_kw),
         )
 
+    def _charge_within_kw(self, limit_kw: Numbers) -> Numbers:
+        return np.minimum(self.max_kw, limit_kw)
+
     def _may_give_kwh(self, soc_percent: Numbers) -> Numbers:
         one_way: Numbers = np.sqrt(self.round_trip_percent / 100)
         return (soc_percent - self.reserve_percent) / 100 * self.capacity_kwh * one_way
@@ -92,7 +95,7 @@ class Battery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         one_way = np.sqrt(self.round_trip_percent / 100)
         usable_kwh = (100 - self.reserve_percent) / 100 * self.capacity_kwh
         own_use_kw = np.minimum(self.max_kw, USUAL_USE_KW)  # only that much of its output saves the fee
-        bought_kw = np.minimum(self.max_kw, outlook.import_kw) * self.charges_from_grid
+        bought_kw = self._charge_within_kw(outlook.import_kw) * self.charges_from_grid
         sold_kw = (self.max_kw - own_use_kw) * self.gives_to_grid
 
         def course(worths: Numbers, hour: Hour) -> tuple[Numbers, Numbers]:

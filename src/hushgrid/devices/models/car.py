@@ -36,7 +36,7 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     spare_h: NotNegative = 0.25
     """Aim to be ready this long before leaving."""
     # Gains: the car is full soonest (not measured). Off because it then ignores the price. The owner turns it
-    # on when the car is needed early. See journal/home-page.md.
+    # on when the car is needed early. See journal/design/home-page.md.
     charge_now: bool = False
     """Take all that the home's limits allow, at any price."""
 

@@ -1,6 +1,6 @@
 """A battery that takes no setpoint, but only a mode.
 
-    charge      it charges at full power, from the grid if need be
+    charge      it charges at one fixed power, from the grid if need be
     hold        it gives nothing, and takes only the home's surplus
     normal      it takes the surplus, and supplies the house
     discharge   it gives its full power, to the grid if need be
@@ -14,7 +14,7 @@ from typing import Literal
 import numpy as np
 
 from hushgrid.devices.models.battery import Battery
-from hushgrid.devices.models.model import Outlook, Reading, Segment
+from hushgrid.devices.models.model import Numbers, Outlook, Positive, Reading, Segment
 
 Mode = Literal["normal", "hold", "charge", "discharge"]
 """Of two that have the same power, the earlier is chosen."""
@@ -26,11 +26,20 @@ _LAG_H = 60 / 3600
 class ModalBattery(Battery, frozen=True, forbid_unknown_fields=True):
     modes: tuple[Mode, ...] = ("charge", "hold", "normal")
     """Most such batteries can't be told to discharge."""
+    charge_kw: Positive | None = None
+    """What it draws in `charge`, if the inverter is set to less than `max_kw`, such as to fit an envelope."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
         if not {"hold", "normal"} <= set(self.modes):
             raise ValueError("modes must include hold and normal")
+        if np.any(self.forced_kw > self.max_kw):
+            raise ValueError("charge_kw must not be above max_kw")
+
+    @property
+    def forced_kw(self) -> Numbers:
+        """Returns what it draws in `charge`."""
+        return self.max_kw if self.charge_kw is None else self.charge_kw
 
     @property
     def charges_from_grid(self) -> bool:
@@ -47,10 +56,14 @@ class ModalBattery(Battery, frozen=True, forbid_unknown_fields=True):
         buys_below, sells_above = self._present_prices(reading, outlook)
         charges_below, discharges_above = buys_below - outlook.ramp / 2, sells_above + outlook.ramp / 2
         return [
-            Segment(charge_kw, stored_kw, charges_below, charges_below),
+            Segment(np.clip(self.forced_kw, stored_kw, charge_kw), stored_kw, charges_below, charges_below),
             Segment(0.0, -supplied_kw, sells_above, sells_above),
             Segment(0.0, supplied_kw - discharge_kw, discharges_above, discharges_above),
         ]
+
+    def _charge_within_kw(self, limit_kw: Numbers) -> Numbers:
+        """Limits hold at every instant, so it can't charge under a lower one by alternating."""
+        return np.where(self.forced_kw <= limit_kw, self.forced_kw, 0.0)
 
     def powers_kw(self, house_kw: float, soc_percent: float) -> dict[Mode, float]:
         """Returns its power in each mode that it may use, while the rest of its home draws `house_kw`."""
@@ -58,7 +71,7 @@ class ModalBattery(Battery, frozen=True, forbid_unknown_fields=True):
         normal_kw = min(max(-house_kw, -most_kw), most_kw)
         powers_kw: dict[Mode, float] = {"normal": normal_kw, "hold": max(normal_kw, 0.0)}
         if self.charges_from_grid:
-            powers_kw["charge"] = most_kw
+            powers_kw["charge"] = float(self.forced_kw)
         if self.gives_to_grid:
             powers_kw["discharge"] = -most_kw
         if self._may_give_kwh(soc_percent) < most_kw * _LAG_H:

@@ -46,6 +46,8 @@ class EtcdAuditStore(EtcdStore):
         return self._from_an_intact_member(lambda head, revision: read(head, partial(self._fetch, revision)))
 
     def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
+        """It is never sent again, since the log may have been put back to `before` meanwhile."""
+        read_on = self._gateway.connection
         steps, parts = [put(self._head_key, head)], dict[str, bytes]()
         if page:
             value, by_digest = _in_parts(page)
@@ -53,10 +55,17 @@ class EtcdAuditStore(EtcdStore):
             steps += [put(self._page_key(page.interval), value), *self._write_ahead(before, parts)]
         for key_of in (self._page_key, self._part_key) if first_kept > 0 else ():
             steps.append({"request_delete_range": {"key": key_of(0), "range_end": key_of(first_kept)}})
+        if self._gateway.connection is not read_on:
+            return False
         transaction = {"compare": [holds(self._head_key, before)], "success": steps}
-        if has_succeeded := bool(self._gateway.call("kv/txn", transaction).get("succeeded")):
+        if has_succeeded := bool(self._gateway.write_once(transaction).get("succeeded")):
             self._written = head, frozenset(parts)
         return has_succeeded
+
+    def view(self, writes: int) -> object:
+        """A restore ends every connection, and an old head that is written back lags etcd's own count."""
+        uncounted = int(self._head_read.get("version", 0)) - writes
+        return self._gateway.connection, self._head_read.get("create_revision"), uncounted
 
     def _write_ahead(self, before: bytes, parts: dict[str, bytes]) -> list[dict[str, object]]:
         """Writes the new parts that do not fit in one transaction, and returns the steps for the others."""

@@ -18,6 +18,7 @@ from hushgrid.ledger.audit.store import Fetch, Page, Store, kept_intervals
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import ChainEnd, Entry, IntervalLog, Newest
 from hushgrid.protocol.ledger import Conflict, Damaged, NeedsUpgrade, Unavailable
+from hushgrid.protocol.record import BadRecord, header_of, parse_header
 
 log = logging.getLogger(__name__)
 
@@ -27,11 +28,34 @@ _CHECKSUM_BYTES = 32
 _CHANGED = "the log has changed since it was read"
 
 
+class _Claim(msgspec.Struct, frozen=True, array_like=True):
+    """The start of what an earlier release kept of the last record that it allowed."""
+
+    term: int
+    attempt: int
+    interval: int
+    record: bytes
+    took_part: bytes
+    is_appended: bool = False
+
+    @property
+    def end(self) -> ChainEnd:
+        """A record that no store had confirmed may have given way to another."""
+        try:
+            record = parse_header(header_of(self.record))
+        except BadRecord:
+            return ChainEnd()
+        return ChainEnd(head=record.header) if self.is_appended else ChainEnd(inherited=record.hash)
+
+
 class _Head(msgspec.Struct, frozen=True):
     created_at: float = 0.0
     interval: int | None = None
     page_checksum: bytes = b""
     end: ChainEnd = ChainEnd()
+    writes: int = 0
+    """How many appends it has had."""
+    claim: _Claim | None = None
 
 
 class _State(NamedTuple):
@@ -102,22 +126,28 @@ class StoredAuditLog(AuditReader):
         self._timetable = timetable
         self._known: _State | None = None
         """The last that was read or written. While the head is the same, no page need be read."""
+        self._view: object = None
+        self.breaks = 0
 
     def newest(self) -> Newest:
         self._known = self._look() or self._look()
         if self._known is None:
             raise Unavailable("the store does not keep the new log that it is given")
+        view = self._store.view(_checked(self._known.head, _Head, "the log's head").writes)
+        self.breaks += view != self._view
+        self._view = view
         if self._timetable and (audit := self._known.newest.log):
             _check_chain(audit, self._timetable)
         return self._known.newest
 
     def append(self, after: Newest, entries: list[Entry], end: ChainEnd | None = None) -> None:
         before, newest, page = self._head_of(after), after.extended(entries, end or after.end), None
-        head = msgspec.structs.replace(_checked(before, _Head, "the log's head"), end=newest.end)
+        head = _checked(before, _Head, "the log's head")
+        head = msgspec.structs.replace(head, end=newest.end, writes=head.writes + 1, claim=None)
         if entries and newest.log:
             encoded = [msgspec.Raw(msgspec.msgpack.encode(entry)) for entry in newest.log.entries]
             page = Page(newest.log.interval, _with_checksum(encoded), tuple(map(len, encoded)))
-            head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end)
+            head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end, head.writes)
         self._replace(before, _State(_with_checksum(head), newest), page)
 
     def _head_of(self, after: Newest) -> bytes:
@@ -186,12 +216,13 @@ def _read_state(head: bytes, fetch: Fetch) -> _State | None:
             raise Damaged("the log's head is missing")
         return None
     parsed = _checked(head, _Head, "the log's head")
+    end = parsed.claim.end if parsed.claim else parsed.end
     if parsed.interval is None:
-        return _State(head, Newest(parsed.created_at, None, parsed.end))
+        return _State(head, Newest(parsed.created_at, None, end))
     pages = fetch(parsed.interval, 1)
     if not pages or not pages[0].data.startswith(parsed.page_checksum):
         raise Damaged(f"the page of interval {parsed.interval} is not the last that was written")
-    return _State(head, Newest(parsed.created_at, _parse(pages[0]), parsed.end))
+    return _State(head, Newest(parsed.created_at, _parse(pages[0]), end))
 
 
 def _has_forgotten(now: Newest, before: Newest) -> bool:

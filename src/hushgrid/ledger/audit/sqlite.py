@@ -41,6 +41,9 @@ class SqliteStore:
                 database.execute("DELETE FROM pages WHERE interval < ?", (first_kept,))
         return True
 
+    def view(self, writes: int) -> None:
+        return None
+
     def set_aside(self) -> bytes:
         self._file.close()
         path = self._file.path

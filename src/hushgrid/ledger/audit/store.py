@@ -39,6 +39,12 @@ class Store(Protocol):
     def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
         """If the head is still `before`, durably write both, and delete older pages. False if it is not."""
 
+    def view(self, writes: int) -> object:
+        """Returns what changes between two snapshots if another replica's write may have been undone.
+
+        `writes` is the last snapshot's own count. It is None if no other replica can write.
+        """
+
     def set_aside(self) -> bytes:
         """Make way for a new log, and add that to the reports. Returns the head to swap from."""
 

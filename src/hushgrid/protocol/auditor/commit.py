@@ -4,10 +4,12 @@
 2. It signs only for the coordinator that holds the newest *term*. It gives a new term only when the holder
    has resigned or fallen silent. So leaders on two copies of the ledger can't both write.
 3. It never goes back. A log that has lost records takes the newest genuine one that a leader shows it.
-4. After a boot, or a loss that it has noticed, it ends the term and says that its log may not be whole. The
+4. If its log may have lost a record (see `recall`), it ends the term and says that the log is in doubt. The
    next leader must then ask the hosts for newer records. The log is whole again with that leader's record.
 5. It does not take that leader's word for it. The term's first record needs the hosts' own signatures, on a
    challenge that is new in the term, or else an override that is given here. With replicas every term does.
+6. A newest record that is not genuine, and that the log does not know, counts only for the term in which it
+   is shown. Only hosts that hold that very record bear it out, unless nobody holds any other.
 
 Each function gives the `ChainEnd` that must be in the log before the answer is sent, or raises `Refused`.
 """
@@ -28,8 +30,9 @@ from hushgrid.protocol.world import Membership
 
 def in_doubt(logged: ChainEnd, noted: ChainEnd) -> ChainEnd:
     """Rules 3 and 4. `noted` is the furthest that this replica remembers."""
-    further = max(logged, noted, key=lambda end: end.next_interval)
-    return ChainEnd(term=max(logged.term, noted.term) + 1, head=further.head, body=further.body)
+    further = max(logged.proved, noted, key=lambda end: end.next_interval)
+    term = max(logged.term, noted.term) + 1
+    return ChainEnd(term, head=further.head, body=further.body, inherited=logged.inherited)
 
 
 def with_term(end: ChainEnd, coordinator: int, request: AskTerm, is_free: bool, now: float) -> ChainEnd:
@@ -46,12 +49,12 @@ def with_term(end: ChainEnd, coordinator: int, request: AskTerm, is_free: bool, 
         check_no_other_leads(end, coordinator)
     term = max(end.term + 1, int(now))
     return replace(
-        end, term=term, holder=coordinator, asked_with=request.nonce, challenge=0, is_overridden=False
+        end.proved, term=term, holder=coordinator, asked_with=request.nonce, challenge=0, is_overridden=False
     )
 
 
 def with_head(end: ChainEnd, shown: Record, proof_of: Callable[[Record], Proof], is_due: bool) -> ChainEnd:
-    """Rules 3 and 4. `is_due` says that the record's gate has closed.
+    """Rules 3 and 6. `is_due` says that the record's gate has closed.
 
     One that is less than genuine may be forged. So it is taken only where it can be true: the log is in
     doubt, and its own head has no better proof.
@@ -60,9 +63,9 @@ def with_head(end: ChainEnd, shown: Record, proof_of: Callable[[Record], Proof],
         return end
     proof, needed = proof_of(shown), proof_of(end.record) if end.record else Proof.EARLIER_RELEASE
     may_be_true = is_due and not end.is_whole and proof >= max(needed, Proof.EARLIER_RELEASE)
-    if proof is Proof.GENUINE or may_be_true:
-        return replace(end, head=shown.header, is_whole=False, is_overridden=False)
-    return end
+    if proof is Proof.GENUINE or (may_be_true and shown.hash == end.inherited):
+        return replace(end.proved, head=shown.header, is_whole=False, is_overridden=False)
+    return replace(end, unproved=shown.header, is_overridden=False) if may_be_true else end
 
 
 def with_challenge(end: ChainEnd, is_alone: bool, nonce: int) -> ChainEnd:
@@ -79,7 +82,7 @@ def with_override(end: ChainEnd, first_given_up: int) -> ChainEnd:
 
 def with_record(end: ChainEnd, record: Record) -> ChainEnd:
     """Rules 1 and 4."""
-    return replace(end, head=record.header, is_whole=True, body=None, challenge=0, is_overridden=False)
+    return ChainEnd(end.term, end.holder, end.asked_with, record.header, is_whole=True)
 
 
 def with_outlooks(record: Record, newest: Newest) -> Record:
@@ -97,9 +100,10 @@ def check_term(end: ChainEnd, coordinator: int, term: int) -> None:
 
 
 def check_witnessed(end: ChainEnd, shown: Witnessed | None, membership: Membership) -> None:
-    """Rule 5."""
-    is_needed = end.challenge and not end.is_overridden
-    if is_needed and not (shown and is_borne_out(shown, end.challenge, end.record, membership)):
+    """Rules 5 and 6."""
+    if end.is_overridden or not end.challenge:
+        return
+    if not (shown and is_borne_out(shown, end.challenge, end.record, end.head_is, membership)):
         raise Refused("unwitnessed")
 
 
@@ -111,7 +115,7 @@ def check_no_other_leads(end: ChainEnd, coordinator: int) -> None:
 
 def check_is_next(end: ChainEnd, interval: int) -> None:
     """Rule 1. An interval that was begun out of turn would shut out the records before it."""
-    if end.head is not None and interval != end.next_interval:
+    if end.record and interval != end.next_interval:
         raise Refused("out_of_turn")
 
 

@@ -3,6 +3,9 @@
 A copy from the middle of an interval has that interval's token, but not all that was opened, and any copy may
 lack records. So the replica keeps a note where no backup reaches. The note outlasts the process, but not the
 machine's next boot.
+
+It can't note what another replica signs while it has lost sight of the log, and the log may be put back
+before it looks again. So it vouches for no interval whose gate had closed by the end of such a break.
 """
 
 import hashlib
@@ -61,16 +64,28 @@ class Recall:
         if _END not in self._seen:
             return ChainEnd()
         next_interval, term, record = self._seen[_END]
-        is_older = end.next_interval < next_interval or end.term < term
+        is_older = end.proved.next_interval < next_interval or end.term < term
         return ChainEnd(term, head=header_of(record) or None, body=record or None) if is_older else None
 
     def note_end(self, newest: Newest) -> None:
-        end = newest.end
+        end = newest.end.proved
         if self._seen.get(_END, ())[:2] != (end.next_interval, end.term):
             bodies = newest.log and newest.log.committed, end.body, self.record
             record = next((body for body in bodies if body and header_of(body) == end.head), end.head)
             self._seen[_END] = end.next_interval, end.term, record or b""
             self._keep(self._seen)
+
+
+class Sight(msgspec.Struct, frozen=True):
+    """What the breaks in a replica's sight of the log may hide from it."""
+
+    breaks: int = 0
+    """As `AuditLog.breaks` last was."""
+    hidden_through: int = -1
+    """The last interval that may have got a record in one. A later term's hosts answer for it."""
+
+    def after(self, breaks: int, newest_gate: int) -> "Sight":
+        return self if breaks == self.breaks else Sight(breaks, max(newest_gate, self.hidden_through))
 
 
 def _mark(log: IntervalLog, entries: int) -> tuple[int, int, bytes]:

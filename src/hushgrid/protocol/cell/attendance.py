@@ -61,6 +61,10 @@ class Attendance:
             self._woke_at = now
         self._ticked_at = now
 
+    def has_just_woken(self) -> bool:
+        """Returns whether this node has yet to learn if it was deposed during a pause."""
+        return self._context.now() < self._woke_at + timeouts.CAMPAIGN_EVERY_S
+
     def expect_an_answer(self) -> None:
         """The hosts have just been asked something."""
         self._unheard_since = min(self._unheard_since, self._context.now())

@@ -19,6 +19,7 @@ from hushgrid.protocol.cell.delivery import Delivery, Standing
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords, Trace
 from hushgrid.protocol.cell.masses import MassesToSpread
+from hushgrid.protocol.cell.proof_book import newest_cell
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.step_poll import StepPoll
 from hushgrid.protocol.cell.waiting import Waiting
@@ -53,7 +54,7 @@ class Cell:
         self._settings = orders.settings
         self._attendance = attendance
         self._greetings = greetings
-        self._fleets = deque([membership.fleet.cell(number)], maxlen=_DIRECTORIES_KEPT)
+        self._fleets = deque([newest_cell(membership, number)], maxlen=_DIRECTORIES_KEPT)
         self._carrying = self._numbers(self._fleets[-1], self._fleets[-1].carrying)
         self.delivery = Delivery(context, membership, self._fleets[-1], orders)
         self._lost_records = LostRecords(membership)
@@ -61,7 +62,7 @@ class Cell:
         self._asked_for_directory: set[int] = set()
         self._ahead_at = math.inf
         """When a host that is ahead of the ledger first said that it has a newer directory."""
-        self._tended_at = self._gate_at = self._look_again_at = self._health_at = context.now()
+        self._tended_at = self._gate_at = self._health_at = context.now()
         settling_s = min(orders.settings.rejoin_s, timeouts.SETTLING_SHARE * orders.settings.deadline_s)
         self._settled_by = context.now() + settling_s * orders.is_serving
         self._health: m.HostsHealth | None = None
@@ -159,7 +160,7 @@ class Cell:
             self._tend()
         if self._summing:
             self._summing.planner.tick()
-        if self._work is None or (reply := advance(self._work)) is None:
+        if self._work is None or self._attendance.has_just_woken() or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
         if self._is_stirred or isinstance(reply, m.Delivered):  # the next record says who has not acted
@@ -220,9 +221,8 @@ class Cell:
         )
 
     def follow_directory(self) -> None:
-        cell = self._membership.fleet.cell(self._number)
-        if cell.version != self._fleets[-1].version:
-            self._fleets.append(cell)
+        if self._membership.fleet.cell(self._number).version != self._fleets[-1].version:
+            self._fleets.append(cell := newest_cell(self._membership, self._number))
             self._carrying = self._numbers(cell, cell.carrying)
             self.delivery.cell = cell
             self._asked_for_directory.clear()

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from functools import cache
 from itertools import zip_longest
+from typing import cast, get_args
 
 from hushgrid.consensus.examination import Examination
 from hushgrid.consensus.masks import ends_of
@@ -137,7 +138,8 @@ class CellPass:
             if not ((owing := self._owing()) or self.tally.owing_branch):
                 return True
             has_time = self._context.now() < hurry_at
-            due_in_s = self._due_at - self._context.now()
+            hold_up_the_rest = len(owing) < len(self.present) or owing <= self.setting.were_silent
+            due_in_s = self._due_at - self._context.now() if hold_up_the_rest else math.inf
             to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
             silent += owing & self.setting.far_watch.dead(self.book.context.probes)
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
@@ -288,7 +290,6 @@ class CellPass:
                 raise
 
     def _take_refusal(self, host: int, reason: m.RefusalReason) -> None:
-        complaint: m.Complaint = "refused"
         match reason:
             case "not_begun" | "not_caught_up":
                 self._not_begun.add(host)
@@ -297,8 +298,10 @@ class CellPass:
                 return self._debtors.hear(host)
             case "not_prepared" | "left_the_pass":
                 return self._note_gone(host, "disconnected")
-            case "missed_the_gate" | "gate_not_closed" | "second_token" | "no_seal_key" | "other_outlook":
-                complaint = reason
+            case "lacks_cover" if self.setting.homes.item(host) > 1:
+                self._note_its_last_home(host, lacks_cover=True)
+                return self.present.discard(host)
+        complaint = cast(m.Complaint, reason if reason in get_args(m.Complaint) else "refused")
         self._roster.exclude(host, complaint)
         self._note_gone(host, complaint)
 
@@ -310,10 +313,7 @@ class CellPass:
         one_was_lost = hand_in.number > self._heard.get(host, 0) + 1
         self._heard[host] = max(self._heard.get(host, 0), hand_in.number)
         if hand_in.bid and host not in self.book.members:
-            without = self._withouts.get(host, b"")
-            if any(out & ~down for out, down in zip_longest(without, hand_in.bid.down, fillvalue=0)):
-                raise Rejected("impossible_bid")
-            self.book.take(host, hand_in.bid)
+            self._take_bid(host, hand_in.bid)
         if host in tally.inside:
             if hand_in.row is not None:
                 tally.take_row(host, Row.read(hand_in.row, self.book.context.probes))
@@ -335,6 +335,25 @@ class CellPass:
             self._debtors.ask_at_once(host)
         if has_paid:
             self._awaited.discard(host)
+
+    def _take_bid(self, host: int, bid: m.Bid) -> None:
+        if any(
+            out & ~down for out, down in zip_longest(self._withouts.get(host, b""), bid.down, fillvalue=0)
+        ):
+            raise Rejected("impossible_bid")
+        self.book.take(host, bid)
+        homes = self.book.members[host].homes
+        if bid.lacks_cover or (homes and len(homes.agents) == 1):
+            self._note_its_last_home(host, bid.lacks_cover)
+
+    def _note_its_last_home(self, host: int, lacks_cover: bool) -> None:
+        """The plan may have relied on that host's homes to hide each other. The next plan will not."""
+        if self.setting.homes.item(host) > 1 and host in self.tally.inside:
+            self._roster.has_one_home[host] = self.setting.plan.needs_cover[host] = True
+            if lacks_cover or self.tally.is_bare(host):
+                self.bare.add(host)
+                self._roster.note(host, "isolated")
+                self._leave_out(host)
 
     def _things_held(self) -> int:
         tally, examination = self.tally, self._examination

@@ -48,8 +48,6 @@ class CellSumming:
         pace = Pace(settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s))
         self.planner = Planner(context, self.roster, pace, is_up_to_date)
         self._gossip: CellGossip | None = None
-        self._faltered: set[int] = set()
-        """Those that have been lost since the gate. The fleet does not wait for them to have cover."""
         self._announce: m.Announce | None = None
         self._result: m.CellTotal | NoTotal | None = None
         self._again = Resend()
@@ -74,7 +72,7 @@ class CellSumming:
         """It has gone, or restarted. A pass goes on asking it, since only its link may have been reset."""
         self.planner.preparation.forget(host)
         if self._announce:
-            self._faltered.add(host)
+            self.planner.faltered.add(host)
 
     def sum(self, request: m.Sum, hurry_at: float) -> Work[m.Summed]:
         began_at = self._context.now()
@@ -128,7 +126,7 @@ class CellSumming:
                 self._best and self._best[1].agents > self._result.agents
             ):
                 self._best = played, self._result
-            self._faltered |= played.lost
+            self.planner.faltered |= played.lost
             for role in (setting.plan.roles[host] for host in played.bare):
                 self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True
             for host in played.lost:
@@ -200,7 +198,7 @@ class CellSumming:
             total=self._result if isinstance(self._result, m.CellTotal) else None,
             homes_at_most=int(self.roster.homes().sum()) if self._missing() else None,
             has_failed=self._result is NoTotal.FAILED,
-            without_cover=len(bare - self._faltered),
+            without_cover=len(bare - self.planner.faltered),
             with_another_token=int(
                 sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
             ),

@@ -198,8 +198,7 @@ class Debtors:
             self._queue_ends_at = max(self._queue_ends_at, now + self._silence_s)
         can_be_spared = len(owing) <= FEW_HOSTS and sum(self._sizes[host] for host in owing) <= FEW_HOSTS
         to_ask, absent = [], []
-        hold_up_the_rest = now > self._queue_ends_at and len(owing) < len(present)
-        due_at = now + due_in_s if hold_up_the_rest else math.inf
+        due_at = now + due_in_s if now > self._queue_ends_at else math.inf
         for host, debt in sorted(self._debts.items()):
             if self._is_absent(host, debt, can_be_spared, due_at):
                 absent.append(host)
@@ -253,9 +252,13 @@ class Debtors:
             debt = Debt(min(since, debt.since), since, debt.asked_at, echoes)
         silence_s, work_s, least_s = self._patience(host)
         lags_s = 0.0 if can_be_spared else min(_LAGS * clock.worst_lag_s(debt.since), self._stands_s)
+        if debt.heard_at > debt.since:  # it is alive, so its answer may have been lost
+            least_s = max(least_s, self._silence_s)
         if is_overdue(debt, max(least_s, lags_s), clock.now, due_at):
             return True
-        return is_absent(debt, Patience(max(silence_s, lags_s), work_s), clock.shows, self._queue_ends_at)
+        has_outlasted_its_work = debt.heard_at > debt.since + work_s  # so the next echo is not waited for
+        shows = min(clock.now, clock.shows + timeouts.ASK_EVERY_S * has_outlasted_its_work)
+        return is_absent(debt, Patience(max(silence_s, lags_s), work_s), shows, self._queue_ends_at)
 
     def _is_in_the_queue(self, debt: Debt) -> bool:
         """Returns whether one of a crowd has been asked, and its answer is probably only waiting its turn."""

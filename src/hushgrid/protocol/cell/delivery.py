@@ -372,14 +372,8 @@ class Delivery:
         standing = self.hosts[host]
         standing.told = max(standing.told, records.last + 1)
         now, wait = self._context.now(), self._wait
-        standing.records_again.sent(
-            now
-            + (
-                wait.pause_s(now)
-                if wait and host in wait.missing and standing.greeted <= self._broadcast_to
-                else 0.0
-            )
-        )
+        is_late = wait and host in wait.missing and standing.greeted <= self._broadcast_to
+        standing.records_again.sent(now + wait.pause_s(now) if wait and is_late else now)
 
     def _send_commit(self, host: int, bodies: list[bytes], newest: bool, after_damage: bool = False) -> None:
         standing = self.hosts[host]
@@ -392,7 +386,9 @@ class Delivery:
             after_damage,
             standing.said.jump if self._is_sure_of_the_time() else 0,
         )
-        self._context.send([Peer("host", host)] * m.copies(self.cell.size_of(host)), commit)
+        least = 2 if self.cell.size_of(host) > 1 else 1  # one loss would hold up all its agents
+        copies = self._wait.copies_for(host) if self._wait and bodies else 1
+        self._context.send([Peer("host", host)] * max(least, copies), commit)
 
 
 class _Records:

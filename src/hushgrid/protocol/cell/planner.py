@@ -37,6 +37,8 @@ class Planner:
         """The hosts that have been invited, and have not been waited for in vain since."""
         self.without_cover: set[int] = set()
         """Those that the last plan lacks through no fault of their own."""
+        self.faltered: set[int] = set()
+        """Those that have been lost or cut off since the gate. The fleet does not wait for their cover."""
         self.is_unreliable = np.zeros(roster.fleet.hosts, np.bool_)
         """By host: whether its loss has left a home without cover. It gets no edge in a later plan."""
         self.far_watch: FarWatch | None = None
@@ -90,6 +92,7 @@ class Planner:
             ):
                 break
             yield from self._prepare_again(stepped_over)
+        self.faltered |= _among(is_bare & is_cut_off)
         for host in _among(is_bare & ~self.is_unreliable):
             roster.note(host, "isolated")
         for host in self.preparation.invited - self.preparation.ready.keys() - roster.complaints.keys():

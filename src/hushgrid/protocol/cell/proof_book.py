@@ -30,6 +30,13 @@ _exchange_keys: WeakKeyDictionary[Fleet, list[bytes]] = WeakKeyDictionary()
 """By a cell's directory, and then by host. They can be read only while that directory is the newest."""
 
 
+def newest_cell(membership: Membership, number: int) -> Fleet:
+    """Returns a cell's newest directory, and keeps its hosts' keys for the passes that will run under it."""
+    fleet = membership.fleet.cell(number)
+    _exchange_keys[fleet] = [*map(membership.exchange_key_of, fleet.host_numbers)]
+    return fleet
+
+
 class SealsOfASet(NamedTuple):
     of_the_homes: Commitment
     by_member: dict[int, Commitment]
@@ -54,10 +61,9 @@ class ProofBook:
         self._unchecked: list[int] = []
         self._unchecked_bytes = 0
         self._asks = self._first_ask = 0
+        self._resend = Resend()
         self._sent_again_after: dict[Peer, int] = {}
         self._seals: SealsOfASet | None = None
-        if fleet not in _exchange_keys and membership.fleet.cell(fleet.cell_number).version == fleet.version:
-            _exchange_keys[fleet] = [*map(membership.exchange_key_of, fleet.host_numbers)]
 
     def will_be_long(self, host: int) -> bool:
         """Returns whether the proof of a host's homes has two roots for each probe."""
@@ -67,8 +73,8 @@ class ProofBook:
 
     def has_kept_its_key(self, host: int) -> bool:
         """If a newer directory may have changed that, a proof that fails shows no lie."""
-        keys, number = _exchange_keys.get(self._fleet), self._fleet.host_numbers[host]
-        return keys is not None and keys[host] == self._membership.exchange_key_of(number)
+        keys, number = _exchange_keys[self._fleet], self._fleet.host_numbers[host]
+        return keys[host] == self._membership.exchange_key_of(number)
 
     @property
     def has_a_batch(self) -> bool:
@@ -112,19 +118,20 @@ class ProofBook:
 
     def seals(self, participants: bytes, one_by_one: bool = False) -> Work[SealsOfASet]:
         """Returns the auditor's commitments to their seals, once a replica has all their proofs."""
-        self._seals, self._first_ask, resend = None, self._asks + 1, Resend()
+        self._seals, self._first_ask, self._resend = None, self._asks + 1, Resend()
         while self._seals is None:
-            if self._context.now() >= resend.due_at:
-                resend.sent(self._context.now())
+            if self._context.now() >= self._resend.due_at:
+                self._resend.sent(self._context.now())
                 self._asks += 1
-                self._context.send(
-                    self._replicas, m.AskSeals(*self._about, self._asks, participants, one_by_one)
-                )
+                ask = m.AskSeals(*self._about, self._asks, participants, one_by_one)
+                self._context.send(self._replicas, ask)
             yield
         return self._seals
 
     def hear(self, replica: Peer, seals: m.Seals) -> None:
         if seals.lacking and seals.number > self._sent_again_after.get(replica, 0):
+            if replica not in self._sent_again_after:  # only once, since it may never take them
+                self._resend = Resend()
             self._sent_again_after[replica] = self._asks
             self._send([replica], sorted(self._bids.keys() & seals.lacking))
         elif not seals.lacking and seals.number >= self._first_ask:

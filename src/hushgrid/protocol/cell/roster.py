@@ -19,6 +19,8 @@ class Roster:
         self.complaints: dict[int, m.Complaint] = {}
         self.barred: set[int] = set()
         """The hosts that have no masked row any more. Their generators may still take part."""
+        self.has_one_home = np.zeros(fleet.hosts, np.bool_)
+        """By host: whether its bid has shown that its other homes are down. The last needs cover."""
         self._excluded = ~fleet.active
         self._allowed = fleet.active
 
@@ -35,7 +37,8 @@ class Roster:
 
     def homes(self) -> Ints:
         """Returns, by host, how many are eligible."""
-        return self._by_host(self.eligible & self.fleet.homes)
+        homes = self._by_host(self.eligible & self.fleet.homes)
+        return np.where(self.has_one_home, np.minimum(homes, 1), homes)
 
     def hosts_with_generators(self) -> set[int]:
         return {*self.fleet.host[self.eligible & self.fleet.generator].tolist()}

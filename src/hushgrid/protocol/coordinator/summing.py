@@ -62,6 +62,7 @@ class Summing:
         """How long this process was paused while it waited in this pass. That makes no cell late."""
         self._counted: dict[tuple[int, bytes], tuple[int, int]] = {}
         """By cell and bitmap: how many agents it has, and how many homes."""
+        self._none_late_before = np.inf
         self._own_passes = 0
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
@@ -80,7 +81,7 @@ class Summing:
             self.reason = "no_certificate"
             return None
         announce, began_at = self._begin_a_pass(standing), self._context.now()
-        late_at = self._late_at()
+        late_at, were_all_proved = self._late_at(), True
         self._ask(announce, late_at)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
         yield from self._await_cells(began_at, late_at)
@@ -88,6 +89,8 @@ class Summing:
             if not self._shortfall():
                 proved = yield from self._borne_out(announce)
                 is_whole = len(proved) == len(self.totals)
+                if were_all_proved and not is_whole:  # so a cell has time to send its proofs again
+                    late_at, were_all_proved = self._late_at(), False
                 self.totals = {cell: total for cell, (total, _) in proved.items()}
                 is_good = not self._shortfall() and (is_whole or self._context.now() >= late_at)
                 if is_good and (yield from self._hold_if_thin()):
@@ -175,7 +178,7 @@ class Summing:
                     hurry_at=hurry_at,
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if too_late is None else to_bitmap(too_late),
-                    due_after_s=max(0.0, due_in_s - hurry_s),
+                    due_after_s=max(0.0, min(due_in_s, most_s) - hurry_s),
                 )
         self._cells.ask(requests)
 
@@ -191,7 +194,10 @@ class Summing:
 
     def _late_at(self) -> float:
         """Returns when it will do without a cell that is asked now."""
-        return self._context.now() + self._at_most(timeouts.LATE_CELL_S, timeouts.LATE_CELL_SHARE)
+        now, share = self._context.now(), timeouts.LATE_CELL_SHARE
+        least_s = min(timeouts.LEAST_LATE_CELL_S, share * self._resources.timetable.deadline_s)
+        self._none_late_before = min(self._none_late_before, now + least_s)
+        return max(self._none_late_before, now + self._at_most(timeouts.LATE_CELL_S, share))
 
     def _await_cells(self, began_at: float, late_at: float) -> Work[None]:
         """Returns once all have replied, or the rest are late, or it is time to ask again.

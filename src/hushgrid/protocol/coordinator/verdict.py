@@ -1,6 +1,6 @@
 """What a clearing starts from, what it ends in, and the record that is made of the two."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -52,7 +52,6 @@ class Verdict(NamedTuple):
     pass_id: int | None = None
     bound_kw: float | None = None
     consensus: Source | None = None
-    ratio_terms: Sequence[int] = ()
     operator: AtGate | None = None
     """That the pass was opened with. An earlier leader's may differ from this one's."""
     countersigned: Record | None = None
@@ -104,7 +103,6 @@ def record_of(gate: Gate, verdict: Verdict, passes: int, rounds: int, acted: Run
         total_lo_kw=bracket.total_lo_kw,
         total_hi_kw=bracket.total_hi_kw,
         bound_kw=verdict.bound_kw,
-        ratio_terms=list(verdict.ratio_terms),
     )
 
 

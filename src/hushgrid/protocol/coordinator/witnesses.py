@@ -45,10 +45,10 @@ def awaited(membership: Membership, cells: Cells) -> str:
         return f"its directory lacks {lacking} of the ledger's agents, so it waits for the newest"
     if not fleet.agent_count:
         return "its directory lists no agents, so it waits for one that does"
-    if refuting := cells.sampled.hosts(cells.sampled.refutes_the_head):
+    if without := cells.sampled.hosts(cells.sampled.lacks_an_unproved_head):
         return (
-            f"host {min(refuting)} holds a signed record, but the ledger ends with one of an earlier "
-            "release, which may be forged. See who may write to the store, and follow the runbook"
+            f"neither it nor host {min(without)} holds the ledger's newest record, of an earlier release or "
+            "an ended key, which may be forged. Start the hosts that are down, or else follow the runbook"
         )
     named = sorted((host for cell in said for host in cell.missing), key=lambda host: -fleet.size_of(host))
     hosts = ", ".join(map(str, sorted(named[:_HOSTS_NAMED])))

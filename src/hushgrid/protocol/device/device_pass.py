@@ -130,13 +130,15 @@ class DevicePass:
         seal_key = membership.seal_key
         if seal_key is None or fleet.version < membership.seal_key_since:
             raise _SitsOut("no_seal_key")  # the pass's directory may list an old key, which may be stolen
-        down = to_bitmap(~self._bidders(frozen))
+        bidders, generator = self._bidders(frozen), self.wiring.generator
+        lacks_cover = not self._masking.covers(int((bidders & ~generator).sum()))
+        down = to_bitmap(~(bidders & generator if lacks_cover else bidders))
         members = members_of(fleet, self.wiring.host, public_half(membership.proof_secret), down)
         secrets = membership.proof_secret, self._context.entropy(32)
         proving = self._context.do(ProveBids(self._proofs, members.all, frozen, fleet.limits, *secrets))
         yield from until(lambda: proving.done)
         if proving.error or not members.all:
-            raise _SitsOut("no_bids")
+            raise _SitsOut("lacks_cover" if lacks_cover else "no_bids")
         rows = [
             proved.input + seal_of(self._proofs, fleet, member, seal_key)
             for member, proved in zip(members.all, proving.result(), strict=True)
@@ -144,16 +146,15 @@ class DevicePass:
         self._homes = len(members.homes.agents) if members.homes else 0
         row = self._masking.masked([rows.pop(0)] if members.homes else [])
         yield from self._pause((began_at - self._context.now()) % timeouts.PROVING_STEP_S)
-        return m.Bid(down, [proved.proof for proved in proving.result()], [each.data for each in rows]), row
+        proofs = [proved.proof for proved in proving.result()]
+        return m.Bid(down, proofs, [each.data for each in rows], lacks_cover), row
 
     def _bidders(self, frozen: FrozenBids) -> Flags:
-        """Returns the agents that go into its bid. A rating may have fallen since the gate."""
+        """Returns the agents that have a bid to give. A rating may have fallen since the gate."""
         agents, generator = self.wiring.agent_numbers, self.wiring.generator
         unsound = np.concatenate([frozen.unsound, frozen.sound.unsound_agents(self._fleet.rating_of)])
         bidders = self.alive & ~among(agents, unsound) & ~from_bitmap(self._begin.without, len(agents))
-        if self._begin.role is None or not self._masking.covers(int((bidders & ~generator).sum())):
-            bidders &= generator
-        return bidders
+        return bidders & generator if self._begin.role is None else bidders
 
     def _pause(self, seconds: float, is_over: Callable[[], bool] = lambda: False) -> Work[None]:
         self._wake_at = self._context.now() + seconds

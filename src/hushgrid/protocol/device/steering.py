@@ -110,9 +110,9 @@ def newest_offer(state: State) -> Offer | None:
 
 
 def from_the_journal(memory: Memory, passes: Sequence[Announce]) -> Silent:
-    """`passes` are the newest that it has joined. A hold since then shows that their record did not come."""
-    held_through = memory.holds[-1].interval if memory.holds else -1
-    return Silent(memory, frozenset(each.pass_id for each in passes if each.interval > held_through))
+    """`passes` are the newest that it has joined. Any later setpoints show what became of their record."""
+    known_through = max((each.interval for each in (*memory.holds, memory.settled) if each), default=-1)
+    return Silent(memory, frozenset(each.pass_id for each in passes if each.interval > known_through))
 
 
 def start(

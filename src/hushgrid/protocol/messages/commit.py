@@ -52,6 +52,10 @@ class AskTerm(ToAuditor, frozen=True, tag="AskTerm"):
     """The header of the ledger's newest record, in case the auditor's log has lost that."""
 
 
+HeadTrust = Literal["proved", "unproved", "unopposed"]
+"""The auditor has only a leader's word for an unproved head. It is unopposed if the log knows of no other."""
+
+
 class Term(BaseMessage, frozen=True, tag="Term"):
     nonce: int
     number: int
@@ -65,6 +69,8 @@ class Term(BaseMessage, frozen=True, tag="Term"):
     """Unless it is zero, the next record needs `Witnessed`, with a spell that is made from this."""
     is_overridden: bool = False
     """Whoever runs the auditor has ordered this term to go on without witnesses."""
+    head_is: Word = "proved"
+    """A `HeadTrust`. Any other word counts as "unproved"."""
 
 
 class EndTerm(BaseMessage, frozen=True, tag="EndTerm"):

@@ -17,19 +17,10 @@ from hushgrid.protocol.messages.fields import (
     Word,
 )
 from hushgrid.protocol.messages.outer import HelloSummary
-from hushgrid.protocol.messages.passes import (
-    Masses,
-)
+from hushgrid.protocol.messages.passes import Masses
 from hushgrid.protocol.messages.receipts import Receipts
 from hushgrid.protocol.messages.steps import AskSteps, CellSteps
-from hushgrid.protocol.messages.totals import (
-    AwaitHosts,
-    Begun,
-    Gossiped,
-    RunGossip,
-    Sum,
-    Summed,
-)
+from hushgrid.protocol.messages.totals import AwaitHosts, Begun, Gossiped, RunGossip, Sum, Summed
 
 HEADS_LISTED = 4
 
@@ -92,7 +83,7 @@ class Orders(BaseMessage, frozen=True, tag="Orders"):
     settings: CellSettings
     version: Count
     next_interval: Count
-    head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
+    head_hash: Hash | None
     offset_s: float
     """Of the market's time from the concentrator's monotonic clock. It errs towards the future."""
     time_is_agreed: bool
@@ -127,6 +118,7 @@ Complaint = Literal[
     "silent",
     "isolated",
     "refused",
+    "no_bids",
     "missed_the_gate",
     "gate_not_closed",
     "other_outlook",

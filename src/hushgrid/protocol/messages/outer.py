@@ -97,7 +97,7 @@ class Hello(BaseMessage, frozen=True, tag="Hello"):
     nonce: int
     """The summons' own."""
     standing: Acted
-    head_hash: Annotated[str, msgspec.Meta(max_length=64)] | None
+    head_hash: Hash | None
     records: Records
     """Newest first: those asked for, or else its newest alone, if the ledger lacks that."""
     release: Word
@@ -109,8 +109,6 @@ class Hello(BaseMessage, frozen=True, tag="Hello"):
     gate_closed_at: Seconds
     signed: HostSignature | None = None
     """Of its `HelloSummary`, for a leader that is taking over."""
-    is_head_signed: bool = False
-    """Its newest record names its signer, as those from version 6 on do."""
 
 
 class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
@@ -119,7 +117,6 @@ class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
     next_interval: Count
     head_hash: Hash | None
     signed: HostSignature | None = None
-    is_head_signed: bool = False
 
 
 class NewDirectory(BaseMessage, frozen=True, tag="NewDirectory"):
@@ -179,8 +176,3 @@ def one_batch(bodies: Iterable[bytes]) -> list[bytes]:
         if len(batch) == RECORDS_AT_ONCE or sum(map(len, batch)) >= HELLO_RECORDS_BYTES:
             break
     return batch
-
-
-def copies(agents: int) -> int:
-    """How often a message goes to or from a host. If it has many agents, one loss would hold them all up."""
-    return 2 if agents > 1 else 1

@@ -144,7 +144,7 @@ class Begin(InPlan, frozen=True, tag="Begin"):
 RefusalReason = Literal[
     "not_begun", "not_prepared", "replayed_announcement", "not_caught_up", "impossible_announcement",
     "too_many_passes", "second_token", "gate_not_closed", "missed_the_gate", "no_seal_key", "no_bids",
-    "other_outlook", "journal_failed", "left_the_pass", "other_protocol",
+    "lacks_cover", "other_outlook", "journal_failed", "left_the_pass", "other_protocol",
 ]  # fmt: skip
 
 
@@ -161,6 +161,8 @@ class Bid(msgspec.Struct, frozen=True, array_like=True):
     """For its homes together, if any are in, and then for each generator."""
     generators: ByMember = []
     """Each generator's row, under its seal alone."""
+    lacks_cover: bool = False
+    """Whether it has only generators, since the plan would not hide the last home that the host has left."""
 
 
 class Branch(InPlan, frozen=True, tag="Branch"):

@@ -35,7 +35,9 @@ class Auditor(Driver):
         """While there is a `key_problem`, the machine is given nothing that it might use `keys` for."""
         self._log = log
         self._key_problem = key_problem
-        machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall, workers)
+        machine = AuditorMachine(
+            world, membership, keys, timetable, day_ahead, recall, workers, lambda: log.breaks
+        )
         self.proofs = machine.proofs
         self.note_log = machine.note_log
         super().__init__(world, membership, machine, self._run_job)

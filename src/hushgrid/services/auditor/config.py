@@ -23,7 +23,7 @@ class AuditorConfig(NodeConfig, frozen=True, kw_only=True):
     """The settings of the console at which members read the log. It is another process."""
     # Gains: a forecast from true prices, which the operator can't tilt (not measured by itself). Off because
     # the board must keep the file up to date. Turn it on where day-ahead prices are published. See
-    # journal/planning.md.
+    # journal/design/planning.md.
     day_ahead: Path | None = None
     """A CSV file of wholesale prices, for the forecast."""
     workers: Annotated[int, msgspec.Meta(ge=0, le=MOST_WORKERS)] | _Addresses | None = None

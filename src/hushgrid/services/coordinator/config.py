@@ -25,7 +25,7 @@ class MeterMqtt(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     password: str | None = None
     # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a broker
     # with a certificate. Turn it on if the broker is on another machine. It has no journal entry of its own;
-    # this part's is journal/grid.md.
+    # this part's is journal/design/grid.md.
     ca_file: Path | None = None
     """Connect over TLS, and trust this authority."""
     field: str | None = None

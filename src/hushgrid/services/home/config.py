@@ -35,7 +35,7 @@ class PageConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Host names that it answers to, besides those that only a home network can have."""
     # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a
     # certificate that the owner's browser trusts. Turn it on if others share the home's network. It has no
-    # journal entry of its own; this part's is journal/home-page.md.
+    # journal entry of its own; this part's is journal/design/home-page.md.
     certificate_file: Path | None = None
     """Serve over TLS, with this PEM file of certificate chain and key."""
 

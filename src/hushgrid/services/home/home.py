@@ -142,6 +142,7 @@ class _Home:
         self._membership = membership
         self._saved = b""
         self._expire_after = config.host.expire_after
+        self._was_invited = config.host.renews
         self._holds_until: float | None = None
         self._awaits_record_since: float | None = None
         """Set while it hears the market, and yet a record is overdue."""
@@ -297,6 +298,8 @@ class _Home:
             return (self._choices.problem or reasons.PAUSED) if is_paused else None
         if not len(agents := self.host.device.agents):
             return reasons.RETIRED
+        if self._was_invited and self._membership.directory.has_revoked(self._membership.identity.credential):
+            return reasons.REVOKED
         if key_problem := self._membership.key_problem:
             return f"This home's keys can't be used: {key_problem}"
         if own_problems:

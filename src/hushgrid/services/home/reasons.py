@@ -13,6 +13,7 @@ from hushgrid.transport.broker_links import Reach
 
 PAUSED = "You have paused it. Every device runs on its own, and the home bids what they draw."
 RETIRED = "The cooperative has retired this home. Ask it to enrol you again."
+REVOKED = "This box has been revoked, or replaced by a new one. If that is a surprise, ask the board."
 
 _STARTING_S = 10.0
 _WHY_STALE = {

@@ -121,9 +121,9 @@ def _headline(household: HouseholdStatus) -> str:
     if household.interval is None:
         return "No setpoint yet"
     if household.stale_for or household.price is None:
-        return (
-            f"Interval {household.interval}: STALE, no fresh setpoint for {household.stale_for} interval(s)"
-        )
+        # A home that has never had a setpoint has no age to give, and its count stays at 1.
+        so_long = f" for {household.stale_for} intervals" if household.stale_for > 1 else ""
+        return f"Interval {household.interval}: STALE, no fresh setpoint{so_long}"
     return f"Interval {household.interval}: fresh, at {household.price:.2f} per MWh"
 
 

@@ -15,7 +15,7 @@ class HostConfig(NodeConfig, frozen=True, kw_only=True):
     """Or "module:factory", where `factory(config)` returns an `Equipment`."""
     # Gains: the equipment learns prices only from the signed outlook, so the operator can't teach it others
     # (not measured for this switch). Off because the equipment needs a `take_outlook` method. Turn it on if
-    # its bids depend on past prices. See journal/outlook.md and journal/P10-other-prices.md.
+    # its bids depend on past prices. See journal/design/outlook.md.
     uses_outlook: bool = False
     """That equipment's bids depend on past prices, which it must then learn only from its `take_outlook`."""
     keep_intervals: Positive | None = 288
@@ -24,7 +24,7 @@ class HostConfig(NodeConfig, frozen=True, kw_only=True):
     """A setpoint expires after this many stale intervals in a row."""
     # Gains: nobody has to renew the certificate by hand (not measured). Off because the enrolment service
     # renews only homes that joined by invitation. `hushgrid join` turns it on for those. See
-    # journal/joining.md.
+    # journal/design/joining.md.
     renews: bool = False
     """It asks the enrolment service for new certificates. Only a home that joined by invitation gets them."""
 

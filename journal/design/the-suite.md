@@ -1,0 +1,55 @@
+# The suite's layout, its quick tier and its two pools
+
+## The problems
+
+- Most of the 81 test files in `tests/findings/` were named for bugs. Some held five subjects, and 30 test files were imported by others.
+- There was nothing between one file and the whole suite, which took 1,203 s on 32 cores.
+
+## Layout
+
+Files moved whole first. A script then moved single tests with all the definitions that they use, and reported every name that
+meant two things in the merged file. The collected cases were the same before and after each step.
+
+**What went wrong.** `ruff --fix` removed the import of an autouse fixture, which four files had taken from another test file.
+Such fixtures are now in a `conftest.py`, and asked for by name.
+
+## The whole suite
+
+One loaded run added up to 13,048 s. Twelve workers need 1,087 s for that in any order, so starting the longest tests first could
+gain about a tenth at most. The number of workers was the limit, and it was low since any test might start a cluster.
+But the tests that start processes take only 5,100 s. The other 7,900 s are nearly all simulation, on one core each.
+
+| option | estimate on 32 cores | |
+|---|---|---|
+| One pool of 12, longest first | 1,090 s | too slow |
+| One pool of 20 | 650 s | Towards the end every worker steals from the same folder, so 20 campaigns could run at once |
+| **13 workers for tests within one process, and 8 for the others** | 610 and 640 s | Chosen. Fewer clusters run at once than before, and the simulations run under `nice` |
+
+The second pool keeps a file on one worker, so that its fixtures are built once, and starts the longest files first.
+No test's workload, limits or seeds changed.
+
+## The quick tier
+
+Leaving out the tests that start processes is not enough, since the rest take over two hours. Most of that is in tests with dozens
+of cases. So the tier takes the first case of each test, and leaves out those marked `slow`.
+
+A file of recorded durations would pick more exactly, but goes stale, and a reader can't tell from a test which tier it is in.
+The first markers came from a run that stopped each test when it started a process, or after about two seconds. In the quick tier an audit
+hook fails any test that starts a process, so `processes` stays true of first cases. Nothing enforces `slow`, since a limit on time would
+fail on a busy machine.
+
+## A flood test that failed once
+
+`test_a_flood_of_callers_is_bounded_and_spares_other_addresses` failed once at a load of 60, and no traceback was kept.
+It passed 300 runs in a row. Two things make it fail when forced:
+
+- **One more caller.** It waits for exactly 281 callers to be pushed out, and then sees 282. On a shared machine, a node of another run may
+  go on dialling a port that this test has since been given. Its nodes now listen on 127.0.0.77, and the forced case passes.
+- **A stall of 11 s in the last handshake.** The dialler gives up after 10 s, as it should, and its one frame is lost. That limit was left as it is.
+
+Which of the two struck is not known.
+
+## Two campaigns on etcd
+
+[T4](../bugs/T4-starved-etcd-runs.md) is still open. Pinned to one core of a busy machine, `test_blackout.py`'s `[no quorum]` falls behind
+its period of 1 s, and fails with intervals that are stale for `deadline`. The period is its workload, so it stays.

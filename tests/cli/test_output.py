@@ -1,0 +1,36 @@
+"""What commands print, and what they do when nobody reads it."""
+
+import os
+import subprocess
+import sys
+from unittest import mock
+
+import pytest
+
+from tests.authority.enrolled import hushgrid
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(("unbuffered", "code"), [("", 0), ("1", 141)])
+def test_a_command_whose_reader_has_left_ends_quietly_with_its_work_done(tmp_path, unbuffered, code):
+    reading, writing = os.pipe()
+    os.close(reading)
+    command = sys.executable, "-m", "hushgrid.cli", "init", tmp_path / "grid", "--island"
+    environment = os.environ | {"PYTHONUNBUFFERED": unbuffered}
+    with os.fdopen(writing, "w") as unread:
+        done = subprocess.run(command, stdout=unread, stderr=subprocess.PIPE, env=environment)
+    assert (done.returncode, done.stderr) == (code, b"")
+    assert (tmp_path / "grid/nodes/coordinator-0/node.toml").exists()
+
+
+def test_any_other_broken_pipe_is_still_a_bug():
+    with mock.patch("hushgrid.cli.init.main", side_effect=BrokenPipeError), pytest.raises(BrokenPipeError):
+        hushgrid("init", "grid")
+
+
+@pytest.mark.parametrize("options", [[], ["--direct"]])
+def test_init_tells_of_invitations_if_there_is_a_broker_to_join_through(tmp_path, options):
+    code, printed = hushgrid("init", grid := tmp_path / "grid", "--island", *options)
+    assert code == 0 and f"hushgrid enroll {grid} host" in printed
+    for action in ("serve", "invite"):
+        assert (f"hushgrid enroll {grid} {action}" in printed) == (not options)

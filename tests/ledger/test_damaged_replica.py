@@ -1,0 +1,189 @@
+"""A flipped bit in one copy of the ledger neither spreads nor is read as another record."""
+
+import json
+import os
+import re
+import sqlite3
+import struct
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.ledger.etcd import record_key
+from hushgrid.ledger.etcd_store import connect
+from hushgrid.ledger.gateway import Gateway
+from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
+from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
+from hushgrid_etcd.disk import Disk
+from tests.console.support import Site, command
+from tests.ledger.support import ALL, Cluster, chain, commit, contents, database, eventually, fill, held_by
+
+RECORDS = chain(2100)
+"""Enough for etcd to take a snapshot. From then on a new member copies the database, and not the log."""
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with closing(Cluster(tmp_path / "etcd", tls=False)) as cluster:
+        cluster.heal()
+        yield cluster
+
+
+def flip_a_bit_of_the_price(file: Path, record: Record) -> bool:
+    content = file.read_bytes()
+    price = struct.pack(">d", record.price)
+    at = content.find(record.body)
+    found = at >= 0
+    with file.open("r+b") as out:
+        while at >= 0:  # pages that are no longer used may hold it too
+            out.seek(at + record.body.index(price) + 2)
+            out.write(bytes([price[2] ^ 1]))
+            at = content.find(record.body, at + 1)
+    return found
+
+
+def first_in_rank(cluster: Cluster) -> int:
+    return max(ALL, key=lambda number: Disk(cluster.disks[number]).most_complete().log.last)
+
+
+@pytest.mark.processes(minutes=1)
+def test_a_flipped_bit_does_not_spread_when_all_members_restart(cluster):
+    fill(cluster.ledger, RECORDS)
+    cluster.kill(*ALL)
+    founder = first_in_rank(cluster)
+    assert flip_a_bit_of_the_price(database(cluster.disks[founder]), RECORDS[1000])
+    cluster.heal()
+    for number in ALL:
+        with closing(open_reader(held_by(cluster, number))) as reader:
+            eventually(reader.head)
+            assert reader.read(1000, 1)[0].price == RECORDS[1000].price
+    assert contents(cluster.ledger) == RECORDS
+    assert [number for number in ALL if any(cluster.disks[number].glob("damaged-*"))] == [founder]
+
+
+@pytest.mark.processes(minutes=1)
+def test_a_running_member_finds_its_newest_record_damaged_reports_it_and_catches_up(cluster):
+    records = RECORDS[:5]
+    file = database(cluster.disks[0])
+    with closing(open_ledger(cluster.ledger, 0)) as ledger:  # still open, or a write could undo the flip
+        for record in records:
+            commit(ledger, record)
+        eventually(lambda: records[-1].body in file.read_bytes())
+        flip_a_bit_of_the_price(file, records[-1])
+    assert contents(cluster.ledger) == records  # though member 0 is asked first
+    with closing(open_reader(cluster.ledger)) as reader:
+        eventually(lambda: "member 0 set a damaged replica aside" in str(reader.reports()))
+    assert contents(held_by(cluster, 0)) == records
+
+
+@pytest.mark.processes(minutes=1)
+def test_a_flipped_bit_in_the_leaders_name_does_not_confirm_a_record_on_one_member_alone(cluster):
+    records = RECORDS[:2]
+    file = database(cluster.disks[0])
+    with closing(open_ledger(cluster.ledger, 0)) as ledger:
+        commit(ledger, records[0])
+        eventually(lambda: records[0].body in file.read_bytes())
+        claim = ledger._claim(ledger._lease)
+        with file.open("r+b") as out:
+            for found in re.finditer(claim, out.read()):
+                out.seek(found.end() - 1)
+                out.write(bytes([claim[-1] ^ 1]))
+        with closing(open_ledger(cluster.ledger, 0)) as restarted:
+            ledger._drop_lease()
+            commit(restarted, records[1])
+    for number in (1, 2):
+        assert contents(held_by(cluster, number)) == records
+
+
+@pytest.mark.processes(minutes=1)
+def test_a_truncated_database_is_set_aside(cluster):
+    fill(cluster.ledger, RECORDS[:50])
+    cluster.kill(*ALL)
+    founder = first_in_rank(cluster)
+    os.truncate(database(cluster.disks[founder]), 3 * 4096)
+    cluster.heal()
+    assert contents(cluster.ledger) == RECORDS[:50]
+    assert any(cluster.disks[founder].glob("damaged-*"))
+
+
+@pytest.mark.processes(minutes=1)
+def test_a_truncated_database_is_set_aside_although_its_log_is_the_longest(cluster):
+    """As a leader's is, if the power fails while it writes."""
+    fill(cluster.ledger, RECORDS[:50])
+    cluster.kill(*ALL)
+    shorter = {number: cluster.copy_disk(number) for number in (1, 2)}
+    cluster.heal()
+    cluster.kill(*ALL)
+    for number, copy in shorter.items():
+        cluster.swap_disk(number, copy)
+    assert first_in_rank(cluster) == 0
+    os.truncate(database(cluster.disks[0]), 3 * 4096)
+    cluster.heal()
+    assert contents(cluster.ledger) == RECORDS[:50]
+    assert any(cluster.disks[0].glob("damaged-*"))
+
+
+@pytest.mark.processes(minutes=1)
+def test_a_damaged_disk_that_holds_the_only_copy_is_kept_and_no_new_ledger_begins(cluster, capfd):
+    fill(cluster.ledger, RECORDS[:20])
+    cluster.kill(*ALL)
+    [log] = cluster.disks[0].rglob("*.wal")
+    assert flip_a_bit_of_the_price(log, RECORDS[10])
+    before = log.read_bytes()
+    for number in (1, 2):
+        cluster.swap_disk(number, None)
+    cluster.start(*ALL)
+    eventually(lambda: cluster.etcd.serving() or "only on damaged disks" in capfd.readouterr().err)
+    assert cluster.etcd.serving() == []
+    assert log.read_bytes() == before
+
+
+def test_a_flipped_bit_in_the_newest_sqlite_record_is_not_read_as_another_record(tmp_path):
+    config = LedgerConfig(path=tmp_path / "ledger.db")
+    records = RECORDS[:5]
+    fill(config, records)
+    assert flip_a_bit_of_the_price(config.path, records[-1])
+    with closing(open_reader(config)) as reader:
+        with pytest.raises(Unavailable, match="damaged"):
+            reader.head()
+        with closing(open_ledger(config, 0)) as ledger:
+            assert ledger.lead()
+            assert ledger.head() == records[-2]
+            ledger.append(records[-1])  # as the leader does, from a host's signed copy
+        [report] = reader.reports()
+    assert contents(config) == records
+    with closing(sqlite3.connect(report.rpartition(" as ")[2])) as aside:
+        assert aside.execute("SELECT count(*) FROM records").fetchone() == (5,)
+
+
+@pytest.mark.slow
+def test_status_shows_damage_to_an_old_record_without_being_asked(tmp_path, capsys):
+    site = Site(tmp_path)
+    old = site.commit(3)
+    site.commit(300)
+    site.ledger.close()
+    with closing(sqlite3.connect(site.ledger_file)) as ledger, ledger:
+        altered = replace(old, price=old.price + 1)
+        ledger.execute("UPDATE records SET body = ? WHERE interval = 2", (altered.body,))
+    site.report()
+    command("status", site.config_file, "--json")
+    assert "ledger_damaged" in [
+        problem["code"] for problem in json.loads(capsys.readouterr().out)["problems"]
+    ]
+
+
+@pytest.mark.processes(minutes=1)
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="every member takes that for damage, and stops")
+def test_the_ledger_still_serves_after_a_client_has_deleted_a_record(cluster):
+    fill(cluster.ledger, RECORDS[:5])
+    with connect(cluster.ledger) as client:
+        request = {"key": record_key(cluster.ledger.prefix, 4)}
+        Gateway(client, cluster.ledger.endpoints).call("kv/deleterange", request, within_s=90)
+    with closing(open_reader(cluster.ledger)) as reader:
+        for _ in range(120):
+            assert reader.read(0, 4) == RECORDS[:4]
+            time.sleep(0.5)

@@ -1,0 +1,13 @@
+"""The first line of `hushgrid home --status`."""
+
+import pytest
+
+from hushgrid.devices.reports import HouseholdStatus
+from hushgrid.services.home.status import HomeStatus, describe
+from hushgrid.services.home.traffic import Sent, Traffic
+
+
+@pytest.mark.parametrize(("stale_for", "so_long"), [(1, ""), (3, " for 3 intervals")])
+def test_it_counts_stale_intervals_only_where_their_number_is_known(stale_for, so_long):
+    status = HomeStatus(HouseholdStatus(40, "hash", 80.0, stale_for, {}), Traffic(Sent(), 0, 0), None)
+    assert describe(status).startswith(f"Interval 40: STALE, no fresh setpoint{so_long}\n")

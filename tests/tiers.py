@@ -1,0 +1,51 @@
+"""A pytest plugin that picks the quick tier, starts the longest files first, and checks every xfail."""
+
+import sys
+
+import pytest
+
+_STARTS_A_PROCESS = {"subprocess.Popen", "os.fork", "os.posix_spawn"}
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--quick",
+        action="store_true",
+        help="run the first case of each test that is marked neither `processes` nor `slow`",
+    )
+
+
+def pytest_configure(config):
+    for marker in (
+        "processes(minutes=0): it starts real processes. A file that takes minutes says how many",
+        "slow: it starts no process, but one case takes over two seconds",
+    ):
+        config.addinivalue_line("markers", marker)
+
+
+def pytest_collection_modifyitems(config, items):
+    items.sort(key=_minutes, reverse=True)
+    if config.getoption("quick"):
+        first_cases = {}
+        for item in items:
+            if not item.get_closest_marker("processes") and not item.get_closest_marker("slow"):
+                first_cases.setdefault((item.path, item.originalname), item)
+        config.hook.pytest_deselected(items=list(set(items) - set(first_cases.values())))
+        items[:] = first_cases.values()
+        sys.addaudithook(_refuse_processes)
+
+
+def pytest_itemcollected(item):
+    for mark in item.iter_markers("xfail"):
+        if not all(mark.kwargs.get(name) for name in ("strict", "raises", "reason")):
+            problem = "an xfail needs strict=True, raises= and reason="
+            item.ihook.pytest_collectreport(report=pytest.CollectReport(item.nodeid, "failed", problem, []))
+
+
+def _minutes(item):
+    return max((mark.kwargs.get("minutes", 0) for mark in item.iter_markers("processes")), default=0)
+
+
+def _refuse_processes(event, _arguments):
+    if event in _STARTS_A_PROCESS:
+        pytest.fail("this test starts a process, so it needs @pytest.mark.processes")
