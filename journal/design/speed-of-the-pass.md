@@ -14,7 +14,7 @@ The machines were shared and differ twofold, so counts and virtual times can be 
 |---|---|---|
 | Nobody in a moving queue is asked again, a root owes nothing before its last call, and the record and the ratio get time for the queue | 25.0 to 16.7 messages from a home. Empty answers fell from 5.0 to 0.2, and records from 3.0 to 1.0 | 1,667 homes an emulator. The three were not run apart |
 | A home acts before it saves the record | one sync: 1.5 s on a slow disk | by construction |
-| A late host's first repeat of the record has three copies | about 0.4 s from the commit to the last act: 4.1, 2.3 and 2.0 s before, and 2.4, 1.8 and 1.6 s after | 8,000 homes, f08849d2 and 7e6285ef in turn. The machine grew quicker throughout, which favours the new |
+| A late host's first repeat of the record has three copies | about 0.4 s from the commit to the last act: 4.1, 2.3 and 2.0 s before, and 2.4, 1.8 and 1.6 s after | 8,000 homes, f08849d2 and 7e6285ef in turn. The machine grew quicker throughout, which favours the new. Taken out again before any release, since that gain is within the drift |
 | Far hosts get echoes from just before the gate | 3.7 to 1.7 s, if one died 3 s before it | simulated, at ten echoes a second |
 | A silent host's neighbours get echoes at once | 4.0 to 2.5 s, for a chain of six | simulated |
 | A small generator that has stalled causes no second plan, and a parent's least wait is that for one home | 5.7 to 1.9 s at worst, for 32 large hosts back to back | one run each |

@@ -30,12 +30,3 @@ def test_stragglers_have_a_patience_at_most_and_half_of_one_after_a_rush():
 @given(st.floats(0, 100))
 def test_one_host_can_move_t_no_further_than_the_honest_replies_next_to_it(own_s):
     assert 0.549 < late_after_s(sorted([0.2, 0.3, 0.4, 0.5, own_s])) < 0.701
-
-
-def test_only_the_first_repeat_has_copies_and_only_once_nine_tenths_have_replied():
-    wait = Wait(0.0, range(100), 1.0)
-    for host in range(89):
-        wait.heard(host, 0.1)
-    assert wait.copies_for(99) == 1
-    wait.heard(89, 0.1)
-    assert [wait.copies_for(host) for host in (0, 99, 99)] == [1, 3, 1]

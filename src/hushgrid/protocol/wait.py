@@ -6,15 +6,13 @@ patience. So when everything is slow, t grows and no copy adds to the queue.
 Hosts that have all waited in one queue reply in a rush, and then a long t is no reason to wait long for the
 rest. So once two thirds have replied, the half t is no more than the replies' *spread*:
 twice the time that the second third took. Once nine tenths of a crowd have replied, the rest get a quarter
-of that time more. Their first repeat has three copies, or a large fleet would always need a second.
+of that time more.
 """
 
 import math
 from collections.abc import Collection
 
 from hushgrid.protocol import timeouts
-
-_COPIES = 3
 
 
 class Wait:
@@ -28,7 +26,6 @@ class Wait:
         self._began_at = self._heard_at = now
         self._spread_s = self._nearly_all_at = math.inf
         self._replies = 0
-        self._repeated: set[int] = set()
 
     def heard(self, host: int, now: float) -> None:
         """Takes the reply of a host that is missing."""
@@ -43,13 +40,6 @@ class Wait:
             self._third_s = took_s if 2 * self._replies >= len(self.missing) else None
         elif self._spread_s == math.inf and self._replies >= 2 * len(self.missing):
             self._spread_s = max(2 * (took_s - self._third_s), self.patience_s / 2)
-
-    def copies_for(self, host: int) -> int:
-        """Returns how many copies a host is to be sent now, and takes note of that."""
-        if host in self._repeated or host not in self.missing or self._replies < 9 * len(self.missing):
-            return 1
-        self._repeated.add(host)
-        return _COPIES
 
     def pause_s(self, now: float) -> float:
         """Returns the least time between two copies. A crowd that is late may share a slow machine."""

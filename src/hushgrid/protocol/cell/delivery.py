@@ -386,9 +386,8 @@ class Delivery:
             after_damage,
             standing.said.jump if self._is_sure_of_the_time() else 0,
         )
-        least = 2 if self.cell.size_of(host) > 1 else 1  # one loss would hold up all its agents
-        copies = self._wait.copies_for(host) if self._wait and bodies else 1
-        self._context.send([Peer("host", host)] * max(least, copies), commit)
+        copies = 2 if self.cell.size_of(host) > 1 else 1  # one loss would hold up all its agents
+        self._context.send([Peer("host", host)] * copies, commit)
 
 
 class _Records:

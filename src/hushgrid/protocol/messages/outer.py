@@ -109,6 +109,8 @@ class Hello(BaseMessage, frozen=True, tag="Hello"):
     gate_closed_at: Seconds
     signed: HostSignature | None = None
     """Of its `HelloSummary`, for a leader that is taking over."""
+    is_head_signed: bool = False
+    """Its newest record names its signer. It is part of the statement that every release signs."""
 
 
 class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
@@ -117,6 +119,7 @@ class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
     next_interval: Count
     head_hash: Hash | None
     signed: HostSignature | None = None
+    is_head_signed: bool = False
 
 
 class NewDirectory(BaseMessage, frozen=True, tag="NewDirectory"):
