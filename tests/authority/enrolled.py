@@ -42,6 +42,13 @@ def hushgrid(*words: object) -> tuple[int, str]:
         return main(), printed.getvalue()
 
 
+def output_of(*words: object) -> str:
+    """Returns what a command printed. The command must succeed."""
+    code, printed = hushgrid(*words)
+    assert code == 0, printed
+    return printed
+
+
 def _rows(path: Path) -> list[dict[str, str]]:
     return list(csv.DictReader(path.read_text().splitlines() if path.exists() else []))
 
@@ -57,7 +64,7 @@ class Enrolled(contextlib.AbstractContextManager):
         self._running: dict[str, subprocess.Popen] = {}
         servers = "--coordinator", f"127.0.0.1:{free_port()}", "--auditor", f"127.0.0.1:{free_port()}"
         links = ["--broker", free_broker()] if broker else ["--direct"]
-        hushgrid("init", self.grid, *["--island"] * island, *servers, *links, "--min-homes", 5, *options)
+        output_of("init", self.grid, *["--island"] * island, *servers, *links, "--min-homes", 5, *options)
         for number in range(hosts):
             self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")
         self.hand_out()
@@ -81,9 +88,7 @@ class Enrolled(contextlib.AbstractContextManager):
             self.stop(name)
 
     def enroll(self, line: str) -> str:
-        code, printed = hushgrid("enroll", self.grid, *line.split())
-        assert code == 0, printed
-        return printed
+        return output_of("enroll", self.grid, *line.split())
 
     def sign_chain(self, chain: ChainListing | None) -> None:
         """One that no command would sign. With none, it is a deployment from before chains were listed."""

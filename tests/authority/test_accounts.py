@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.invitations import Credentials
 from tests.authority.accounts import invite, table, use, with_an_auditor
-from tests.authority.enrolled import hushgrid
+from tests.authority.enrolled import hushgrid, output_of
 from tests.authority.joining import Board
 
 SHEET = "account,name,bus,enrolled_kw\nA-1,Ann Oakley,17,5\n007,Bo Lindqvist,18,2.5\n"
@@ -111,7 +111,7 @@ def test_homes_that_were_enrolled_before_get_accounts_by_their_agents(grid):
     assert "shares host-0" in hushgrid("enroll", grid, "member", "a", "--replace-box")[1]
     assert hushgrid("enroll", grid, "member", "a", "--move-out")[0] == 0
     assert states(grid) == {"a": "moved out", "b": "joined", "c": "invited"}
-    assert "revoked" not in hushgrid("enroll", grid, "member", "b")[1]
+    assert "revoked" not in output_of("enroll", grid, "member", "b")
 
 
 def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(grid):

@@ -9,7 +9,7 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.directory.index import unchecked_index
 from hushgrid.fleet.invitations import Credentials, Invitation
 from hushgrid.market.timetable import Timetable
-from tests.authority.enrolled import Enrolled, hushgrid
+from tests.authority.enrolled import Enrolled, hushgrid, output_of
 from tests.authority.joining import HOSTS, PERIOD_S, answer, running
 from tests.support import eventually, free_broker, free_port
 
@@ -66,9 +66,9 @@ def test_an_outage_is_bounded_and_can_be_ended_early(tmp_path):
     grid = Enrolled(tmp_path, 1).grid
     for options in ("0.8", "0", "nan", "0.5 --hours 73", "0.5 --hours 0"):
         assert hushgrid("enroll", grid, "outage", "--min-share", *options.split())[0] == 2
-    hushgrid("enroll", grid, "outage", "--min-share", 0.5)
+    output_of("enroll", grid, "outage", "--min-share", 0.5)
     assert Register.load(grid / "authority").directory.fleet.lowered_share == (0.5, 0, 144)
-    hushgrid("enroll", grid, "outage", "--end")
+    output_of("enroll", grid, "outage", "--end")
     assert Register.load(grid / "authority").directory.fleet.lowered_share is None
 
 

@@ -11,7 +11,7 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.names import Peer
 from hushgrid.system.errors import BadInput
-from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid, output_of
 
 _HOST = Peer("host", 0)
 
@@ -112,7 +112,7 @@ def test_damaged_copies_are_set_aside_and_reported(enrolled, caplog):
 
 def test_a_damaged_token_is_named(enrolled):
     config = enrolled.machine(COORDINATOR) / "node.toml"
-    hushgrid("token", config, "ana")
+    output_of("token", config, "ana")
     config.write_text(
         re.sub(r'(?<=sha256 = ").', lambda digit: f"{int(digit[0], 16) ^ 1:x}", config.read_text())
     )

@@ -9,7 +9,7 @@ import pytest
 
 from hushgrid.cli import token
 from hushgrid.cli.main import main
-from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid, output_of
 
 
 @pytest.fixture
@@ -21,7 +21,7 @@ def enrolled(tmp_path):
 def test_a_request_for_the_old_key_is_no_change_of_key(enrolled, name):
     machine = enrolled.machine(name)
     stolen = (machine / "node.key").read_bytes()
-    hushgrid("enroll", machine, "request")
+    output_of("enroll", machine, "request")
     code, printed = hushgrid("enroll", enrolled.grid, "renew", name, "--csr", machine / "node.csr")
     assert code == 2 and "request --new-key" in printed
 
@@ -75,7 +75,7 @@ def test_list_leaves_the_newer_directories_beside_a_restored_authority(enrolled,
 @pytest.mark.slow
 def test_two_token_commands_at_once_both_have_their_effect(enrolled, monkeypatch):
     config = enrolled.machine(COORDINATOR) / "node.toml"
-    hushgrid("token", config, "thief")
+    output_of("token", config, "thief")
     has_read, may_write, mint = threading.Event(), threading.Event(), token.mint_token
 
     def mint_slowly(*arguments):
@@ -96,7 +96,7 @@ def test_two_token_commands_at_once_both_have_their_effect(enrolled, monkeypatch
 
 def test_a_token_is_revoked_in_the_file_that_a_link_names(enrolled, tmp_path: Path):
     config = enrolled.machine(COORDINATOR) / "node.toml"
-    hushgrid("token", config, "thief")
+    output_of("token", config, "thief")
     (tmp_path / "link.toml").symlink_to(config)
     assert hushgrid("token", tmp_path / "link.toml", "thief", "--revoke")[0] == 0
     assert "thief" not in config.read_text()

@@ -110,8 +110,12 @@ def test_a_device_that_cannot_be_read_costs_no_invitation_and_the_file_that_is_w
         assert (tmp_path / "home" / name).stat().st_mode & 0o077 == 0
 
 
-def test_a_new_box_takes_over_a_running_home_and_then_its_member_moves_out(tmp_path):
-    """Nobody copies a file or restarts a node, and the old box is left running."""
+@pytest.mark.parametrize("is_away", [False, True])
+def test_a_new_box_takes_over_a_running_home_and_then_its_member_moves_out(tmp_path, is_away):
+    """Nobody copies a file or restarts a node, and the old box is left running.
+
+    One that is away as it is replaced never gets the directory that says so. Only the broker tells it.
+    """
     with (
         running(tmp_path) as board,
         SimulatedBattery(soc_percent=30) as old,
@@ -126,14 +130,22 @@ def test_a_new_box_takes_over_a_running_home_and_then_its_member_moves_out(tmp_p
             board.run(name, "home", "home.toml")
             eventually(lambda: battery.setpoint_kw)
 
-        def status(name: str) -> str:
-            return hushgrid("home", board.machine(name) / "home.toml", "--status")[1]
+        def await_status(name: str, *texts: str) -> None:
+            def says_all() -> bool:
+                code, printed = hushgrid("home", board.machine(name) / "home.toml", "--status")
+                return code == 0 and all(text in printed for text in texts)
+
+            eventually(says_all)
 
         start("old", invite(board.grid, "account,enrolled_kw\nA,5\n")["A"], old)
+        if is_away:
+            board.stop("old")
         start("new", table(board.grid, "member", "A", "--replace-box")["A"], new)
+        if is_away:
+            board.run("old", "home", "home.toml")
         assert load_home(board.machine("new") / "home.toml").host.renews
-        eventually(lambda: "STALE" in status("old") and "STALE" not in status("new"))
-        eventually(lambda: "replaced by a new one" in status("old"))
+        await_status("old", "STALE", "replaced by a new one")
+        await_status("new", "fresh, at")
         board.enroll("member A --move-out")
         board.await_fresh(10 * HOSTS)
-        eventually(lambda: "STALE" in status("new"))
+        await_status("new", "STALE")

@@ -200,7 +200,10 @@ def test_the_pages_steps_end_an_earlier_releases_shared_key_and_keep_the_ledger(
         write_config(config.source, replace(config, ledger=ledger))
         honest = enrolled.config(HONEST).ledger
         eventually(lambda: let_in_by(cluster, honest) == [*ALL], 90)
-        assert contents(honest) == records and "share one key" not in hushgrid(*status)[1]
+        said = hushgrid(*status)[1]
+        assert contents(honest) == records and "not reported yet" in said and "share one key" not in said, (
+            said
+        )
         assert not let_in_by(cluster, replace(enrolled.config(STOLEN).ledger, ca_file=honest.ca_file))
 
 

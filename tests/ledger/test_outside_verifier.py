@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.records import Entry, hash_of
-from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, output_of
 from tests.ledger import outside_verifier as outside
 from tests.records import with_lists
 from tests.support import eventually
@@ -40,7 +40,7 @@ def ledger(tmp_path_factory):
         enrolled.start(AUDITOR, "host-2")
         enrolled.await_fresh(30)
     export = folder / "records.jsonl"
-    hushgrid("ledger", "export", enrolled.machine(COORDINATOR) / "node.toml", "--out", export)
+    output_of("ledger", "export", enrolled.machine(COORDINATOR) / "node.toml", "--out", export)
     directory, authority = enrolled.grid / "directory.signed", enrolled.machine(AUDITOR) / "authority.crt"
     records = [json.loads(line) for line in export.read_text().splitlines()]
     fresh = [record["interval"] for record in records if record["status"] == "fresh"]

@@ -1,13 +1,14 @@
 """A browser window on one page, which can be a phone's or a laptop's."""
 
 import base64
+import contextlib
 import os
 import time
 from pathlib import Path
 
-from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.common.by import By
 
+from tests.console.browser import click, fill_in
 from tests.support import PATIENCE_S, eventually
 
 PHONE, LAPTOP = 390, 1280
@@ -65,6 +66,17 @@ class Screen:
         """Waits until it shows all of them at once."""
         self.until(lambda: all(map(self.text(selector).__contains__, texts)), selector)
 
+    def has(self, counts: dict[str, int]) -> None:
+        """Waits until so many elements match each selector, all at once."""
+        self.until(lambda: all(self.count(selector) == count for selector, count in counts.items()))
+
+    @contextlib.contextmanager
+    def blocking(self, urls: str):
+        self.browser.execute_cdp_cmd("Network.enable", {})
+        self.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": [urls]})
+        yield
+        self.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+
     def drops(self, selector: str, text: str) -> None:
         """Waits until it does not show that."""
         self.until(lambda: text not in self.text(selector), selector)
@@ -74,24 +86,13 @@ class Screen:
         self.until(lambda: self.scroll_to_the_end() or self.is_in_sight(selector))
 
     def click(self, selector: str, by: str = By.CSS_SELECTOR) -> None:
-        def clicked() -> bool:
-            try:
-                element = self.browser.find_element(by, selector)
-                self.run("arguments[0].scrollIntoView({block: 'center'})", element)
-                element.click()
-            except StaleElementReferenceException:  # it was drawn anew between two of these steps
-                return False
-            return True
-
-        self.until(clicked)
+        click(self.browser, by, selector)
 
     def press(self, label: str) -> None:
         self.click(f"//*[self::button or self::summary][text()='{label}']", By.XPATH)
 
     def type(self, name: str, keys: str) -> None:
-        field = self.browser.find_element(By.NAME, name)
-        field.clear()
-        field.send_keys(keys)
+        fill_in(self.browser, name, keys)
 
     def scroll_to_the_end(self) -> None:
         self.run("scrollTo(0, document.documentElement.scrollHeight)")

@@ -29,12 +29,10 @@ def test_an_operator_looks_back_over_a_fleet_of_800_cells(tmp_path):
     with open_browser() as browser, site.served():
         link = site.http.link(site.secrets["operator"])
         laptop = Screen(browser, "about:blank", LAPTOP)
-        browser.execute_cdp_cmd("Network.enable", {})
-        browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*plotly*"]})
-        browser.get(link)
-        laptop.shows("body", "The charts could not be loaded", "Fresh", "intervals 12 to 299")
-        assert not laptop.text("#alarms")
-        browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+        with laptop.blocking("*plotly*"):
+            browser.get(link)
+            laptop.shows("body", "The charts could not be loaded", "Fresh", "intervals 12 to 299")
+            assert not laptop.text("#alarms")
         laptop.until(
             lambda: laptop.count("#clearing-chart .point") and "could not" not in laptop.text("#when")
         )

@@ -18,7 +18,7 @@ from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.warnings import AuditWarning
 from hushgrid.protocol.record import Record
-from tests.authority.enrolled import Enrolled, hushgrid
+from tests.authority.enrolled import Enrolled, hushgrid, output_of
 from tests.console.support import Site
 
 TIMETABLE = Timetable(first_gate_at=1.8e9)
@@ -80,6 +80,6 @@ def test_the_board_names_the_currency_and_can_change_it(tmp_path):
     Enrolled(tmp_path, 0, "--currency", "eur")
     assert Register.load(tmp_path / "grid/authority").directory.charter.currency == "EUR"
     with pytest.raises(SystemExit):
-        hushgrid("enroll", tmp_path / "grid", "currency", "€")
+        output_of("enroll", tmp_path / "grid", "currency", "€")
     assert hushgrid("enroll", tmp_path / "grid", "currency", "CHF")[0] == 0
     assert Register.load(tmp_path / "grid/authority").directory.charter.currency == "CHF"

@@ -13,6 +13,7 @@ from hushgrid.services.home.config import PageConfig
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.home.traffic import Sent, Traffic
+from tests.console.browser import click, fill_in
 from tests.support import eventually, free_port
 
 PASSWORD = "correct horse battery"
@@ -54,12 +55,10 @@ class Phone:
         eventually(lambda: text in self.text(selector))
 
     def type(self, name: str, keys: str) -> None:
-        field = self.browser.find_element(By.NAME, name)
-        field.clear()
-        field.send_keys(keys + "\n")
+        fill_in(self.browser, name, keys + "\n")
 
     def press(self, label: str) -> None:
-        self.browser.find_element(By.XPATH, f"//button[text()='{label}']").click()
+        click(self.browser, By.XPATH, f"//button[text()='{label}']")
 
     def fits(self) -> bool:
         return self.browser.execute_script("return document.documentElement.scrollWidth") <= PHONE_WIDTH

@@ -11,7 +11,7 @@ from selenium.webdriver.common.by import By
 
 from hushgrid.market.outlook import HOUR
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
-from tests.console.browser import open_browser
+from tests.console.browser import click, open_browser
 from tests.console.support import answers, bearer
 from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
 from tests.services.page.support import PASSWORD, Phone
@@ -62,7 +62,7 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
             eventually(has_come)
 
         def press_at_the_desk(label: str) -> None:
-            eventually(lambda: desk.find_elements(By.XPATH, f"//button[text()='{label}']"))[0].click()
+            click(desk, By.XPATH, f"//button[text()='{label}']")
             desk.switch_to.alert.accept()
 
         def await_at_the_desk(text: str) -> None:

@@ -13,7 +13,11 @@ from hushgrid.transport.broker_links import Reach
 
 PAUSED = "You have paused it. Every device runs on its own, and the home bids what they draw."
 RETIRED = "The cooperative has retired this home. Ask it to enrol you again."
-REVOKED = "This box has been revoked, or replaced by a new one. If that is a surprise, ask the board."
+REVOKED = (
+    "The cooperative refuses this home's token: it has expired, or this box has been revoked or replaced by "
+    "a new one. If that is a surprise, ask the board."
+)
+"""A box learns this from the directory or from its broker, whichever gets there first."""
 
 _STARTING_S = 10.0
 _WHY_STALE = {
@@ -50,7 +54,7 @@ def without_a_record(reach: Reach | None, running_s: float, is_ignored: bool) ->
     A home `is_ignored` once it has heard the market for longer than any recovery takes.
     """
     if reach and reach.failure and "authorization violation" in reach.failure.lower():
-        return "The cooperative refuses this home's token, as revoked or expired. Ask the board."
+        return REVOKED
     if reach and reach.failure:
         return "The cooperative can't be reached. Either your internet is down, or its server is."
     if running_s < _STARTING_S:
