@@ -33,7 +33,7 @@ END
 chmod +x "$bundle/code/machines"
 compile "$bundle/code"
 
-grep -E '^(aiomqtt|cryptography|google-crc32c|greenlet|httpx|msgspec|numpy|tomli-w|uvloop)==' "$source/requirements.txt" > "$source/wanted"
+grep -E '^(aiomqtt|cryptography|google-crc32c|greenlet|httpx|msgspec|numpy|tomli-w|tzdata|tzlocal|uvloop)==' "$source/requirements.txt" > "$source/wanted"
 if ! cmp -s "$source/wanted" "$bundle/lib/wanted"; then
     rm -rf "$bundle/lib"
     install "$bundle/lib" -r "$source/wanted" -c "$source/requirements.txt"

@@ -3,9 +3,7 @@
 import math
 import re
 import time
-from collections.abc import Iterable
 from dataclasses import replace
-from datetime import date
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -13,8 +11,9 @@ import msgspec
 
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.settings import place_of
-from hushgrid.authority.terms import first_interval_on
+from hushgrid.authority.terms import first_interval_from
 from hushgrid.fleet.chain_listing import ChainListing
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.timetable import Timetable, check_timetable
@@ -89,7 +88,7 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     etcd = _etcd(deployment, wanted)
     archive = deployment.keep_directory(f"chain-{number - 1}")
     register.servers.end_chain()
-    register.hosts.set_terms(_carried_over(register.directory.fleet.terms, before, timetable))
+    register.hosts.set_terms(_carried_over(register.directory.fleet, before, timetable))
     etcd = _for_chain(etcd, number)
     log = _for_chain(wanted.log or deployment.settings.auditor_etcd, number)
     deployment.list_chain(ChainListing(timetable, place_of(etcd), number), etcd)
@@ -99,12 +98,15 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     return archive
 
 
-def _carried_over(terms: Iterable[HomeTerms], before: Timetable, after: Timetable) -> list[HomeTerms]:
-    """Returns the terms by the new chain's intervals. Those that are still to come keep their day."""
+def _carried_over(fleet: Fleet, before: Timetable, after: Timetable) -> list[HomeTerms]:
+    """Returns the terms by the new chain's intervals. Those that are still to come keep their start."""
     by_first = {}
-    for each in terms:
-        begins_at = before.gate_at(each.first_interval) if each.first_interval else None
-        first = first_interval_on(date.fromtimestamp(begins_at), after) if begins_at else 0
+    for each in fleet.terms:
+        first = 0
+        if each.first_interval and (gate_at := before.gate_at(each.first_interval)):
+            midnight = fleet.calendar.start_of(fleet.calendar.day_of(gate_at))
+            is_of_this_zone = first_interval_from(midnight, before) == each.first_interval
+            first = first_interval_from(midnight if is_of_this_zone else gate_at, after)
         by_first[first] = replace(each, first_interval=first)
     return [*by_first.values()]
 

@@ -44,6 +44,7 @@ from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import Index
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
+from hushgrid.system.calendar import Calendar
 from hushgrid.system.config import load_table, write_table
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
@@ -80,6 +81,10 @@ class Deployment:
     @property
     def settings(self) -> Settings:
         return self._settings.under(self.register.servers.charter.chain)
+
+    @property
+    def calendar(self) -> Calendar:
+        return self.register.servers.charter.calendar
 
     @property
     def settings_file(self) -> Path:

@@ -1,16 +1,18 @@
 """The board signs the fee on imports, and the operator's envelopes."""
 
+import itertools
 import math
 import time
 from dataclasses import replace
-from datetime import date, datetime, timedelta
+from datetime import date, timedelta
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from hushgrid.authority.deployment import Deployment
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.terms import LEAST_ENVELOPE_KW, NO_TERMS, HomeTerms
+from hushgrid.market.terms import LEAST_ENVELOPE_KW, HomeTerms
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Floats
 from hushgrid.system.csv_table import read_csv
@@ -20,43 +22,73 @@ COLUMNS = ("agent", "import_kw", "export_kw")
 _FURTHEST_AHEAD = timedelta(days=366)
 
 
+class Changed(NamedTuple):
+    terms: list[HomeTerms]
+    """Those that begin with the change, and then any that were signed for later days."""
+    day: date | None
+    """On which the change begins. It is None before the first gate."""
+    replaced: list[int]
+    """The first intervals of later changes to the same things, which no longer take place."""
+
+
 def change(
     deployment: Deployment, fee: float | None, envelopes: Path | None, day: date | None, trust_clock: bool
-) -> tuple[HomeTerms, date | None]:
-    """Returns the new terms, and the day on which they begin. That is None before the first gate."""
+) -> Changed:
+    """Sets what is given from its day on. Whatever is None keeps every value and date that it has."""
     fleet = deployment.register.directory.fleet
-    terms = replace(fleet.terms[-1] if fleet.terms else NO_TERMS, version=fleet.version + 1)
-    if fee is not None:
-        terms = replace(terms, fee=fee)
-    if envelopes is not None:
-        terms = terms.with_envelopes(*_read_envelopes(envelopes, fleet))
+    limits_kw = None if envelopes is None else _read_envelopes(envelopes, fleet)
+
+    def altered(terms: HomeTerms) -> HomeTerms:
+        terms = terms if fee is None else replace(terms, fee=fee)
+        return terms if limits_kw is None else terms.with_envelopes(*limits_kw)
+
     now = deployment.last_closed_interval()
     doubt = None if trust_clock else deployment.clock_problem()
-    first, day = _start(deployment.settings.timetable, now, day, doubt)
+    first, day = _start(deployment, now, day, doubt)
     earlier = [each for each in fleet.terms if each.first_interval < first]
     if doubt is None:  # those that have been replaced go, but no clock takes an envelope away
         pending = (each for each in earlier if each.first_interval > now)
         earlier = [replace(fleet.terms_at(now), first_interval=0), *pending]
-    terms = replace(terms, first_interval=first)
-    deployment.register.hosts.set_terms([*earlier, terms])
-    return terms, day
+
+    named = {name for name, given in (("fee", fee), ("envelopes", envelopes)) if given is not None}
+    at_first = replace(fleet.terms_at(first), first_interval=first)
+    onward, replaced = [altered(at_first)], []
+    for before, later in itertools.pairwise(
+        [at_first, *(t for t in fleet.terms if t.first_interval > first)]
+    ):
+        differences = _differences(before, later)
+        if differences - named:
+            onward.append(altered(later))
+        if differences & named:
+            replaced.append(later.first_interval)
+    versions = itertools.count(max([fleet.version, *(each.version for each in fleet.terms)]) + 1)
+    onward = [replace(each, version=next(versions)) for each in onward]
+    deployment.register.hosts.set_terms([*earlier, *onward])
+    return Changed(onward, day, replaced)
 
 
-def _start(timetable: Timetable, now: int, day: date | None, doubt: str | None) -> tuple[int, date | None]:
+def _differences(one: HomeTerms, other: HomeTerms) -> set[str]:
+    columns = (one.agent, other.agent), (one.import_kw, other.import_kw), (one.export_kw, other.export_kw)
+    is_same = {"fee": one.fee == other.fee, "envelopes": all(np.array_equal(*pair) for pair in columns)}
+    return {name for name in is_same if not is_same[name]}
+
+
+def _start(deployment: Deployment, now: int, day: date | None, doubt: str | None) -> tuple[int, date | None]:
     """The first interval of new terms, and its day. `doubt` is why `now` may be wrong.
 
     It is at midnight, since envelopes that changed within a day would set homes apart, as absences do.
     """
+    timetable, calendar = deployment.settings.timetable, deployment.calendar
     if timetable.period_s is None or (now < 0 and not (day or doubt)):
         return 0, None
-    today = datetime.fromtimestamp(time.time()).date()
+    today = calendar.day_of(time.time())
     if day is None and doubt:
         raise BadInput(
             f"nothing was signed. This machine's clock says that it is {today}, but {doubt}. "
             "Name the day on which the terms begin, as --from YYYY-MM-DD"
         )
     day = day or today + timedelta(days=1)
-    first = first_interval_on(day, timetable)
+    first = first_interval_from(calendar.start_of(day), timetable)
     if first <= now or day > today + _FURTHEST_AHEAD:
         raise BadInput(
             f"--from {day}: give a day that has yet to begin, within a year. "
@@ -87,8 +119,7 @@ def _read_envelopes(path: Path, fleet: Fleet) -> Floats:
     return limits_kw
 
 
-def first_interval_on(day: date, timetable: Timetable) -> int:
-    """Returns the first whose gate is on that day or later."""
+def first_interval_from(wall_s: float, timetable: Timetable) -> int:
+    """Returns the first whose gate closes at that moment or later."""
     assert timetable.period_s is not None
-    midnight = datetime(day.year, day.month, day.day).timestamp()
-    return max(0, math.ceil((midnight - timetable.first_gate_at) / timetable.period_s))
+    return max(0, math.ceil((wall_s - timetable.first_gate_at) / timetable.period_s))

@@ -13,6 +13,7 @@ from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
 from hushgrid.cli.enroll.currency import parse_currency
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.cli.ratings import parse_rating
+from hushgrid.cli.times import machines_calendar, parse_zone
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.chain_listing import ChainListing
@@ -50,6 +51,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--price-floor", type=float, default=-1000.0, help="per MWh (default -1000)")
     add("--price-cap", type=float, default=17500.0, help="per MWh (default 17500)")
     add("--currency", type=parse_currency, metavar="CODE", help="of the prices that members see, such as EUR")
+    add(
+        "--zone",
+        type=parse_zone,
+        help="of events, terms and pay, such as Europe/Berlin (default: this machine's)",
+    )
     add("--min-homes", type=int, default=100, help="with fewer, an interval is refused (default 100)")
     add("--min-share", type=float, default=0.75, help="likewise, as a share of all homes (default 0.75)")
     add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
@@ -81,6 +87,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     timetable = timetable_of(arguments.period_s, arguments.first_gate_at, arguments.deadline_s)
     settings = Settings(timetable, _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments))
+    calendar = arguments.zone or machines_calendar()
     register = Register.create(
         arguments.price_floor,
         arguments.price_cap,
@@ -90,7 +97,7 @@ def main(arguments: argparse.Namespace) -> int:
     )
     with creating(arguments.folder, register, settings) as deployment:
         register.servers.change_charter(chain=ChainListing(timetable, place_of(settings.etcd)))
-        register.servers.change_charter(currency=arguments.currency or "")
+        register.servers.change_charter(currency=arguments.currency or "", zone=calendar.zone)
         if not arguments.direct:
             deployment.place_brokers(arguments.broker or [_BROKER])
         if etcd := AUDITOR_ETCD.read(arguments):
@@ -102,6 +109,7 @@ def main(arguments: argparse.Namespace) -> int:
         deployment.certify(dict.fromkeys(nodes), CERTIFICATE_DAYS)
     first_gate = datetime.fromtimestamp(settings.timetable.first_gate_at, UTC)
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
+    print(f"Days and months go by {calendar.zone}. For another: hushgrid enroll {arguments.folder} zone ZONE")
     print(f"Keep {arguments.folder / 'authority'} backed up, and away from the operator and from every node.")
     print("The auditor must not run on a machine of the operator's. It serves gates from its first start on.")
     if settings.grid and not settings.grid.island:

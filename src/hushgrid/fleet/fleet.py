@@ -17,6 +17,7 @@ import numpy as np
 from hushgrid.market.events import Programme
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
+from hushgrid.system.calendar import Calendar
 
 SAMPLE_SIZE = 256
 PROTOCOL = 10
@@ -84,9 +85,10 @@ class Fleet:
     part: Part | None = None
     """In one such cell."""
     terms: tuple[HomeTerms, ...] = ()
-    """The fee and the envelopes: those in force when the newest were signed, and the newest."""
+    """The fee and the envelopes: those in force when the board last changed them, and all later ones."""
     lowered_share: LoweredShare | None = None
     programme: Programme | None = None
+    calendar: Calendar = Calendar()  # noqa: RUF009
     protocols: Protocols = Protocols()  # noqa: RUF009
     signed_hashes: bytes = b""
     """Those of the signed charter and roll that a cell came from."""

@@ -17,7 +17,7 @@ LEAST_ENVELOPE_KW = 2.0
 @dataclass(frozen=True, eq=False)
 class HomeTerms:
     version: int = 0
-    """Of the directory that first held them. It tells one set of terms from another."""
+    """It tells one set of terms from another. Those that begin later have a higher one."""
     first_interval: int = 0
     fee: float = 0.0
     """Per MWh that a home imports."""

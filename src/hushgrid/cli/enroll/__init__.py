@@ -25,6 +25,7 @@ from hushgrid.cli.enroll import (
     terms,
     upgrades,
     upkeep,
+    zone,
 )
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.ratings import parse_rating
@@ -78,6 +79,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
     terms.add_arguments(change_terms)
     currency.add_arguments(action("currency", currency.change, "name the currency that members see"))
+    zone.add_arguments(action("zone", zone.change, "name the time zone of events, terms and pay"))
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
     chain.add_arguments(change_chain)
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))

@@ -93,6 +93,8 @@ def _left_to_upgrade(deployment: Deployment) -> Iterator[str]:
             "To do: the place of the auditor's log is not signed, so a mistyped replica can keep its own. "
             f"With a running replica's values: {enroll} chain --auditor-etcd URL ..."
         )
+    if not deployment.register.servers.charter.zone and (time.timezone or time.altzone):
+        yield f"To do: no time zone is signed, so days and months go by UTC. Name yours: {enroll} zone ZONE"
     if not deployment.nodes("auditor"):
         yield f"To do: with no auditor every interval is stale. Add one: {enroll} auditor --address HOST:PORT"
     if hosts := deployment.register.hosts_without_exchange_key():

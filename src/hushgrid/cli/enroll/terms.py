@@ -9,6 +9,7 @@ import numpy as np
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.terms import COLUMNS
 from hushgrid.authority.terms import change as change_terms
+from hushgrid.market.terms import HomeTerms
 from hushgrid.system.errors import BadInput
 
 
@@ -32,12 +33,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if arguments.fee is None and arguments.envelopes is None:
         raise BadInput("give --fee, --envelopes or both")
-    terms, day = change_terms(
+    (terms, *later), day, replaced = change_terms(
         deployment, arguments.fee, arguments.envelopes, arguments.day, arguments.trust_clock
     )
+
+    def day_of(interval: int) -> date:
+        return deployment.calendar.day_of(deployment.settings.timetable.gate_at(interval) or 0.0)
+
     when = "the first interval"
     if day:
-        when = f"the start of {day} in this machine's time zone, which is interval {terms.first_interval}"
+        when = f"the start of {day} in {deployment.calendar.zone}, which is interval {terms.first_interval}"
+    lines = [_described(terms, when), *(_described(each, str(day_of(each.first_interval))) for each in later)]
+    lines += [
+        f"This replaces what was signed for {day_of(interval)}. To keep that, sign it again with its --from."
+        for interval in replaced
+    ]
+    return "\n".join(lines)
+
+
+def _described(terms: HomeTerms, when: str) -> str:
     report = f"From {when}, the fee is {terms.fee:g} and {len(terms.agent):,} homes have an envelope."
     for way, limit_kw in ("import", terms.import_kw), ("export", terms.export_kw):
         if len(finite_kw := limit_kw[np.isfinite(limit_kw)]):

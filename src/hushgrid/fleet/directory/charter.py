@@ -14,6 +14,7 @@ from hushgrid.fleet.fleet import PROTOCOL, LoweredShare
 from hushgrid.market.events import Programme
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.addresses import parse_address
+from hushgrid.system.calendar import Calendar
 
 NO_INTERVAL = -1
 """The last interval of a key that may sign none."""
@@ -112,6 +113,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     updates: Updates | None = None
     currency: Annotated[str, msgspec.Meta(pattern=r"\A([A-Z]{3})?\Z")] = ""
     """ISO 4217. It only labels the prices that members are shown."""
+    zone: str = ""
+    """The cooperative's time zone, such as Europe/Berlin. It is empty if the board has signed none."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap
@@ -127,6 +130,10 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
             raise ValueError("every coordinator needs one address")
         for address in filter(None, self.coordinators + self.auditor.replicas):
             parse_address(address)
+
+    @property
+    def calendar(self) -> Calendar:
+        return Calendar(self.zone or "UTC")
 
     @property
     def chain_number(self) -> int:

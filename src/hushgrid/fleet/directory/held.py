@@ -326,6 +326,7 @@ def whole_fleet(
         min_share=charter.min_share,
         lowered_share=charter.lowered_share,
         programme=charter.programme,
+        calendar=charter.calendar,
         hosts=index.hosts,
         agents=index.agents,
         host_cell=_host_cell(index, cells, held),

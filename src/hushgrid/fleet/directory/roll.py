@@ -134,6 +134,7 @@ class Roll:
             min_share=charter.min_share if is_whole else 0.0,
             lowered_share=charter.lowered_share if is_whole else None,
             programme=charter.programme,
+            calendar=charter.calendar,
             hosts=len(self.hosts),
             host=self.host,
             generator=self.generator,
