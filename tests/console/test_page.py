@@ -8,6 +8,7 @@ from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 from hushgrid.market.controls import Controls
+from hushgrid.market.event_rules import NO_EVENTS
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth
@@ -25,7 +26,7 @@ return buttons.filter((each) => each.offsetWidth).map((each) => each.innerText);
 
 
 def posted_controls(site: Site) -> Controls:
-    return site.posted().controls_after(None, GRID.terms)
+    return site.posted().controls_to_come(None, GRID.terms, 0, NO_EVENTS)
 
 
 def test_an_operator_signs_in_and_watches_things_go_wrong(site: Site) -> None:

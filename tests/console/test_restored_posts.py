@@ -17,6 +17,9 @@ from hushgrid.system.config import write_table
 from tests.console.posting import FIRST, OUT, SECOND, alarms, back_up, gate, post, post_price, restore
 from tests.console.support import HOMES, Site, command
 
+NEXT = 4
+"""The first interval whose gate is still open at the `sites`."""
+
 
 @pytest.fixture
 def sites(tmp_path: Path) -> tuple[Site, Site]:
@@ -35,13 +38,14 @@ def warnings(site: Site) -> set[str]:
 
 def test_posts_move_with_the_ledger_and_back(sites):
     first, second = sites
+    catch_up(first)
     post_price(first, 55)
     client = first.client(first.board())
     assert client.post(f"/api/controls/generators/{HOMES}", json={"out": True}).is_success
     assert client.post("/api/meter", json={"import_kw": 20}).is_success
     restore(back_up(first), second)
     moved = second.posted()
-    assert (moved.wholesale_price(1), moved.orders, moved.reading.import_kw) == (
+    assert (moved.wholesale_price(NEXT), moved.orders, moved.reading.import_kw) == (
         55,
         first.posted().orders,
         20,
@@ -50,7 +54,7 @@ def test_posts_move_with_the_ledger_and_back(sites):
     assert warnings(second) == set()
     post_price(second, 77)
     restore(back_up(second), first)
-    assert (first.posted().wholesale_price(2), first.posted().orders) == (77, moved.orders)
+    assert (first.posted().wholesale_price(NEXT + 1), first.posted().orders) == (77, moved.orders)
 
 
 @pytest.mark.processes
@@ -61,7 +65,7 @@ def test_posts_move_to_etcd_and_back(sites, cluster, tmp_path):
     assert command("ledger", "restore", back_up(first), "--into", tmp_path / "etcd.toml") == 0
     assert command("ledger", "backup", tmp_path / "etcd.toml", "--out", tmp_path / "back.db") == 0
     restore(tmp_path / "back.db", second)
-    assert second.posted().wholesale_price(1) == 55
+    assert second.posted().wholesale_price(NEXT) == 55
 
 
 def test_an_old_backup_replaces_no_newer_price(sites):
@@ -70,7 +74,7 @@ def test_an_old_backup_replaces_no_newer_price(sites):
     old = back_up(site)
     post_price(site, 77)
     restore(old, site)
-    assert site.posted().wholesale_price(1) == 77
+    assert site.posted().wholesale_price(NEXT) == 77
 
 
 def test_prices_from_a_backup_that_the_chain_had_left_behind_raise_a_warning(sites):
@@ -79,7 +83,7 @@ def test_prices_from_a_backup_that_the_chain_had_left_behind_raise_a_warning(sit
     old, later = back_up(lost), lost.commit()
     restore(old, new)
     new.ledger.append(later)  # from a host
-    assert (new.posted().wholesale_price(2), warnings(new)) == (55, {"prices_missing"})
+    assert (new.posted().wholesale_price(NEXT), warnings(new)) == (55, {"prices_missing"})
     post_price(new, 77)
     assert warnings(new) == set()
 
@@ -218,7 +222,7 @@ def test_one_that_a_slow_clock_dates_before_the_gate_that_is_clearing_waits_for_
 
 
 def test_a_new_chain_takes_no_price_order_or_reading_from_the_old_one(tmp_path: Path) -> None:
-    old = Site(tmp_path, Timetable(first_gate_at=time.time() - 900))
+    old = Site(tmp_path, Timetable(first_gate_at=time.time() + 600))
     untouched = old.at_gate()
     operator, meter = old.client(old.board(), "operator"), old.client(old.board(), "meter")
     assert meter.post("/api/prices", json={"first_interval": 0, "prices": [900]}).is_success

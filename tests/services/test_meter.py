@@ -48,13 +48,15 @@ class Substation:
         self.site, self._port, self._peer = site, port, peer
         self.meters: list[MqttMeter] = []
 
-    def coordinator(self, period_s: float, **fields: str) -> Store:
+    def coordinator(self, period_s: float, fast_s: float = 3600, **fields: str) -> Store:
+        """Its clock is `fast_s` ahead of the market's, so by default no gate closes during a test."""
         ledger = LedgerConfig(path=self.site.ledger_file)
         config, store = self.site.config, Store(self.site.ledger_file)
         posts = Posts(config, store, Signer.from_files(config))
         meter = MqttMeter(
             MeterMqtt("meter", port=self._port, **fields), ledger, Timetable(period_s, time.time()), posts
         )
+        meter.clock_error_s = fast_s
         self.meters.append(meter)
         meter.start()
         eventually(lambda: meter.problem is None)
@@ -91,11 +93,22 @@ def test_a_reading_that_follows_closely_on_another_is_not_lost(substation: Subst
 
 
 def test_a_reading_says_when_it_came(substation: Substation) -> None:
-    substation.coordinator(period_s=60)
+    substation.coordinator(period_s=3600, fast_s=0)
     sent_at = time.time()
     substation.send(100)
     substation.await_posted(100)
     assert sent_at <= substation.site.posted().reading.came_at <= time.time()
+
+
+def test_a_reading_that_comes_after_the_gate_replaces_none_from_before_it(substation: Substation) -> None:
+    store = substation.coordinator(period_s=1, field="kw", time_field="at")
+    (meter,), taken_at = substation.meters, time.time()
+    substation.send(f'{{"kw": 100, "at": {taken_at}}}')
+    substation.await_posted(100)
+    meter.clock_error_s = -1
+    substation.send(f'{{"kw": 200, "at": {time.time()}}}')
+    eventually(lambda: meter._taken_at > taken_at and meter._heard is None and meter._filed is None)
+    assert store.written == [(0, 100)]
 
 
 def test_a_coordinator_that_was_held_up_never_posts_over_a_newer_reading(substation: Substation) -> None:

@@ -122,6 +122,8 @@ class Board:
         now = time.time()  # taken first: a console that is starved of CPU must not blame the coordinator
         with suppress(OSError, msgspec.DecodeError):  # the last report stands, and its age tells the story
             self._report = msgspec.json.decode(self._report_file.read_bytes(), type=Report)
+        live = if_live(self._report, now)
+        self.records.clock.reported_error_s = live.clock_error_s if live else 0.0
         if self._report is not None:
             merged = self.clearing_s | self._report.health.clearing_s
             clearing_s = dict(sorted(merged.items())[-RECENT_RECORDS:])

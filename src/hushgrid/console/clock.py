@@ -2,6 +2,7 @@
 
 A record is dated by the market's time as it is committed. So one that is seen as it comes tells that time.
 One alone may be old, as after a pause or during a restore. So it takes two that came at the market's pace.
+Until then it goes by its coordinator, if that leads.
 """
 
 import time
@@ -12,6 +13,8 @@ from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 
 class Clock:
     def __init__(self) -> None:
+        self.reported_error_s = 0.0
+        """How far the coordinator finds the machine's clock to be ahead."""
         self._seen: tuple[float, float] | None = None
         """The newest record's `committed_at`, and the monotonic time at which it was first seen."""
         self._offset_s: float | None = None
@@ -33,5 +36,5 @@ class Clock:
     def now(self) -> float:
         """Unix seconds. The machine's own, unless the records show that to be wrong."""
         own = time.time()
-        markets = own if self._offset_s is None else time.monotonic() + self._offset_s
+        markets = own - self.reported_error_s if self._offset_s is None else time.monotonic() + self._offset_s
         return own if abs(own - markets) <= CLOCK_SLACK_S else markets

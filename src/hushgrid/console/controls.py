@@ -2,6 +2,7 @@
 
 Each writes beside the ledger, where the leader looks at its next gate, so any coordinator's console will do.
 Hosts hold no copy of that, so a control is answered with 202: only a record confirms it.
+Each starts at the gate that its answer names, and none reaches a gate that has closed.
 
 A client that gets no answer turns to another console, and may post something newer there. So a post is made
 only while it is young and its client still waits. That is checked within the store's compare-and-swap.
@@ -9,6 +10,7 @@ only while it is young and its client still waits. That is checked within the st
 
 import asyncio
 import math
+import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
@@ -18,7 +20,7 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Path, Request
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
-from hushgrid.console.board import Board
+from hushgrid.console.board import POLL_S, Board
 from hushgrid.console.orders import controls_and_next_interval
 from hushgrid.console.replies import Slots, Wait, refusals
 from hushgrid.console.views import (
@@ -47,7 +49,7 @@ _LAST_INTERVAL = 2**40
 _CHANGES_SHOWN = 100
 
 Number = Annotated[float, Field(strict=True)]
-Edit = Callable[[Posted, Record | None], Post]
+Edit = Callable[[Posted, Record | None], Post | None]
 """The post to make, from what is in force and the newest record. It may be called several times."""
 
 
@@ -96,6 +98,8 @@ class FiledReading(View):
     interval: int
     plausible: bool
     """False if it is beyond `meter_range_kw`. Unless a better one follows, the residual is then held."""
+    late: bool = False
+    """Only given if it is true. The next gate had closed, so this reading does not count."""
 
 
 class FiledPrices(View):
@@ -135,7 +139,7 @@ class Writer:
         board = self._board
         head = board.reader.head()
 
-        def make(posted: Posted) -> Post:
+        def make(posted: Posted) -> Post | None:
             wait.check()
             return edit(posted, head)
 
@@ -152,17 +156,17 @@ def routes(board: Board) -> APIRouter:
 
 
 def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
-    @router.post("/meter", responses=refusals(409, 424, 429))
+    @router.post("/meter", responses=refusals(409, 424, 429), response_model_exclude_defaults=True)
     async def post_reading(body: NewReading, request: Request) -> FiledReading:
         """The grid connection's import. The last reading before a gate counts."""
         grid = connection(board)
         filed = []
-        came_at = board.records.clock.now() if body.interval is None else None
+        came_at = board.records.clock.now()
         taken_at = None if body.at is None else time_of(body.at)
         if taken_at is None and body.at is not None:
             raise HTTPException(400, "at: give Unix seconds or milliseconds, or a time in ISO 8601.")
 
-        def edit(posted: Posted, head: Record | None) -> Post:
+        def edit(posted: Posted, head: Record | None) -> Post | None:
             newest = head.interval if head else -1
             interval = newest if body.interval is None else body.interval
             if interval > newest:
@@ -170,8 +174,10 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             if is_from_before(interval, taken_at, board.timetable):
                 raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
             terms = terms_in_force(grid.terms, controls_to_come(board, posted, head))
-            filed.append(FiledReading(interval=interval, plausible=terms.is_plausible(body.import_kw)))
-            return Post(reading=Reading(interval, body.import_kw, came_at=came_at))
+            reading = Reading(interval, body.import_kw, came_at=came_at)
+            is_plausible, is_late = terms.is_plausible(body.import_kw), reading.is_late(board.timetable)
+            filed.append(FiledReading(interval=interval, plausible=is_plausible, late=is_late))
+            return None if is_late else Post(reading=reading)
 
         await writer.post(request, edit)
         return filed[-1]
@@ -197,6 +203,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
         connection(board)
         spans = _spans(body, board.timetable)
+        firsts = []
 
         def edit(posted: Posted, head: Record | None) -> Post:
             next_interval = head.interval + 1 if head else 0
@@ -208,13 +215,43 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
                 raise HTTPException(
                     400, f"These prices end over {_MOST_PRICES} days ahead. Check their start."
                 )
-            posted.with_prices(spans, next_interval)  # it may overflow
-            return Post(prices=tuple(spans), next_interval=next_interval)
+            to_come = [
+                Span(max(span.first, first), span.end, span.price) for span in spans if span.end > first
+            ]
+            posted.with_prices(to_come, next_interval)  # it may overflow
+            firsts.append(to_come[0])
+            return Post(prices=tuple(to_come), next_interval=next_interval)
 
         await writer.post(request, edit)
-        if (first := max(spans[0].first, board.next_gate(None))) >= spans[-1].end:
+        first = await _first_reached(board, firsts[-1])
+        if (firsts[-1].first + 1 if first is None else first) >= spans[-1].end:
             raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
+        if first is None:
+            raise HTTPException(
+                424,
+                f"The gate of interval {firsts[-1].first} closed as these prices were stored, so only its "
+                "record can say whether they reached it. Send them again.",
+            )
         return FiledPrices(first_interval=first, last_interval=spans[-1].end - 1)
+
+
+async def _first_reached(board: Board, span: Span) -> int | None:
+    """Returns the first interval that prices which have just been stored will set. `span` is their first.
+
+    If its gate closed meanwhile, the leader may have looked before or after, and only the record tells which.
+    Returns None if that does not come in time.
+    """
+    if board.next_gate(None) <= span.first:
+        return span.first
+    until = time.monotonic() + POST_STANDS_S / 2
+    while (recent := board.records.recent).end <= span.first:
+        if time.monotonic() > until:
+            return None
+        await asyncio.sleep(POLL_S / 5)
+    is_used = any(
+        each.interval == span.first and each.wholesale_price == span.price for each in recent.records
+    )
+    return span.first if is_used else span.first + 1
 
 
 def _date_of_gate(interval: int, timetable: Timetable) -> datetime | None:
@@ -272,13 +309,14 @@ def connection(board: Board) -> GridConfig:
 def post_of(board: Board, order: Order, posted: Posted, head: Record | None) -> Post:
     """Returns the post of that order, unless the leader would refuse it at the next gate."""
     before, terms = controls_to_come(board, posted, head), board.grid.terms if board.grid else None
-    what = order.applied_to(before, terms, board.next_gate(head), board.event_rules).changes[-1].what
-    if what.startswith(REFUSED):
-        raise HTTPException(400, f"{what}.")
     recorded, interval = controls_and_next_interval(head)
     last_interval = _last_to_list(order, interval, board.timetable)
-    posted = posted.with_order(order, recorded, interval, last_interval)
-    return Post(order=posted.orders[-1], last_interval=last_interval)
+    order = msgspec.structs.replace(order, first_interval=board.next_gate(head))
+    order = posted.with_order(order, recorded, interval).orders[-1]
+    what = order.applied_to(before, terms, order.first_interval, board.event_rules).changes[-1].what
+    if what.startswith(REFUSED):
+        raise HTTPException(400, f"{what}.")
+    return Post(order=order, last_interval=last_interval and max(last_interval, order.first_interval))
 
 
 def _last_to_list(order: Order, next_interval: int, timetable: Timetable) -> int | None:
@@ -292,7 +330,7 @@ def _last_to_list(order: Order, next_interval: int, timetable: Timetable) -> int
 
 def controls_to_come(board: Board, posted: Posted, head: Record | None) -> Controls | None:
     recorded, interval = controls_and_next_interval(head)
-    return posted.controls_after(
+    return posted.controls_to_come(
         recorded, board.grid.terms if board.grid else None, interval, board.event_rules
     )
 
@@ -329,10 +367,12 @@ def _state(board: Board, posted: Posted) -> ControlsState:
     controls = controls_to_come(board, posted, recent.head)
     is_connected = grid is not None and not grid.island
     terms = terms_in_force(grid.terms, controls) if grid and is_connected else None
-    price, reading = posted.wholesale_price(recent.end), posted.reading
-    is_read = reading is not None and reading.interval >= recent.end - 1 and math.isfinite(reading.import_kw)
+    next_gate = board.next_gate(recent.head)
+    price, reading = posted.wholesale_price(next_gate), posted.reading
+    starts = posted.starts(*controls_and_next_interval(recent.head))
+    is_read = reading is not None and reading.interval >= next_gate - 1 and math.isfinite(reading.import_kw)
     return ControlsState(
-        next_interval=recent.end,
+        next_interval=next_gate,
         terms=GridTerms(**msgspec.structs.asdict(terms)) if terms else None,
         terms_changed=bool(terms and controls and controls.terms),
         wholesale_price=grid.wholesale_price if grid and terms and price is None else price,
@@ -340,11 +380,14 @@ def _state(board: Board, posted: Posted) -> ControlsState:
         metered_kw=reading.import_kw if reading and is_read else None,
         generators=board.generators,
         generators_out=list(controls.generators_out) if controls else [],
-        changes=_changes(recent.records, controls, board.orders.lost),
+        changes=_changes(recent.records, controls, starts, board.orders.lost),
     )
 
 
-def _changes(records: tuple[Record, ...], newest: Controls | None, lost: list[Order]) -> list[ControlChange]:
+def _changes(
+    records: tuple[Record, ...], newest: Controls | None, starts: list[tuple[int, Order]], lost: list[Order]
+) -> list[ControlChange]:
+    firsts = {order.at: first for first, order in starts}
     found = {change.at: (change, -1) for change in (newest.changes if newest else ())}
     for record in reversed(records):
         listed = record.controls.changes if record.controls else ()
@@ -359,6 +402,7 @@ def _changes(records: tuple[Record, ...], newest: Controls | None, lost: list[Or
             recorded=interval >= 0,
             lost=False,
             interval=interval if interval > oldest or interval == 0 else None,
+            first_interval=firsts.get(change.at),
         )
         for change, interval in found.values()
     ]

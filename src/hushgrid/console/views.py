@@ -194,10 +194,13 @@ class ControlChange(View):
     """It is neither recorded nor pending any more. Make it again."""
     interval: int | None
     """The first whose record has it, if that is among the newest 288."""
+    first_interval: int | None = None
+    """While it is pending, the interval at whose gate it starts."""
 
 
 class ControlsState(View):
     next_interval: int
+    """The first whose gate has not closed."""
     terms: GridTerms | None
     """Null on an island."""
     terms_changed: bool
@@ -206,7 +209,7 @@ class ControlsState(View):
     wholesale_posted: bool
     """False if it is the config's."""
     metered_kw: float | None
-    """The last reading since the newest record."""
+    """The reading that counts at that gate, so far."""
     generators: list[int]
     generators_out: list[int]
     changes: list[ControlChange]

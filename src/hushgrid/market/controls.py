@@ -6,9 +6,13 @@ controls and the residual. So they outlast a leader, and the loss of what was po
 Only records say what the controls are. A console may be reading a ledger that has lost its newest records, so
 it posts an `Order`, which says only what to alter. The leader applies to the last record's controls each
 order that was made after that record's newest change, and the next record lists each as a `Change`.
+
+The leader may come to a gate late, after a pause or an outage. So each post starts at a gate that was still
+open when it was made, and alters no interval before that.
 """
 
 import zlib
+from itertools import accumulate
 from typing import Annotated, Any, Literal, Self
 
 import msgspec
@@ -74,6 +78,8 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     call: Call | None = None
     cancel: int | None = None
     """The first interval of the event to cancel."""
+    first_interval: int = 0
+    """It starts at this interval's gate. No earlier record lists it, however late that is written."""
 
     @property
     def event(self) -> int | None:
@@ -144,7 +150,12 @@ class Reading(msgspec.Struct, frozen=True):
     number: int = 0
     """Counts those from MQTT, so that a value that has come again is not taken for the first time it came."""
     came_at: float | None = None
-    """Unix seconds. None if its sender named the interval."""
+    """Unix seconds."""
+
+    def is_late(self, timetable: Timetable) -> bool:
+        """Returns whether it came after the one gate at which it could count. It is then not posted."""
+        gate_at = timetable.gate_at(self.interval + 1)
+        return gate_at is not None and self.came_at is not None and self.came_at >= gate_at
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
@@ -227,10 +238,6 @@ class Posted(msgspec.Struct, frozen=True):
         is_late = self.reading and self.reading.interval > reading.interval
         return self if is_late else msgspec.structs.replace(self, reading=reading)
 
-    def without_a_reading_after(self, wall_s: float) -> Self:
-        came_at = self.reading.came_at if self.reading else None
-        return msgspec.structs.replace(self, reading=None) if came_at and came_at > wall_s else self
-
     def with_prices(self, spans: list[Span], interval: int) -> Self:
         """`spans` have no gaps. Forgets what they cover, and what ended before `interval`. May overflow."""
         first, end = spans[0].first, spans[-1].end
@@ -250,15 +257,27 @@ class Posted(msgspec.Struct, frozen=True):
         unlisted = (order for order in self.orders if recorded is None or order.at > recorded.changes[-1].at)
         return [order for order in unlisted if interval <= self.last_intervals.get(order.at, interval)]
 
+    def starts(self, recorded: Controls | None, interval: int) -> list[tuple[int, Order]]:
+        """Returns the orders that wait, each after the interval whose record will list it.
+
+        None waits for longer than a later one, so a clock that was far ahead holds up nobody's orders.
+        """
+        waiting = self.waiting(recorded, interval)
+        firsts = accumulate((max(order.first_interval, interval) for order in reversed(waiting)), min)
+        return [*zip([*firsts][::-1], waiting, strict=True)]
+
     def with_order(
         self, order: Order, recorded: Controls | None, interval: int = 0, last_interval: int | None = None
     ) -> Self:
         """It is put after every other, whatever its console's clock says. May overflow."""
-        if len(self.waiting(recorded, interval)) >= MOST_CHANGES:
+        if len(waiting := self.waiting(recorded, interval)) >= MOST_CHANGES:
             raise OverflowError(f"{MOST_CHANGES} changes are waiting for the next gate")
         earlier: list[Order | Change] = [*self.orders, *(recorded.changes if recorded else ())]
         at = max([order.at, *(each.at + BETWEEN_POSTS_S for each in earlier)])
-        orders = (*self.orders, msgspec.structs.replace(order, at=at))[-MOST_CHANGES:]
+        first = order.first_interval
+        if any(each.first_interval == first + 1 for each in waiting):
+            first += 1  # that gate has just closed by another console's clock
+        orders = (*self.orders, msgspec.structs.replace(order, at=at, first_interval=first))[-MOST_CHANGES:]
         ends = self.last_intervals | ({} if last_interval is None else {at: last_interval})
         ends = {each.at: ends[each.at] for each in orders if each.at in ends}
         return msgspec.structs.replace(self, orders=orders, last_intervals=ends)
@@ -270,13 +289,15 @@ class Posted(msgspec.Struct, frozen=True):
         interval: int = 0,
         rules: EventRules = NO_EVENTS,
     ) -> Controls | None:
-        """Those of the next record."""
-        controls = recorded
-        changes: tuple[Change, ...] = ()
-        for order in self.waiting(recorded, interval):
-            controls = order.applied_to(controls, configured, interval, rules)
-            changes += controls.changes
-        return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded
+        """Returns those of that interval's record, which follows the one that has `recorded`."""
+        due = [(first, order) for first, order in self.starts(recorded, interval) if first == interval]
+        return _applied(due, recorded, configured, rules)
+
+    def controls_to_come(
+        self, recorded: Controls | None, configured: Terms | None, interval: int, rules: EventRules
+    ) -> Controls | None:
+        """Returns them as they will be once every order that waits has started."""
+        return _applied(self.starts(recorded, interval), recorded, configured, rules)
 
     def at_gate(
         self,
@@ -304,6 +325,17 @@ class Posted(msgspec.Struct, frozen=True):
             scheduled_kw,
         )
         return AtGate(bid, controls)
+
+
+def _applied(
+    starts: list[tuple[int, Order]], recorded: Controls | None, configured: Terms | None, rules: EventRules
+) -> Controls | None:
+    controls = recorded
+    changes: tuple[Change, ...] = ()
+    for interval, order in starts:
+        controls = order.applied_to(controls, configured, interval, rules)
+        changes += controls.changes
+    return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded
 
 
 def with_checksum(body: bytes) -> bytes:

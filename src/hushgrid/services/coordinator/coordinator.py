@@ -49,6 +49,13 @@ class Coordinator(CellsDriver):
         self.concentrator = self.machine.concentrator
         super().__init__(world, membership, self.machine, self._run_job)
 
+    def clock_error_s(self) -> float:
+        """Returns how far this machine's clock is ahead of the market's. Only a leader can tell."""
+        leader = self.machine.leader
+        if leader is None or not leader.time.is_agreed:
+            return 0.0
+        return self._world.wall() - self._world.now() - leader.time.offset_s
+
     def _run_job(self, job: Job[Any]) -> Any:
         match job:
             case jobs.Append(record):
@@ -101,10 +108,6 @@ class Coordinator(CellsDriver):
         rules = EventRules(self._membership.fleet.programme, self._timetable)
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules)
-        gate_at = self._timetable.gate_at(previous.interval + 1)
-        if gate_at is not None and self._world.wall() > (over_at := gate_at + self._timetable.fresh_for_s):
-            # In an outage, readings go on being filed under a schedule that devices may have left.
-            posted = posted.without_a_reading_after(over_at)
         last = AtGate(previous.grid, previous.controls)
         return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw, rules)
 

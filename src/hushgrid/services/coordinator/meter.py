@@ -1,6 +1,7 @@
 """The grid connection's meter: posting its readings for the leader, and hearing them over MQTT.
 
 A reading is filed under the record that is in force when it comes, and the last one before a gate counts.
+One that comes between a gate and its record counts nowhere, since the schedule is about to change.
 Every coordinator listens and posts, so that none is lost while the lead changes. Few messages carry a time,
 so these rules keep an old reading from replacing a newer one:
 - A coordinator looks at what is posted, and then waits for a round trip to the broker. By then it has heard
@@ -67,6 +68,8 @@ def _same(one: Reading | None, other: Reading | None) -> bool:
 class MqttMeter:
     def __init__(self, config: MeterMqtt, ledger: LedgerConfig, timetable: Timetable, posts: Posts) -> None:
         self.problem: str | None = "not connected yet"
+        self.clock_error_s = 0.0
+        """How far this machine's clock is ahead of the market's."""
         self._config = config
         self._tls = _tls(config.ca_file)
         self._reader = open_reader(ledger)
@@ -173,8 +176,10 @@ class MqttMeter:
             interval = interval_in_force(self._reader)
             has_waited = time.monotonic() > heard_at + self._pause_s  # the ledger may have moved on meanwhile
             is_old = is_from_before(interval, heard.taken_at, self._timetable)
-            if not (has_waited or is_old):
-                self._filed = Reading(interval, heard.value * self._config.kw_per_unit, came_at=time.time())
+            came_at = time.time() - self.clock_error_s
+            reading = Reading(interval, heard.value * self._config.kw_per_unit, came_at=came_at)
+            if not (has_waited or is_old or reading.is_late(self._timetable)):
+                self._filed = reading
             self._heard = None
         return self._filed
 

@@ -114,8 +114,12 @@ def _write_health(
     if gossip_unused := config.tuning.consensus == "gossip" and len(directory.fleet.cells) > 1:
         _warn_of_unused_gossip()
     fleet, lowered = directory.fleet, directory.fleet.lowered_share
+    clock_error_s = coordinator.clock_error_s()
+    if meter:
+        meter.clock_error_s = clock_error_s
     report = {
         "at": time.time(),
+        "clock_error_s": clock_error_s,
         "health": coordinator.health(),
         "dropped": dict(runtime.dropped),
         "cut_off": runtime.cut_off(),

@@ -1,0 +1,116 @@
+"""A post starts at the gate that its answer names, however late the leader comes to the gates before it."""
+
+import time
+from unittest import mock
+
+import pytest
+
+from hushgrid.market.events import Programme
+from hushgrid.market.timetable import Timetable
+from tests.console.posting import FIRST, OUT, SECOND, alarms, gate
+from tests.console.support import GRID, HOMES, Site, give_directory, importing
+
+PERIOD_S = 300
+
+
+class Market:
+    """A site whose time the test sets. It has the record of interval 0."""
+
+    def __init__(self, folder, monkeypatch):
+        self.site = Site(folder, Timetable(first_gate_at=int(time.time())))
+        self.periods = 0.5
+        monkeypatch.setattr(time, "time", lambda: self.at(self.periods))
+        give_directory(folder, programme=Programme(400.0, events_a_month=3, most_hours=3))
+        self.site.commit(**importing(6500) | {"total_lo_kw": 5000.0, "total_hi_kw": 5000.0, "fill": 0.0})
+
+    def at(self, periods):
+        return self.site.timetable.first_gate_at + periods * PERIOD_S
+
+    def send(self, periods, path, body=None):
+        self.periods = periods
+        client = self.site.client(self.site.board())
+        answer = client.post(f"/api/{path}", json=body) if body else client.delete(f"/api/{path}")
+        return answer.raise_for_status().json()
+
+
+@pytest.fixture
+def market(tmp_path, monkeypatch):
+    made = Market(tmp_path, monkeypatch)
+    yield made
+    made.site.ledger.close()
+
+
+def test_a_closed_gate_keeps_the_price_that_was_confirmed_for_it(market):
+    market.send(0.5, "prices", {"first_interval": 0, "prices": [50]})
+    assert market.send(2.5, "prices", {"first_interval": 0, "prices": [900]})["first_interval"] == 3
+    cleared = []
+    for _ in range(3):
+        cleared.append(market.site.at_gate().bid.wholesale_price)
+        market.site.commit()
+    assert cleared == [50, 50, 900]
+
+
+def test_a_closed_gate_keeps_the_last_reading_from_before_it(market):
+    market.send(0.9, "meter", {"import_kw": 5200})
+    assert market.send(1.1, "meter", {"import_kw": 9000})["late"]
+    assert market.site.at_gate().bid.residual_kw == 200
+
+
+def test_orders_in_an_outage_each_start_at_their_own_gate(market):
+    market.send(1.5, f"controls/{FIRST}", OUT)
+    state = market.send(3.5, "controls/terms", {"target_kw": 4000})
+    assert (state["generators_out"], state["terms"]["target_kw"]) == ([HOMES], 4000)
+    cleared = []
+    for _ in range(4):
+        at_gate = market.site.at_gate()
+        cleared.append((at_gate.generators_out, at_gate.bid.terms.target_kw))
+        gate(market.site)
+        assert "control_failed" not in alarms(market.site)
+    assert cleared == [((), GRID.target_kw), *2 * [((HOMES,), GRID.target_kw)], ((HOMES,), 4000)]
+    assert [state["next_interval"], *(each["first_interval"] for each in state["changes"])] == [4, 4, 2]
+
+
+def test_an_event_that_is_cancelled_in_an_outage_has_run_until_then(market):
+    hours = {"starts_at": market.at(12), "ends_at": market.at(36)}
+    market.send(2.5, "events", hours | {"cap_kw": 100, "guard_kw": 200})
+    for _ in range(5):
+        gate(market.site)
+    market.send(20.5, "events/12")
+    (event,) = [gate(market.site) for _ in range(17)][-1].events
+    assert (event.called_in, event.cancelled_in) == (3, 21)
+
+
+def test_a_slightly_slow_clock_takes_no_earlier_order_to_a_closed_gate(market):
+    market.send(1.001, f"controls/{FIRST}", OUT)
+    state = market.send(0.999, f"controls/{SECOND}", OUT)
+    assert (gate(market.site), gate(market.site).generators_out) == (None, (HOMES, HOMES + 1))
+    assert [each["first_interval"] for each in state["changes"]] == [2, 2]
+
+
+def test_a_clock_that_was_a_day_ahead_holds_up_no_later_order(market):
+    market.send(288.5, f"controls/{FIRST}", OUT)
+    market.send(0.6, f"controls/{SECOND}", OUT)
+    assert gate(market.site).generators_out == (HOMES, HOMES + 1)
+
+
+def test_a_leaders_console_names_the_markets_next_gate_whatever_its_machines_clock_says(market):
+    market.site.report(clock_error_s=288 * PERIOD_S)
+    assert market.send(288.5, f"controls/{FIRST}", OUT)["next_interval"] == 1
+    assert gate(market.site).generators_out == (HOMES,)
+
+
+@pytest.mark.parametrize(("cleared_at", "first"), [(900.0, 1), (100.0, 2)])
+def test_the_answer_follows_the_record_if_a_gate_closes_while_prices_are_stored(market, cleared_at, first):
+    site, board = market.site, market.site.board()
+    change = board._store.change
+
+    def slowly(topic, edit):
+        changed = change(topic, edit)
+        market.periods = 1.01
+        site.commit(**importing(0) | {"wholesale_price": cleared_at})
+        board.records.poll()
+        return changed
+
+    with mock.patch.object(board._store, "change", slowly):
+        filed = site.client(board).post("/api/prices", json={"first_interval": 0, "prices": [900]})
+    assert filed.json() == {"first_interval": first, "last_interval": 11}
