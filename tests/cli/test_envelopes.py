@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pandapower as pp
 import pytest
 
@@ -120,3 +121,79 @@ def test_the_homes_may_come_from_a_spreadsheet_but_only_once_each(tmp_path, stre
     homes = "Our street\nAgent;Bus;Draws (kW);Gives (kW)\n0;1;300,5;\n1;1;37,5;0\n"
     assert "line 5: agent 0 is listed twice" in propose(tmp_path, street, homes + "0;1;1;1\n")[1]
     assert limits_kw(tmp_path, street, homes) == [200, 237.5]
+
+
+def spare_behind_an_open_cable(network):
+    spare = pp.create_bus(network, 20)
+    cable = pp.create_line(network, HIGH, spare, 0.1, "NA2XS2Y 1x95 RM/25 12/20 kV")
+    pp.create_transformer(network, spare, LOW, "0.25 MVA 20/0.4 kV")
+    pp.create_switch(network, spare, cable, "l", closed=False)
+    return [LOW] * 40
+
+
+def spare_behind_an_open_coupler(network):
+    spare = pp.create_bus(network, 20)
+    pp.create_transformer(network, spare, LOW, "0.25 MVA 20/0.4 kV")
+    pp.create_switch(network, spare, HIGH, "b", closed=False)
+    return [LOW] * 40
+
+
+def spur_at_a_higher_voltage(network):
+    spur = pp.create_bus(network, 1)
+    pp.create_transformer_from_parameters(network, spur, LOW, 0.16, 1, 0.4, 1, 4, 0, 0)
+    return [LOW] * 35 + [spur] * 5
+
+
+def homes_further_down(network):
+    lane = pp.create_bus(network, 0.23)
+    pp.create_transformer_from_parameters(network, LOW, lane, 0.1, 0.4, 0.23, 1, 4, 0, 0)
+    return [LOW] * 30 + [lane] * 10
+
+
+def two_lanes_and_no_home_between(network):
+    lanes = pp.create_buses(network, 2, 0.23).tolist()
+    for lane in lanes:
+        pp.create_transformer_from_parameters(network, LOW, lane, 0.2, 0.4, 0.23, 1, 4, 0, 0)
+    return lanes * 20
+
+
+def at_the_end_of_a_cable(network):
+    end = pp.create_bus(network, 0.4)
+    pp.create_line(network, LOW, end, 0.3, "NAYY 4x150 SE")
+    return [end] * 40
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        spare_behind_an_open_cable,
+        spare_behind_an_open_coupler,
+        spur_at_a_higher_voltage,
+        homes_further_down,
+        two_lanes_and_no_home_between,
+        at_the_end_of_a_cable,
+    ],
+)
+def test_homes_at_their_envelopes_fill_the_fullest_transformer_and_no_more(tmp_path, street, build):
+    buses = build(street)
+    rows = "".join(f"{agent},{bus},11,11\n" for agent, bus in enumerate(buses))
+    code, printed = propose(tmp_path, street, f"agent,bus,draws_kw,gives_kw\n{rows}")
+    assert code == 0 and "Warning" not in printed, printed
+    _, *envelopes_kw = np.loadtxt(tmp_path / "out.csv", delimiter=",", skiprows=1).T
+    loads = pp.create_loads(street, buses, 0.0)
+    for sign, own_kw in zip((1, -1), envelopes_kw, strict=True):
+        street.load.loc[loads, "p_mw"] = sign * np.minimum(own_kw, 11) / 1000
+        pp.runpp(street, numba=False)
+        assert 85 < street.res_trafo.loading_percent.max() <= 100
+
+
+def test_a_transformer_that_the_least_envelopes_overload_is_named(tmp_path, street):
+    pp.create_load(street, LOW, 0.22)
+    code, printed = propose(tmp_path, street)
+    assert code == 0 and "Warning: transformer 0 has room for 0.7 kW" in printed
+
+
+def test_homes_whose_only_transformer_has_no_supply_are_refused(tmp_path, street):
+    street.ext_grid.loc[0, "bus"] = pp.create_bus(street, 20)
+    code, printed = propose(tmp_path, street)
+    assert code == 2 and "no transformer feeds bus 1" in printed

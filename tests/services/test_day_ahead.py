@@ -55,3 +55,44 @@ def test_prices_that_look_per_kwh_need_their_unit(tmp_path, caplog):
     rows = [f"{at(n)},0.5{n}" for n in range(4)]
     assert forecast(tmp_path, "starts_at,price", rows) == {} and "look per kWh" in caplog.text
     assert forecast(tmp_path, "starts_at,price (per MWh)", rows)[1] == 0.51
+
+
+@pytest.mark.parametrize(
+    ("unit", "per_mwh"),
+    [
+        *((unit, 85) for unit in ("c€/kWh", "ct./kWh", "Eurocent/kWh", "GBp/kWh", "snt/kWh", "gr/kWh")),
+        *((unit, 85) for unit in ("€ct/kWh", "per kWh, in cents", "öre/kWh excl. VAT")),
+        *((unit, 8500) for unit in ("€/kWh", "GBP/kWh", "zł per kWh")),
+        *((unit, 8.5) for unit in ("EUR", "A$/MWh", "in €/MWh")),
+        ("ct/MWh", 0.085),
+    ],
+)
+def test_a_known_unit_gives_the_true_price(tmp_path, unit, per_mwh):
+    assert forecast(tmp_path, f"starts_at;price ({unit})", [f"{at(0)};8,5"]) == {0: per_mwh}
+    assert forecast(tmp_path, "starts_at;price;unit", [f"{at(0)};8,5;{unit}"]) == {0: per_mwh}
+
+
+@pytest.mark.parametrize("unit", ["paise/kWh", "ct", "EUR/GJ", "0.01 EUR/kWh", "USc/kWh", "EUR/MW"])
+def test_any_other_unit_is_refused_by_name(tmp_path, caplog, unit):
+    assert forecast(tmp_path, f"starts_at;price ({unit})", [f"{at(0)};8,5"]) == {} and unit in caplog.text
+
+
+def test_a_row_whose_unit_is_not_the_titles_is_refused(tmp_path, caplog):
+    assert forecast(tmp_path, "starts_at,price (EUR/MWh),unit", [f"{at(0)},8,ct/kWh"]) == {}
+    assert "line 2: its unit is ct/kWh" in caplog.text
+
+
+@pytest.mark.parametrize("skipped", ["", "0"])
+@pytest.mark.parametrize(
+    ("zone", "day"),
+    [
+        ("Europe/Berlin", "28.03.2027"),
+        ("America/Los_Angeles", "14.03.2027"),
+        ("Australia/Adelaide", "3.10.2027"),
+    ],
+)
+def test_a_row_for_the_hour_that_clocks_skip_costs_no_price(tmp_path, zone, day, skipped):
+    rows = [f"{day} {hour}:00;{skipped if hour == 2 else 50 + hour}" for hour in range(5)]
+    header = f"starts_at ({zone});price"
+    without = {hour: each.expected for hour, each in forecast(tmp_path, header, rows[:2] + rows[3:]).items()}
+    assert len(without) >= 4 and forecast(tmp_path, header, rows) == without

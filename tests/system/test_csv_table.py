@@ -146,3 +146,48 @@ def test_no_time_is_guessed(tmp_path, cell, said):
 def test_toml_may_have_a_byte_order_mark(tmp_path):
     (tmp_path / "a.toml").write_text('name = "Zoë"\r\n', "utf-8-sig")
     assert load_table(tmp_path / "a.toml", msgspec.defstruct("Named", [("name", str)])).name == "Zoë"
+
+
+def optional_import(folder, title):
+    (folder / "t.csv").write_text(f'agent,"{title}"\n0,3\n')
+    return read_csv(folder / "t.csv", ["agent"], ["import_kw"]).numbers("import_kw").tolist()
+
+
+@pytest.mark.parametrize("title", ["Import [kW]", "IMPORT kW", "Import (in kilowatts)", "Import (kW, max)"])
+def test_a_power_is_read_under_any_known_title(tmp_path, title):
+    assert optional_import(tmp_path, title) == [3]
+
+
+@pytest.mark.parametrize("unit", ["W", "MW", "A", "%", "kVA", "megawatts", "kWh", "10 kW", "hp"])
+@pytest.mark.parametrize("form", ["Import ({})", "import_kw [{}]", "import_{}", "Max import / {}"])
+def test_a_power_in_another_unit_is_neither_read_nor_dropped(tmp_path, form, unit):
+    with pytest.raises(BadInput, match=r"line 1: .*import_kw"):
+        optional_import(tmp_path, form.format(unit))
+
+
+@pytest.mark.parametrize("unit", ["ct/MWh", "c€", "EUR/kWh", "per therm"])
+def test_a_bids_price_in_another_unit_is_refused(tmp_path, unit):
+    with pytest.raises(BadInput, match="line 1: column price_lo is in"):
+        table_of(tmp_path, f"agent,price_lo ({unit})\n0,3\n", "agent", "price_lo")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "a\tb\n1.234,5\t1\n2.000\t1\n",
+        "a;b\n1,234.5;1\n2,000;1\n",
+        "a\tb\n1.234.567\t1\n2.000\t1\n",
+        'a,b\n1,"60,5"\n2.000,1\n',
+    ],
+)
+def test_any_number_that_shows_the_mark_keeps_thousands_from_passing_for_decimals(tmp_path, text):
+    with pytest.raises(BadInput, match=r"line 3: .* may mark decimals or thousands"):
+        table_of(tmp_path, text, "a", "b").numbers("a")
+
+
+def test_a_column_of_periods_is_read_by_their_starts(tmp_path):
+    starts = times(tmp_path, ["2027-01-05T17:00+01:00", "2027-01-05T23:00+01:00"])
+    periods = ["2027-01-05 17:00-18:00", "2027-01-05 23:00 - 00:00"]
+    assert times(tmp_path, periods, "at (Europe/Berlin)") == starts
+    with pytest.raises(BadInput, match="give its time zone"):
+        times(tmp_path, periods)

@@ -18,7 +18,8 @@ from scipy import sparse
 
 from benchmarks.closed_loop.day import FIRST_HOUR
 from benchmarks.closed_loop.week.district import INTERVALS, District
-from hushgrid.cli.envelopes import shares, signable_kw
+from hushgrid.cli.envelopes import rooms_of_homes
+from hushgrid.cli.power_flow import signable_kw
 from hushgrid.market.units import Floats
 
 _LOW_VOLTAGE = 7
@@ -82,7 +83,7 @@ class Network:
         return 1000 * float(net.res_ext_grid.p_mw.sum()), float(businesses_kw.sum()), loading
 
     def envelopes_kw(self, sizes_kw: Floats, loading: float) -> Floats:
-        """As `hushgrid envelopes` derives them from each street's peak of the year."""
+        """As `hushgrid envelopes` derives them from each street's peak of the year, before its power flow."""
         net = copy.deepcopy(self._net)
         pandapower.create_sgens(net, net.bus.index, 0.0)
         loads = self._households + self._businesses
@@ -92,10 +93,7 @@ class Network:
             net.load.loc[net.load.index[rows], "p_mw"] = loads[rows] @ peak / 1000
             net.load.loc[net.load.index[rows], "q_mvar"] = self._reactive[rows] @ peak / 1000
             net.sgen.loc[net.sgen.index[rows], "p_mw"] = self._other_roofs[rows].sum(axis=1) / 1000
-        limits_kw = np.full((2, len(self._home_bus)), np.inf)
-        for share in shares(net, self._home_bus, sizes_kw, loading):
-            limits_kw[:, share.homes] = [[signable_kw(share.import_kw)], [signable_kw(share.export_kw)]]
-        return limits_kw
+        return signable_kw(rooms_of_homes(net, self._home_bus, sizes_kw, loading)[0])
 
     def _weights(self, table, column: str, suffix: str = "") -> sparse.csr_array:
         """In kW, by bus and profile."""

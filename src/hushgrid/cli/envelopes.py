@@ -2,39 +2,29 @@
 
 The homes behind a transformer all get the same envelope: the largest at which their devices fit into its
 room, after the load that nobody steers. What a home's devices are too small to use goes to the others.
-Only a home's nearest transformers count. The grid connection's target looks after those further up.
+A home behind several in a row gets the least of theirs. A power flow then checks every transformer.
 """
 
 import argparse
 import math
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import pandapower
-from pandapower.topology import connected_components, create_nxgraph
 
 from hushgrid.authority.terms import COLUMNS
+from hushgrid.cli.network_zones import zones_of
+from hushgrid.cli.power_flow import NoPowerFlow, WorstCase, signable_kw
 from hushgrid.cli.unsteered import Unsteered
 from hushgrid.market.terms import LEAST_ENVELOPE_KW
-from hushgrid.market.units import Flags, Floats, Ints
+from hushgrid.market.units import Floats, Ints
 from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import new_file
 
 USUAL_LOADING = 0.95
 """The rest is for losses, and for the larger current at a low voltage."""
-
-
-class Share(NamedTuple):
-    """Of one transformer, or of several that feed the same buses."""
-
-    transformers: list[int]
-    homes: Flags
-    import_kw: float
-    export_kw: float
-    """For each of those homes. It may be less than the board signs, or even negative."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -55,68 +45,57 @@ def main(arguments: argparse.Namespace) -> int:
     if not 0 < arguments.loading <= 2:
         raise BadInput(f"--loading is a share of a rating, such as {USUAL_LOADING}")
     agent, bus, sizes_kw = _read_homes(arguments.homes)
-    lines, placed = [",".join(COLUMNS)], np.zeros(len(agent), np.bool_)
-    for share in shares(_read_network(arguments.network), bus, sizes_kw, arguments.loading):
-        if (least_kw := min(share.import_kw, share.export_kw)) < LEAST_ENVELOPE_KW:
-            print(
-                f"Warning: transformer {share.transformers[0]} has room for {least_kw:.1f} kW a home. They "
-                f"get {LEAST_ENVELOPE_KW:g}, the least that the board signs, so it can still overload."
-            )
-        import_kw, export_kw = signable_kw(share.import_kw), signable_kw(share.export_kw)
-        lines += [f"{number},{import_kw:g},{export_kw:g}" for number in agent[share.homes]]
-        placed |= share.homes
-    if not placed.all():
-        at = int(placed.argmin())
+    network = _read_network(arguments.network)
+    rooms_kw, too_small = rooms_of_homes(network, bus, sizes_kw, arguments.loading)
+    for at in np.flatnonzero(np.isnan(rooms_kw[0])):
         raise BadInput(
             f"{arguments.homes}: no transformer feeds bus {bus[at]}, which agent {agent[at]} is on"
         )
+    warnings = {("trafo", index): f"has room for {kw:.1f} kW a home" for index, kw in too_small.items()}
+    limits_kw, most_percent = signable_kw(rooms_kw), 100 * max(1, arguments.loading)
+    for way, sign in enumerate((1, -1)):
+        worst = WorstCase(network, bus, sign)
+        try:
+            limits_kw[way], overloaded = worst.lowered(limits_kw[way], sizes_kw[way], most_percent)
+        except NoPowerFlow as error:
+            print(f"Warning: no power flow has checked {COLUMNS[1 + way]}, so losses may overload: {error}")
+            continue
+        warnings = {each: f"can reach {percent:.0f}%" for each, percent in overloaded.items()} | warnings
+    for (table, index), what in sorted(warnings.items()):
+        print(
+            f"Warning: transformer {index}{' (trafo3w)' * (table == 'trafo3w')} {what}. No home gets under "
+            f"{LEAST_ENVELOPE_KW:g} kW, the least that the board signs, so it can still overload."
+        )
+    rows = [f"{number},{kw[0]:g},{kw[1]:g}" for number, kw in zip(agent, limits_kw.T, strict=True)]
     with new_file(arguments.out) as draft:
-        draft.write_text("\n".join([*lines, ""]))
+        draft.write_text("\n".join([",".join(COLUMNS), *rows, ""]))
     print(f"Proposed {len(agent):,} envelopes. The board signs them with:")
     print(f"    hushgrid enroll DIR terms --envelopes {arguments.out}")
     return 0
 
 
-def signable_kw(room_kw: float) -> float:
-    return max(float(np.floor(10 * room_kw)) / 10, LEAST_ENVELOPE_KW)
+def rooms_of_homes(
+    network: Any, home_bus: Ints, sizes_kw: Floats, loading: float
+) -> tuple[Floats, dict[int, float]]:
+    """Returns each home's room, and by transformer any room that is less than the board signs.
 
-
-def shares(network: Any, home_bus: Ints, sizes_kw: Floats, loading: float = USUAL_LOADING) -> Iterator[Share]:
-    """`sizes_kw` has the most that each home's devices can draw, and then the most that they can give."""
-    graph = create_nxgraph(network, include_trafos=False, include_trafo3ws=False)
-    zones = list(connected_components(graph))
-    transformers, three_winding = _connected(network, "trafo", "t"), _connected(network, "trafo3w", "t3")
-    steps_down = [
-        *zip(transformers.hv_bus, transformers.lv_bus, strict=True),
-        *zip(three_winding.hv_bus, three_winding.mv_bus, strict=True),
-        *zip(three_winding.hv_bus, three_winding.lv_bus, strict=True),
-    ]
-    unsteered = Unsteered(network)
-    for buses in map(list, zones):
-        if not (homes := np.isin(home_bus, buses)).any():
+    `sizes_kw` has the most that each home's devices can draw, and then the most that they can give.
+    The rooms have that shape too, and are NaN for a home that no transformer feeds.
+    """
+    unsteered, rooms_kw, too_small = Unsteered(network), np.full(sizes_kw.shape, np.nan), {}
+    for zone in zones_of(network):
+        if not (zone.feeding and np.isin(home_bus, zone.buses).any()):
             continue
-        for index in three_winding.index[three_winding.mv_bus.isin(buses) | three_winding.lv_bus.isin(buses)]:
-            raise BadInput(f"trafo3w {index} feeds homes: model it as two-winding transformers")
-        if len(feeding := transformers[transformers.lv_bus.isin(buses)]):
-            rooms_kw = unsteered.rooms_kw(_behind(buses, zones, steps_down), loading * _rating_kva(feeding))
-            yield Share(feeding.index.tolist(), homes, *map(_limit_kw, rooms_kw, sizes_kw[:, homes]))
-
-
-def _connected(network: Any, table: str, switch_type: str) -> Any:
-    """Returns the transformers of a table that are in service, and that no open switch cuts off."""
-    switches, rows = network.switch, network[table]
-    cut_off = switches.element[(switches.et == switch_type) & ~switches.closed]
-    has_supply = rows.hv_bus.isin(network.bus.index[network.bus.in_service])
-    # One open switch leaves the other two windings of a three-winding transformer connected.
-    return rows[rows.in_service & has_supply & ((table == "trafo3w") | ~rows.index.isin(cut_off))]
-
-
-def _behind(buses: list[int], zones: list[set[int]], steps_down: list[tuple[int, int]]) -> list[int]:
-    """Returns these buses, and all that they feed through further transformers."""
-    reached = set(buses)
-    while fed := {low for high, low in steps_down if high in reached} - reached:
-        reached.update(fed, *(zone for zone in zones if zone & fed))
-    return list(reached)
+        for table, index in zone.feeding:
+            if table == "trafo3w":
+                raise BadInput(f"trafo3w {index} feeds homes: model it as two-winding transformers")
+        feeding, homes = [index for _, index in zone.feeding], np.isin(home_bus, zone.behind)
+        usable_kw = unsteered.rooms_kw(zone.behind, loading * _rating_kva(network.trafo.loc[feeding]))
+        own_kw = [*map(_limit_kw, usable_kw, np.fmin(sizes_kw[:, homes], rooms_kw[:, homes]))]
+        rooms_kw[:, homes] = np.fmin(rooms_kw[:, homes], np.array(own_kw)[:, None])
+        if min(own_kw) < LEAST_ENVELOPE_KW:
+            too_small[feeding[0]] = min(own_kw)
+    return rooms_kw, too_small
 
 
 def _rating_kva(feeding: Any) -> float:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+import pandapower
 
 from hushgrid.system.errors import BadInput
 
@@ -82,6 +83,17 @@ class Unsteered:
             [np.zeros((0, 3)), *(self._drawn_kva(buses, *each) for each in _DRAWN_MVA)]
         )
         return _room_kw(usable_kva, drawn_kva), _room_kw(usable_kva, -drawn_kva)
+
+    def put_peak_in(self, network: Any, buses: list[int], sign: int) -> None:
+        """Leaves at these buses of a copy of the network only what draws, or with `sign` -1 what gives."""
+        loads = []
+        for name, power_mva in _DRAWN_MVA:
+            if len(drawn_kva := self._drawn_kva(buses, name, power_mva)):
+                at = self._tables[name].bus[self._tables[name].bus.isin(buses)]
+                network[name].loc[at.index, "in_service"] = False
+                loads.append((at.tolist(), np.where(sign * drawn_kva.real >= 0, drawn_kva, 0).sum(axis=1)))
+        for at, peak_kva in loads:
+            pandapower.create_loads(network, at, peak_kva.real / 1000, peak_kva.imag / 1000)
 
     def _drawn_kva(self, buses: list[int], name: str, power_mva: Callable[[Any], Any]) -> Any:
         if name not in self._tables:

@@ -16,6 +16,7 @@ from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
 ON_OR_OFF = " (on or off)"
 """Ends the name of a device that can run only at either end of its row, a step that is never cut."""
 _NOISE_KW = 1e-9
+_NUDGE = 1e-13  # of a price: enough to part two steps, and far less than any market tells apart
 
 
 def under_terms(bids: Bids, terms: HomeTerms, generators: Index, limits: Limits) -> Bids:
@@ -47,17 +48,37 @@ def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) ->
         return bids
     chosen &= ~is_base(bids) & ~among(bids.agent, bids.unsound_agents())
     rows = bids.select(chosen)
-    cut = _cut(rows, import_kw[chosen], export_kw[chosen], limits)
-    if (is_whole := _is_on_or_off(rows)).any():
-        # A step that a limit touches is settled first, off if in doubt. The other devices make up for that.
-        is_off = is_whole & (cut[0] < rows.p_max_kw - _NOISE_KW)
-        is_on = is_whole & ~is_off & (cut[1] > rows.p_min_kw + _NOISE_KW)
-        high_kw = np.where(is_off, rows.p_min_kw, rows.p_max_kw)
-        rows = replace(rows, p_max_kw=high_kw, p_min_kw=np.where(is_on, high_kw, rows.p_min_kw))
-        cut = _cut(rows, import_kw[chosen], export_kw[chosen], limits)
+    if _is_on_or_off(rows).any():
+        rows = _with_steps_settled(rows, import_kw[chosen], export_kw[chosen], limits)
     columns = np.stack([bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi])
-    columns[:, chosen] = cut
+    columns[:, chosen] = _cut(rows, import_kw[chosen], export_kw[chosen], limits)
     return replace(Bids(bids.names, bids.agent, bids.device, *columns), physical_kw=bids.physical_limits_kw)
+
+
+def _with_steps_settled(rows: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> Bids:
+    """Fixes each on-or-off step that a limit touches, off if in doubt. The other devices make up for that.
+
+    Steps at one price take turns, so that a limit touches only one of them. If the home would then give too
+    much, steps that fit are switched on again.
+    """
+    homes, is_whole = _Homes(rows), _is_on_or_off(rows)
+    turn = homes.turns(is_whole)
+    nudge = turn * _NUDGE * np.maximum(np.abs(rows.price_lo), 1) * np.where(rows.price_lo > limits[0], -1, 1)
+    in_turn = replace(rows, price_lo=rows.price_lo + nudge, price_hi=rows.price_hi + nudge)
+    high_kw, low_kw, *_ = _cut(in_turn, import_kw, export_kw, limits)
+    is_off = is_whole & (high_kw < rows.p_max_kw - _NOISE_KW)
+    is_on = is_whole & ~is_off & (low_kw > rows.p_min_kw + _NOISE_KW)
+    step_kw = rows.power_kw(-np.inf, limits) - rows.p_min_kw
+
+    def settled() -> Bids:
+        most_kw = np.where(is_off & ~is_on, rows.p_min_kw, rows.p_max_kw)
+        return replace(rows, p_max_kw=most_kw, p_min_kw=np.where(is_on, most_kw, rows.p_min_kw))
+
+    for each in range(turn.max(initial=0) + 1):
+        most_kw, least_kw = (homes.own_total(settled().power_kw(at, limits)) for at in (-np.inf, np.inf))
+        fits = (step_kw > 0) & (least_kw + step_kw <= import_kw + _NOISE_KW)
+        is_on |= is_off & (turn == each) & fits & (most_kw < -export_kw - _NOISE_KW)
+    return settled()
 
 
 def _cut(rows: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> tuple[Floats, ...]:
@@ -140,6 +161,17 @@ class _Homes:
 
     def total(self, row_kw: Floats) -> Floats:
         return np.bincount(self._home, row_kw, len(self._counts)).astype(np.float64)
+
+    def own_total(self, row_kw: Floats) -> Floats:
+        """Returns, by row, its home's total."""
+        return self.total(row_kw)[self._home]
+
+    def turns(self, chosen: Flags) -> Ints:
+        """Returns each chosen row's place among those of its home, and 0 for any other row."""
+        in_order = np.flatnonzero(chosen)[np.argsort(self._home[chosen], kind="stable")]
+        turn, home = np.zeros(len(chosen), np.int64), self._home[in_order]
+        turn[in_order] = np.arange(len(home)) - np.searchsorted(home, home)
+        return turn
 
     def meeting(self, level_kw: Floats) -> tuple[Floats, Floats]:
         """Each row's power where its home's sum meets the level, and the row's own price nearest to there."""

@@ -1,9 +1,8 @@
 """The one reader of the CSV files that users give us, however their spreadsheet saved them.
 
 The header is the first line that names the columns which the caller needs, so a title above it does no harm.
-It also shows the separator. Case, spaces and punctuation in a name don't count, and nor does a note in
-brackets after it, unless that names another unit. Empty rows are skipped. The text is UTF-8, and any other
-byte becomes `UNREADABLE`.
+It also shows the separator. Empty rows are skipped. The text is UTF-8, and any other byte becomes
+`UNREADABLE`.
 """
 
 import csv
@@ -13,7 +12,7 @@ import re
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import islice
 from pathlib import Path
@@ -22,16 +21,22 @@ from typing import NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
+from hushgrid.system.column_titles import fault_of_titles, note_of, places_of
 from hushgrid.system.errors import BadInput
 
 UNREADABLE = "\N{REPLACEMENT CHARACTER}"
 HEADER_WITHIN_LINES = 1000
 
 _SEPARATORS = ",;\t|"
-_NOTE = re.compile(r"[(\[](.*)[)\]]\s*$")
-_OTHER_UNIT = re.compile(r"\b([MG]?W|watts?|k?Wh)\b", re.IGNORECASE)
-_ONLY_DECIMAL = r"(?m)^[+-]?(?![1-9]\d{0,2}[.,]\d{3}$)\d*[%s]\d+$"
-_DECIMAL_OR_THOUSANDS = re.compile(r"[+-]?[1-9]\d{0,2}([.,])\d{3}")
+_SHOWS_MARK = {
+    mark: re.compile(
+        rf"(?m)^[+\u2212-]?(?:(?![1-9]\d{{0,2}}[.,]\d{{3}}$)\d*(?:[{other}' \xa0\u202f]\d{{3}})*[{mark}]\d+"
+        rf"(?:[eE][+-]?\d+)?|[1-9]\d{{0,2}}(?:[{other}]\d{{3}}){{2,}})$"
+    )
+    for mark, other in (".,", ",.")
+}
+"""By decimal mark: a cell that is a number only with that mark, such as 0,5 or 1.234,5 or 1.234.567."""
+_DECIMAL_OR_THOUSANDS = re.compile(r"(?m)^[+\u2212-]?[1-9]\d{0,2}([.,])\d{3}$")
 _THOUSANDS = re.compile(r"([+-]?[1-9]\d{0,2}([.,' \xa0\u202f])\d{3}(?:\2\d{3})*)((?!\2)[.,]\d+)?")
 
 
@@ -45,8 +50,7 @@ class Header:
 
     def note(self, name: str) -> str:
         """Returns what the column's title has in brackets, such as a unit."""
-        found = _NOTE.search(self.titles[self.places[name]])
-        return found[1].strip() if found else ""
+        return note_of(self.titles[self.places[name]])
 
     def rows_in(self, lines: list[str]) -> list[int]:
         """Returns the indices of the lines below the header that have anything in a cell."""
@@ -66,6 +70,8 @@ class CsvTable:
     """The rows whose cells are only a guess, and why."""
     other_columns: list[tuple[str, list[str]]]
     """The title and the cells of each column that was not asked for."""
+    every_line: list[str] = field(repr=False)
+    """The whole file, of which the rows may be only a part."""
 
     def refuse(self, row: int, why: str) -> NoReturn:
         raise BadInput(f"{self.path} line {self.lines[row]}: {why}")
@@ -73,12 +79,15 @@ class CsvTable:
     def numbers_or_nan(self, name: str) -> NDArray[np.float64]:
         """Returns the column as numbers, with NaN for each cell that is not plainly one."""
         cells = self.cells[name]
+        text = "\n".join(cells)
+        is_in_doubt = self._can_have_commas and _DECIMAL_OR_THOUSANDS.search(text)
+        mark = self._decimal_mark if is_in_doubt else ".,"["," in text]
         with suppress(ValueError):
-            if self._decimal_mark == ".":
+            if mark == ".":
                 return np.array(cells, np.float64)
-            if self._decimal_mark == "," and "." not in "".join(cells):
+            if mark == "," and "." not in text:
                 return np.array([cell.replace(",", ".") for cell in cells], np.float64)
-        known = {cell: _number(cell, self._decimal_mark) for cell in set(cells)}
+        known = {cell: _number(cell, mark) for cell in set(cells)}
         return np.array([known[cell] for cell in cells], np.float64)
 
     def numbers(self, name: str, empty: float | None = None) -> NDArray[np.float64]:
@@ -106,13 +115,19 @@ class CsvTable:
         return f"{name} is {cell[:40]!r}, not a number" if cell else f"{name} is empty"
 
     @cached_property
+    def _can_have_commas(self) -> bool:
+        return self.header.separator != "," or any('"' in line for line in self.every_line)
+
+    @cached_property
     def _decimal_mark(self) -> str:
-        """The mark of decimals in a cell such as 1,234. It is empty if the other cells use both."""
-        if self.header.separator == ",":
-            return "."
-        text = "\n".join(map("\n".join, self.cells.values()))
-        marks = [mark for mark in ".," if mark in text and re.search(_ONLY_DECIMAL % mark, text)]
-        marks = marks or ["," if self.header.separator == ";" else "."]
+        """The mark of decimals in a cell such as 1,234, by the whole file. It is empty if that can't tell."""
+        header, rows = self.header, self.header.rows_in(self.every_line)
+        whole = self if len(rows) == len(self.lines) else split_rows(self.path, header, self.every_line, rows)
+        text = "\n".join(map("\n".join, whole.cells.values()))
+        marks = [mark for mark, shows in _SHOWS_MARK.items() if shows.search(text)]
+        if header.separator == ",":
+            return "" if marks == [","] else "."
+        marks = marks or ["," if header.separator == ";" else "."]
         return marks[0] if len(marks) == 1 else ""
 
 
@@ -155,7 +170,7 @@ def find_header(
             places = places_of(titles, (*required, *optional)) if is_split else {}
             header = Header(number, separator, titles, {name: found[0] for name, found in places.items()})
             if places.keys() >= set(required):
-                if why := fault_of_titles(titles, places, converts):
+                if why := fault_of_titles(titles, (*required, *optional), converts):
                     raise BadInput(f"{path} line {number}: {why}")
                 return header
             nearest = max(nearest, header, key=lambda each: len(each.places))
@@ -167,26 +182,6 @@ def find_header(
     if not any(map(str.strip, lines)):
         raise BadInput(f"{path}: column {missing} is missing, since the file is empty")
     raise BadInput(f"{path}: no line names the columns {', '.join(required)}. Save it as CSV in UTF-8")
-
-
-def places_of(titles: Sequence[str], names: Sequence[str]) -> dict[str, list[int]]:
-    """Returns the places of the titles that mean each name, for the names that have any."""
-    by_letters = {_letters(name): name for name in names}
-    places: dict[str, list[int]] = {}
-    for place, title in enumerate(title[:100] for title in titles):
-        if name := by_letters.get(_letters(title)) or by_letters.get(_letters(_NOTE.sub("", title))):
-            places.setdefault(name, []).append(place)
-    return places
-
-
-def fault_of_titles(titles: Sequence[str], places: dict[str, list[int]], converts: str = "") -> str | None:
-    """Returns why the columns at those places can't be read as they are, or None."""
-    for name, (place, *more) in places.items():
-        if more:
-            return f"column {name} comes twice: keep only one"
-        if name != converts and (note := _NOTE.search(titles[place])) and _OTHER_UNIT.search(note[1]):
-            return f"column {name} is in {note[1]}: give powers in kW, and prices per MWh"
-    return None
 
 
 def split_line(line: str, separator: str) -> tuple[list[str], str | None]:
@@ -229,7 +224,8 @@ def split_rows(path: Path, header: Header, lines: list[str], wanted: list[int]) 
         for at, title in enumerate(header.titles)
         if at not in header.places.values()
     ]
-    return CsvTable(path, header, [at + 1 for at in wanted], columns, dict(sorted(broken.items())), others)
+    numbers = [at + 1 for at in wanted]
+    return CsvTable(path, header, numbers, columns, dict(sorted(broken.items())), others, lines)
 
 
 def _join_quoted_breaks(path: Path, header: Header, lines: list[str]) -> None:
@@ -240,10 +236,6 @@ def _join_quoted_breaks(path: Path, header: Header, lines: list[str]) -> None:
             if (last := next(closing, None)) is None:
                 raise BadInput(f"{path} line {first + 1}: {why}")
             lines[first : last + 1] = ["\n".join(lines[first : last + 1])] + [""] * (last - first)
-
-
-def _letters(title: str) -> str:
-    return re.sub(r"[^\w\0\ufffd]|_", "", title).casefold()
 
 
 def _number(cell: str, decimal_mark: str) -> float:

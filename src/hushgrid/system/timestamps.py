@@ -4,6 +4,7 @@ Nothing is guessed. A time needs its zone, in its cell or in the column's title,
 well with the day first as with the month first is refused.
 """
 
+import math
 import re
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
@@ -31,16 +32,21 @@ _TIME = re.compile(
     re.IGNORECASE,
 )
 _OFFSET = re.compile(r"(?:UTC|GMT)?\s*([+-])([01]?\d):?([0-5]\d)?", re.IGNORECASE)
+_PERIOD = re.compile(r"(.*[T ](\d\d?):(\d\d))\s*[-\u2013]\s*(\d\d?):(\d\d)")
 _UNIX_SECONDS = re.compile(r"\d{10}(\.\d+)?")
 
 
 def timestamps(table: CsvTable, name: str) -> list[float]:
-    """Returns the column in Unix seconds. Of a local time that comes twice, the second is the later one."""
-    cells = table.cells[name]
+    """Returns the column in Unix seconds.
+
+    Of a local time that comes twice, the second is the later one. One that the clocks skip is NaN.
+    """
+    column_zone = _zone(table.header.note(name))
+    cells = _without_ends(table.cells[name], has_a_zone=column_zone is not None)
     exact = list(map(_exact, cells))
     parts = {row: _TIME.fullmatch(cells[row]) for row, moment in enumerate(exact) if moment is None}
     days = _days(table, name, {row: found["date"] if found else "" for row, found in parts.items()})
-    column_zone, seen, seconds = _zone(table.header.note(name)), set[datetime](), []
+    seen, seconds = set[datetime](), []
     for row, moment in enumerate(exact):
         zone = moment.tzinfo or column_zone if moment else None
         if found := parts.get(row):
@@ -53,9 +59,20 @@ def timestamps(table: CsvTable, name: str) -> list[float]:
                 f"{name} is {cells[row][:40]!r}: give its time zone, as in {_EXAMPLE}, or in the column's "
                 f"title, as in {name} (Europe/Berlin)",
             )
-        seconds.append(moment.replace(tzinfo=zone, fold=int(moment in seen)).timestamp())
+        first, second = (moment.replace(tzinfo=zone, fold=fold).timestamp() for fold in (0, 1))
+        is_skipped = second < first
+        seconds.append(math.nan if is_skipped else second if moment in seen else first)
         seen.add(moment)
     return seconds
+
+
+def _without_ends(cells: list[str], has_a_zone: bool) -> list[str]:
+    """Returns the starts of a column of periods such as 17:00-18:00, whose ends would pass for offsets."""
+    periods = [found for found in map(_PERIOD.fullmatch, cells) if found]
+    minutes = [60 * (int(each[4]) - int(each[2])) + int(each[5]) - int(each[3]) for each in periods]
+    are_periods = len(periods) == len(cells) and all(0 < each % (24 * 60) <= 60 for each in minutes)
+    are_no_offsets = has_a_zone or len({each.group(4, 5) for each in periods}) > 1
+    return [each[1] for each in periods] if are_periods and are_no_offsets else cells
 
 
 def _exact(cell: str) -> datetime | None:

@@ -17,6 +17,7 @@ from tests.support import eventually
     [
         ([("ev", 7, 7, 0, 0), ("pump", 3, 0, 50, 90)], 0, "envelope of 4 kW: its devices draw 7 kW"),
         ([("solar", -5, -5, 0, 0)], 0, "envelope of 2 kW: its devices give 5 kW"),
+        ([("solar", -3, -3, 0, 0), ("tank (on or off)", 9, 0, 50, 50)], 0, "its devices give 3 kW"),
         ([("ev", 7, 0, 1050, 1050)], 0, "draw 7 kW"),
         ([("ev", 7, 0, 1050, 1050)], 100, None),
         ([("ev", 7, 7, 0, 0), ("battery", 0, -5, 100, 200)], 0, None),

@@ -13,12 +13,13 @@ from pathlib import Path
 from statistics import fmean
 
 from hushgrid.market.outlook import HOUR, DayAhead
-from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
+from hushgrid.market.price_lists import first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
 from hushgrid.system.timestamps import timestamps
+from hushgrid.system.unit_names import factor_to_mwh
 
 log = logging.getLogger(__name__)
 
@@ -72,12 +73,23 @@ def _per_mwh(table: CsvTable) -> list[float]:
     """Returns the prices in the market's unit. The file's is in a `unit` column, or in the title."""
     prices = table.numbers_or_nan("price").tolist()
     units = table.cells.get("unit", [""] * len(prices))
-    factors = [factor_to_mwh(unit) or factor_to_mwh(table.header.note("price")) for unit in units]
+    factors = [_factor(table, row, unit) for row, unit in enumerate(units)]
     if not any(factors) and look_per_kwh([price for price in prices if math.isfinite(price)]):
         table.refuse(0, "the prices look per kWh: name their column `price (per kWh)` or `price (per MWh)`")
     if len(set(factors)) > 1 and None in factors:
         table.refuse(factors.index(None), "give its unit, such as EUR/MWh, as other rows do")
     return [price * (factor or 1.0) for price, factor in zip(prices, factors, strict=True)]
+
+
+def _factor(table: CsvTable, row: int, unit: str) -> float | None:
+    note = table.header.note("price")
+    try:
+        own, of_the_title = factor_to_mwh(unit), factor_to_mwh(note)
+    except ValueError as error:
+        table.refuse(row, str(error))
+    if own and of_the_title and own != of_the_title:
+        table.refuse(row, f"its unit is {unit}, but the title of the prices says {note}")
+    return own or of_the_title
 
 
 def _by_start(
@@ -87,6 +99,8 @@ def _by_start(
     first_rows: dict[float, int] = {}
     gaps: dict[float, str] = {}
     for row, (start, price) in enumerate(zip(starts, prices, strict=True)):
+        if math.isnan(start):  # a sheet with 24 rows a day has one for the hour that the clocks skip
+            continue
         first = first_rows.setdefault(start, row)
         if math.isnan(price):
             why = table.why_no_number("price", row)

@@ -17,16 +17,8 @@ import numpy as np
 from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.units import Flags, Floats, Index, Ints
 from hushgrid.services.host.bid_check import CHECK, CHECKED, NUMBERS, checks_of
-from hushgrid.system.csv_table import (
-    UNREADABLE,
-    CsvTable,
-    Header,
-    fault_of_titles,
-    find_header,
-    lines_of,
-    places_of,
-    split_rows,
-)
+from hushgrid.system.column_titles import fault_of_titles, places_of
+from hushgrid.system.csv_table import UNREADABLE, CsvTable, Header, find_header, lines_of, split_rows
 from hushgrid.system.errors import BadInput
 
 END = "end"
@@ -240,7 +232,7 @@ def _parquet_titles(titles: list[str]) -> dict[str, str]:
     """Returns what the file calls each column that is read."""
     _refuse_mistyped_interval(titles)
     places = places_of(titles, CHECKED)
-    if why := fault_of_titles(titles, places):
+    if why := fault_of_titles(titles, CHECKED):
         raise ValueError(why)
     for name in _REQUIRED:
         if name not in places:

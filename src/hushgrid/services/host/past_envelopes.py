@@ -7,7 +7,7 @@ have the ledger count power that the home does not draw.
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.rewriting import is_base
+from hushgrid.market.rewriting import clipped, is_base
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import Limits, among
 
@@ -22,6 +22,7 @@ def past_envelopes(bids: Bids, terms: HomeTerms, limits: Limits) -> dict[int, st
     rows = bids.select(is_sound & ~is_base(bids) & among(bids.agent, terms.agent))
     agents, home = np.unique(rows.agent, return_inverse=True)
     own_limits = limits[0], limits[1] + terms.fee
+    rows = clipped(rows, *terms.envelopes_of(rows.agent), own_limits)  # an on-or-off step may not fit at all
     found = {}
     for verb, sign, limits_kw in zip(("draw", "give"), (1, -1), terms.envelopes_of(agents), strict=True):
         duties_kw = sign * np.bincount(home, rows.power_kw(sign * np.inf, own_limits), len(agents))

@@ -1,0 +1,48 @@
+"""Which transformers of a pandapower network feed which buses, with its switches as they stand.
+
+Power comes from where the supply is. So a transformer may feed either of its sides, or nothing.
+"""
+
+from typing import Any, NamedTuple
+
+import networkx
+from pandapower.topology import connected_components, create_nxgraph
+
+from hushgrid.system.errors import BadInput
+
+Transformer = tuple[str, int]
+"""Its table, and its index there."""
+TABLES = ("trafo", "trafo3w")
+
+_SUPPLY = -1
+
+
+class Zone(NamedTuple):
+    """Buses that have a supply, and no transformer between them."""
+
+    buses: list[int]
+    feeding: list[Transformer]
+    behind: list[int]
+    """Its own buses, and all that are supplied only through it."""
+
+
+def zones_of(network: Any) -> list[Zone]:
+    """Returns each zone before those through which it is supplied."""
+    parts = [*connected_components(create_nxgraph(network, include_trafos=False, include_trafo3ws=False))]
+    zone_of = {bus: zone for zone, buses in enumerate(parts) for bus in buses}
+    grids, plants = network.ext_grid, network.gen
+    supplies = {*grids.bus[grids.in_service], *plants.bus[plants.in_service & plants.slack]} & zone_of.keys()
+    if not supplies:
+        raise BadInput("the network has no supply: give it an ext_grid that is in service")
+    graph = networkx.MultiGraph([(_SUPPLY, zone_of[bus]) for bus in supplies])
+    for one, other, (table, index) in create_nxgraph(network).edges:
+        if table in TABLES:
+            graph.add_edge(zone_of[one], zone_of[other], (table, int(index)))
+    through = networkx.immediate_dominators(graph.to_directed(), _SUPPLY)
+    tree = networkx.DiGraph([(above, zone) for zone, above in through.items() if zone != _SUPPLY])
+    zones = []
+    for zone in [*networkx.dfs_postorder_nodes(tree, _SUPPLY)][:-1]:
+        behind = {zone, *networkx.descendants(tree, zone)}
+        feeding = {key for _, other, key in graph.edges(zone, keys=True) if other not in {*behind, _SUPPLY}}
+        zones.append(Zone([*parts[zone]], sorted(feeding), [bus for each in behind for bus in parts[each]]))
+    return zones

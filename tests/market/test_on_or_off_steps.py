@@ -1,0 +1,37 @@
+"""A home with devices that are only on or off keeps its envelope where they let it."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from hushgrid.market.bids import Bids
+from hushgrid.market.rewriting import ON_OR_OFF, clipped
+
+LIMITS = -1000.0, 17500.0
+
+
+def home(solar_kw, *steps):
+    """Has a roof that can't be steered, and heaters that each draw so many kW below a price."""
+    rows = [(-solar_kw, -solar_kw, 0, 0), *((kw, 0, price, price) for kw, price in steps)]
+    names = "solar", *(f"heater {number}{ON_OR_OFF}" for number in range(len(steps)))
+    devices = np.arange(len(rows), dtype=np.int32)
+    return Bids(names, 0 * devices, devices, *np.array(rows, float).T)
+
+
+def powers_kw(bids, price):
+    three_kw = np.full(len(bids.agent), 3.0)
+    return clipped(bids, three_kw, three_kw, LIMITS).power_kw(price)
+
+
+@pytest.mark.parametrize("sizes_kw", [(4, 4), (7.5, 4), (4, 7.5), (2, 2, 2, 2)])
+def test_it_keeps_both_limits_whatever_the_order_of_their_prices(sizes_kw):
+    for prices in itertools.product((150, 151), repeat=len(sizes_kw)):
+        for price in 50, 150.5, 300:
+            own_kw = powers_kw(home(4, *zip(sizes_kw, prices, strict=True)), price)
+            assert abs(own_kw.sum()) <= 3 + 1e-9
+            assert all(kw in (0, size_kw) for kw, size_kw in zip(own_kw[1:], sizes_kw, strict=True))
+
+
+def test_of_two_at_one_price_one_runs_if_there_is_room_for_one():
+    assert sorted(powers_kw(home(0, (2, 150), (2, 150)), 50)) == [0, 0, 2]
