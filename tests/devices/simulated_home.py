@@ -35,6 +35,9 @@ class Device:
     own_kw: float = 0.0
     reports_every_s: int = 1
     power_kw: float = 0.0
+    is_online: bool = True
+    """Otherwise it goes on as it was, and reports nothing."""
+    period_s: int = PERIOD_S
 
     def step(self, port, left_s):
         self.power_kw = self.own_kw if port.command is None else self.does(port.command.setpoint_kw)
@@ -48,7 +51,7 @@ class Charger(Device):
         amps, share = (
             (car.max_amps, 1) if command is None else car.current(command.setpoint_kw, port.spare_kw)
         )
-        is_on = share > 0 and left_s >= (1 - share) * PERIOD_S
+        is_on = share > 0 and left_s >= (1 - share) * self.period_s
         self.power_kw = self.does(float(amps * car.kw_per_amp * is_on)) * (self.readings["needed_kwh"] > 0)
         self.readings["needed_kwh"] = max(0.0, self.readings["needed_kwh"] - self.power_kw / 3600)
         self.readings["leaves_in_h"] -= 1 / 3600
@@ -108,6 +111,7 @@ class SimulatedHome:
         models = {name: parse_device(name, table, "test").port.model for name, table in tables.items()}
         self.ports = {name: Port(model, 600, now=lambda: self.now) for name, model in models.items()}
         for name, device in devices.items():
+            device.period_s = self.period_s
             self.ports[name].phases = device.table.get("phases")
             self.ports[name].sun = Sunlight(seed=0) if isinstance(device, Inverter) else None
         self._includes, self._fuse_kw = {} if includes is None else {"base": includes}, fuse_kw
@@ -115,11 +119,15 @@ class SimulatedHome:
         for _ in range(3):
             self._second(0)
 
+    @property
+    def period_s(self):
+        return PERIOD_S
+
     def restart(self):
         """Only what the ports keep is left."""
         self.household = Household(
             self.ports,
-            PERIOD_S,
+            self.period_s,
             lambda: self.now,
             main_fuse_kw=self._fuse_kw,
             limits=LIMITS,
@@ -130,7 +138,7 @@ class SimulatedHome:
 
     def restart_and_take_up(self):
         self.restart()
-        self.household.resume(self._saved, PERIOD_S - (self.now - 3) % PERIOD_S)
+        self.household.resume(self._saved, self.period_s - (self.now - 3) % self.period_s)
 
     def choose(self, name, **settings):
         self.ports[name].model = msgspec.structs.replace(self.ports[name].model, **settings)
@@ -154,9 +162,9 @@ class SimulatedHome:
         self._saved = replace(setpoints, acted_at=np.ones(len(setpoints.agent)))
         result = Interval(math.nan if price is None else setpoints.setpoint_kw.sum(), [], [])
         self.household.act(self._saved)
-        for second in range(PERIOD_S):
+        for second in range(self.period_s):
             at.get(second, lambda: None)()
-            self._second(PERIOD_S - second)
+            self._second(self.period_s - second)
             result.devices_kw.append(sum(device.power_kw for device in self.devices.values()))
             result.house_kw.append(self.load_kw + result.devices_kw[-1])
         return result
@@ -164,11 +172,19 @@ class SimulatedHome:
     def _second(self, left_s):
         self.now += 1
         for name, device in self.devices.items():
-            device.step(self.ports[name], left_s)
-            if self.now % device.reports_every_s == 0 or self.now == 1:
-                for reading, value in {"power_kw": device.power_kw, **device.readings}.items():
-                    self.ports[name].report(reading, value)
+            if device.is_online:
+                self._step(name, left_s)
         if self.now % self.meter_every_s == 0 or self.now == 1:
-            behind_kw = sum(self.devices[name].power_kw for name in self.behind_meter)
-            self.ports["base"].report("power_kw", self.load_kw + behind_kw)
+            self._read_meter()
         self.household.tick()
+
+    def _step(self, name, left_s):
+        device = self.devices[name]
+        device.step(self.ports[name], left_s)
+        if self.now % device.reports_every_s == 0 or self.now == 1:
+            for reading, value in {"power_kw": device.power_kw, **device.readings}.items():
+                self.ports[name].report(reading, value)
+
+    def _read_meter(self):
+        behind_kw = sum(self.devices[name].power_kw for name in self.behind_meter)
+        self.ports["base"].report("power_kw", self.load_kw + behind_kw)

@@ -3,27 +3,29 @@
 import logging
 import math
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 from statistics import fmean
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
-from hushgrid.devices.following import Response, Seen, is_near, judged
-from hushgrid.devices.limits import SAME_KW, Claim, Rank
+from hushgrid.devices.following import Build, Response, Seen, for_the_next_car, is_near, judged
+from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Claim, Rank
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
-from hushgrid.devices.models.modal_battery import ModalBattery
-from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.modal_battery import ModalBattery, Mode
+from hushgrid.devices.models.model import Model, Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.timed_model import TimedCalls
-from hushgrid.devices.trace import Sample
+from hushgrid.devices.trace import Sample, Trace
 from hushgrid.market.rewriting import ON_OR_OFF
 
 _MAX_SEGMENTS = 64
@@ -44,6 +46,8 @@ class Told(NamedTuple):
     low_kw: float
     high_kw: float
     is_cut: bool
+    follows_the_house: bool = False
+    """It is a battery's mode, in which it does what the house calls for. `kw` is then its setpoint."""
 
 
 @dataclass(eq=False)
@@ -69,6 +73,10 @@ class Appliance:
     """It is bid at half its power, to see whether the house's meter follows."""
     response: Response = field(default_factory=Response)
     told: deque[Told] = field(default_factory=lambda: deque(maxlen=_COMMANDS_KEPT))
+    called_for: Trace = field(default_factory=Trace)
+    """The powers that the house has called for, from a battery whose mode follows it."""
+    doubted_reading: Sample | None = None
+    """Its latest reading, at a time when the house did not show that it had obeyed since."""
     judged_through: float = -math.inf
     """The time of the last reading that was held against a command."""
     bidding: TimedCalls = field(default_factory=TimedCalls)
@@ -93,6 +101,34 @@ class Appliance:
     def is_unsteered(self) -> bool:
         """It is bid as fixed load."""
         return self.is_let_go or self.response.strays
+
+    @property
+    def is_doubted(self) -> bool:
+        """It counts at its last reading, whatever it has been told since."""
+        return self.doubted_reading is not None and self.doubted_reading == self.port.powers.last
+
+    @property
+    def is_in_a_forced_mode(self) -> bool:
+        return (command := self.port.command) is not None and command.mode in ("charge", "discharge")
+
+    @property
+    def measured_model(self) -> Model:
+        """Its model. One that can't be told less than its rating is rated at any more that it has drawn."""
+        model = self.port.model
+        draws, gives = (max(1.0, reach.share) for reach in (self.response.draws, self.response.gives))
+        if isinstance(model, Switched) and draws > 1:
+            return msgspec.structs.replace(model, max_kw=draws * model.max_kw)
+        if isinstance(model, ModalBattery) and max(draws, gives) > 1:
+            charge_kw = draws * float(model.forced_kw)
+            max_kw = max(charge_kw, gives * float(model.max_kw))
+            return msgspec.structs.replace(model, max_kw=max_kw, charge_kw=charge_kw)
+        return model
+
+    def modes_kw(self, house_kw: float) -> dict[Mode, float]:
+        """Returns a battery's power in each mode that it may use, while the rest of its home draws that."""
+        battery = self.measured_model
+        assert isinstance(battery, ModalBattery)
+        return battery.powers_kw(house_kw, self.port.latest("soc_percent") or 0.0)
 
     @property
     def label(self) -> str:
@@ -143,7 +179,7 @@ class Appliance:
     def model_bid(self, outlook: Outlook) -> list[Segment]:
         """Raises `DeviceProblem`."""
         outlook = outlook._replace(read_at=self.port.read_at())
-        model, reading = self.port.model, self.port.reading()
+        model, reading = self.measured_model, self.port.reading()
 
         def segments() -> list[Segment]:
             return [Segment(*map(float, segment)) for segment in model.bid(reading, outlook)]
@@ -164,7 +200,13 @@ class Appliance:
         model = self.port.model
         if isinstance(model, Switched) and 0 < self.least_on_kw <= power_kw + SAME_KW:
             return float(model.max_kw)
-        return power_kw / self.response.reach(power_kw).share
+        if isinstance(model, ModalBattery):
+            return power_kw
+        told_kw = self.response.reach(power_kw).to_tell_kw(power_kw)
+        if isinstance(model, Car):  # which runs for a part of the time at less than its least current
+            least_kw = float(model.min_amps * model.kw_per_amp)
+            return max(told_kw, min(power_kw / self.response.draws.share, least_kw))
+        return told_kw
 
     def let_go(self, now: float) -> None:
         self.port.command = None
@@ -193,29 +235,61 @@ class Appliance:
         """Those that were in force at some time between the two."""
         return [told for told in self.told if told.at <= end and told.until > start]
 
+    def doubt_if_beyond_its_command(self, sign: int, now: float) -> None:
+        """Doubts it if its last reading is above its command, or with a `sign` of -1 below."""
+        sample = self.port.powers.last
+        if sample and (seen := self.expected(sample._replace(at=now), 0.0)):
+            beyond_kw = seen.did_kw - seen.high_kw if sign > 0 else seen.low_kw - seen.did_kw
+            if beyond_kw > METER_NOISE_KW:
+                self.doubted_reading = sample
+
+    def seen_now(self, now: float, settle_s: float) -> Seen | None:
+        """Returns its last reading beside its commands. That of a doubted device stands for the present."""
+        if (sample := self.port.powers.last) is None:
+            return None
+        return self.expected(sample._replace(at=now) if self.is_doubted else sample, settle_s)
+
     def expected(self, sample: Sample, settle_s: float) -> Seen | None:
         """What that reading should be. None if the device was on its own, up to `settle_s` before."""
         commands = self.commands(sample.at - settle_s, sample.at)
         ends = [sample.at - settle_s, *(told.until for told in commands)]
-        if ends[-1] < sample.at or any(told.at > end for told, end in zip(commands, ends, strict=False)):
+        if not commands or ends[-1] < sample.at:
             return None
-        powers_kw = [kw for told in commands for kw in (told.low_kw, told.high_kw)]
-        if isinstance(model := self.port.model, Generator):  # it need only be on its way, at half its ramp
-            first = commands[0]
-            from_kw = self.port.powers.around(first.at, first.at)[0].value
-            moved_kw = float(model.ramp_kw_per_min) / 120 * (sample.at - settle_s - first.at)
-            powers_kw.append(min(max(first.low_kw, from_kw - moved_kw), from_kw + moved_kw))
+        if any(told.at > end for told, end in zip(commands, ends, strict=False)):
+            return None
+        called_kw = [each.value for each in self.called_for.around(sample.at - settle_s, sample.at)]
+        powers_kw = [kw for told in commands for kw in _following_kw(told, called_kw)]
+        if isinstance(self.port.model, Generator):  # it need only be on its way, at half its ramp
+            powers_kw.append(self._way_kw(commands[0], sample.at - settle_s)[1])
         return Seen(commands[-1].kw, min(powers_kw), max(powers_kw), sample.value)
 
-    def judge(self, settle_s: float) -> None:
-        """Call once an interval, with `own_bid` up to date."""
+    def _way_kw(self, told: Told, at: float) -> tuple[float, float]:
+        """Returns a generator's power as it got that command, and where half its ramp takes it by then."""
+        assert isinstance(self.port.model, Generator)
+        from_kw = self.port.powers.around(told.at, told.at)[0].value
+        moved_kw = float(self.port.model.ramp_kw_per_min) / 120 * (at - told.at)
+        return from_kw, min(max(told.low_kw, from_kw - moved_kw), from_kw + moved_kw)
+
+    def _by_its_progress(self, seen: Seen, at: float, settle_s: float) -> Seen:
+        """A generator that has hardly moved is not on its way, however little its ramp asks of it."""
+        commands = self.commands(at - settle_s, at)
+        from_kw, due_kw = self._way_kw(commands[0], at - settle_s)
+        has_had_time = at - commands[0].at >= 2 * settle_s
+        if not has_had_time or (seen.did_kw - (from_kw + due_kw) / 2) * (due_kw - from_kw) >= 0:
+            return seen
+        powers_kw = [told.low_kw for told in commands]
+        return seen._replace(low_kw=min(powers_kw), high_kw=max(powers_kw), stood_still=True)
+
+    def judge(self, settle_s: float) -> bool:
+        """Call once an interval, with `own_bid` up to date. Returns whether its reach has changed."""
         before, model = self.response, self.port.model
         if self.is_an_idle_car:
-            self.response = Response()  # the next car may be another
+            self.response = for_the_next_car(before)
         else:
-            self.response = judged(before, self._seen(settle_s), isinstance(model, Battery))
+            self.response = judged(before, self._seen(settle_s), _build_of(model))
         if self.response.problem and not before.problem:
             log.warning("%s %s", self.name, self.response.problem)
+        return (before.draws, before.gives) != (self.response.draws, self.response.gives)
 
     def _seen(self, settle_s: float) -> Seen | None:
         """Its newest reading, unless those since the last gate are right on average.
@@ -228,6 +302,8 @@ class Appliance:
         self.judged_through = samples[-1].at
         if (seen := self.expected(samples[-1], settle_s)) is None:
             return None
+        if isinstance(self.port.model, Generator):
+            seen = self._by_its_progress(seen, samples[-1].at, settle_s)
         least_kw, most_kw = map(float, limits_kw(self.own_bid))
         seen = seen._replace(low_kw=min(seen.low_kw, most_kw), high_kw=max(seen.high_kw, least_kw))
         alike = takewhile(
@@ -238,3 +314,21 @@ class Appliance:
         if seen.is_a_miss and not seen._replace(did_kw=mean_kw).is_a_miss:
             return None
         return seen
+
+
+def _following_kw(told: Told, called_kw: Sequence[float]) -> tuple[float, float]:
+    """Returns the least and the most power that follow a command.
+
+    A battery that follows the house must do as much as its setpoint, as far as the house has called for that.
+    """
+    if told.follows_the_house and (least_given_kw := max(told.kw, *called_kw)) < 0:
+        return told.low_kw, max(told.low_kw, least_given_kw)
+    if told.follows_the_house and (least_stored_kw := min(told.kw, *called_kw)) > 0:
+        return min(told.high_kw, least_stored_kw), told.high_kw
+    return told.low_kw, told.high_kw
+
+
+def _build_of(model: Model) -> Build:
+    if isinstance(model, Car):
+        return Build(parts=model.phases)
+    return Build(isinstance(model, Battery), 1 if isinstance(model, Switched | ModalBattery) else None)

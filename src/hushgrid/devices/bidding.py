@@ -22,7 +22,7 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import Appliance, Switched
-from hushgrid.devices.limits import SAME_KW, Rank, Room, capped, granted_duties_kw, rows_within
+from hushgrid.devices.limits import SAME_KW, Rank, Room, Share, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -62,7 +62,7 @@ class Bidder:
         self.counted = [device for device in self.devices if not device.is_meter]
         """The devices that share the room."""
         self.main_fuse_kw = min(main_fuse_kw, fuse.total_kw) if fuse else main_fuse_kw
-        self._phases = Phases(fuse, self.devices, self.meters) if fuse and fuse.phases > 1 else None
+        self._phases = Phases(fuse, self.devices, self.meters) if fuse else None
         self._limits = limits
         self.agent: Index = np.full(1, -1, np.int32)
         self.rooms = Rooms()
@@ -73,9 +73,38 @@ class Bidder:
         return sum(meter.rest_kw() for meter in self.meters.values())
 
     def present_rooms(self, envelope: Room) -> Rooms:
-        rest_kw, fuse_kw = self.rest_kw(), self.main_fuse_kw
-        total = Room(min(envelope.import_kw, fuse_kw - rest_kw), min(envelope.export_kw, fuse_kw + rest_kw))
-        return Rooms((self._phases.limit(), Limit(total)) if self._phases else (Limit(total),))
+        """A device that a meter may include makes no room under the fuse: the meter may show that already."""
+        rooms = self._fuse_rooms(self.rest_kw(), self._phases.limit() if self._phases else None)
+        limits = rooms.with_sum_within(envelope).limits
+        if self.main_fuse_kw == math.inf or all(meter.is_described for meter in self.meters.values()):
+            return Rooms(limits)
+        in_doubt = [device for meter in self.meters.values() for device in meter.in_doubt]
+        return Rooms((Limit(rooms.total, dict.fromkeys(in_doubt, Share(makes_room=False))), *limits))
+
+    def metered_rooms(self) -> Rooms:
+        """Returns what is left of the fuse, by the readings of the meters and of devices outside them."""
+        rest_kw = sum(
+            own.port.fixed_kw() - sum(device.port.fixed_kw() for device in (*meter.included, *meter.in_doubt))
+            for own, meter in self.meters.items()
+        )
+        rooms = self._fuse_rooms(rest_kw, self._phases.metered_limit() if self._phases else None)
+        for device in self.counted:
+            rooms = rooms.less(device, device.port.fixed_kw())
+        return rooms
+
+    def metered_at(self) -> float:
+        """Returns the time of the newest reading of any meter."""
+        return max((last.at for own in self.meters if (last := own.port.powers.last)), default=-math.inf)
+
+    def note_overload(self, sign: int, assumes_the_worst: bool) -> None:
+        for meter in self.meters.values():
+            meter.note_overload(sign, assumes_the_worst)
+        if self._phases and assumes_the_worst:
+            self._phases.assume_the_worst(sign)
+
+    def _fuse_rooms(self, rest_kw: float, phase: Limit | None) -> Rooms:
+        total = Limit(Room(self.main_fuse_kw - rest_kw, self.main_fuse_kw + rest_kw))
+        return Rooms((phase, total) if phase else (total,))
 
     def has_readings(self) -> bool:
         """An idle battery or inverter reports a zero that anyone could guess, so a meter has to be heard.
@@ -144,8 +173,9 @@ class Bidder:
                 log.warning("%s is bid as fixed load: %s", device.name, problem)
             device.problem = str(problem)
         device.paused = device.port.paused and not device.is_meter
-        if is_new_interval:
-            device.judge(self.settle_s)
+        if is_new_interval and device.judge(self.settle_s):
+            with suppress(DeviceProblem):
+                device.own_bid = self._own_bid(device, outlook)
         device.bid = self._as_measured(device, device.own_bid)
         if device.is_let_go:
             device.held_kw = None
@@ -157,7 +187,10 @@ class Bidder:
             return [fixed(meter.rest_kw())]
         if device.is_unsteered:
             return [fixed(device.port.fixed_kw())]
-        return capped(bid, *device.response.limits_kw(*map(float, limits_kw(bid))))
+        least_kw, most_kw = map(float, limits_kw(bid))
+        if isinstance(car := device.port.model, Car):  # it can be told more than it needs
+            most_kw = float(car.max_amps * car.kw_per_amp)
+        return capped(bid, *device.response.limits_kw(least_kw, most_kw))
 
     def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
@@ -179,7 +212,10 @@ class Bidder:
         room_kw = min(import_kw, self.rooms.left_for(car).import_kw)
         if phases := self._phases:
             room_kw = min(room_kw, FUSE_SHARE_TO_PLAN_ON * phases.fuse.phase_kw / phases.share(car).part)
-        return min(share * max(0.0, room_kw), car.response.draws.most_kw)
+        model, reach = car.port.model, car.response.draws
+        assert isinstance(model, Car)
+        measured_kw = min(reach.most_kw, reach.share * float(model.max_amps * model.kw_per_amp))
+        return min(share * max(0.0, room_kw), measured_kw)
 
     def _move_generators(self, outlook: Outlook, is_short: bool) -> None:
         """Only into the room that fuse and envelope leave."""

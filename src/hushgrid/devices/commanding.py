@@ -8,11 +8,12 @@ from hushgrid.devices.adapters.port import Command
 from hushgrid.devices.appliance import Appliance, Told
 from hushgrid.devices.bidding import Bidder
 from hushgrid.devices.guard import Guard, Steering
-from hushgrid.devices.limits import SAME_KW, Room
+from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Room
 from hushgrid.devices.models.modal_battery import ModalBattery, Mode
 from hushgrid.devices.models.model import limits_kw
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.modes import ModeChooser, fitting
+from hushgrid.devices.trace import Sample
 
 GRACE_S = 20.0
 """How long a command outlives its interval."""
@@ -42,7 +43,7 @@ class Lapse(NamedTuple):
 class Commander:
     def __init__(self, bidder: Bidder, period_s: float) -> None:
         self._bidder, self._period_s = bidder, period_s
-        self.guard = Guard(bidder, period_s)
+        self.guard = Guard(bidder, period_s, self._sun_room_kw, self._mode_within)
         self.orders = Orders()
         self._steerings: dict[Appliance, Steering] = {}
         self._choosers: dict[Appliance, ModeChooser] = {}
@@ -80,7 +81,7 @@ class Commander:
     def _steered(self, envelope: Room, now: float) -> dict[Appliance, Steering]:
         if self.orders.is_exact:
             return {device: Steering(power_kw) for device, power_kw in self.orders.wanted_kw.items()}
-        return self.guard.steer(self.orders.wanted_kw, envelope, now, self._sun_room_kw)
+        return self.guard.steer(self.orders.wanted_kw, envelope, now)
 
     def _give(self, device: Appliance, lapse: Lapse, now: float) -> None:
         """A command that is not the record's setpoint is marked stale."""
@@ -101,29 +102,47 @@ class Commander:
         device.port.spare_kw = steering.spare_kw
         device.port.give(command, lapse.left_s)
 
-    def _note_mode(self, device: Appliance, steering: Steering, lapse: Lapse, now: float) -> Mode:
-        """Chooses a battery's mode, and notes the powers that would show that it is in it."""
-        battery, port = device.port.model, device.port
+    def _mode_within(self, device: Appliance, setpoint_kw: float, spare: Room, now: float) -> Mode:
+        """Chooses a battery's mode. One that has given nothing is held, in case it now could."""
+        battery = device.port.model
         assert isinstance(battery, ModalBattery)
-        full_kw, setpoint_kw = float(battery.max_kw), steering.power_kw
-        others_kw = [each.port.fixed_kw() for each in self._bidder.counted if each is not device]
-        others_kw.append(self._bidder.rest_kw())
-        rated_kw = battery.powers_kw(sum(others_kw), port.latest("soc_percent") or 0.0)
-        least_kw, most_kw = device.response.limits_kw(-full_kw, full_kw)
-        powers_kw = {mode: min(max(kw, least_kw), most_kw) for mode, kw in rated_kw.items()}
+        rated_kw = device.modes_kw(sum(self._others_kw(device)))
+        least_kw, most_kw = device.response.limits_kw(-math.inf, math.inf)
+        powers_kw = {
+            mode: min(max(kw, least_kw), most_kw) for mode, kw in rated_kw.items() if least_kw or kw >= 0
+        }
+        if setpoint_kw > rated_kw["hold"] + METER_NOISE_KW and rated_kw.get("normal") == rated_kw["hold"]:
+            del powers_kw["normal"]  # it is to charge, so it must not supply a load that starts
         allowed_kw = fitting(
-            powers_kw, setpoint_kw - steering.spare_export_kw, setpoint_kw + steering.spare_kw
+            powers_kw, setpoint_kw - max(0.0, spare.export_kw), setpoint_kw + max(0.0, spare.import_kw)
         )
-        chooser = self._choosers.setdefault(device, ModeChooser(full_kw, port.powers, now))
-        mode = chooser.choose(allowed_kw, setpoint_kw, now)
-        told = Told(
-            now, now + lapse.left_s + GRACE_S, rated_kw[mode], powers_kw[mode], powers_kw[mode], False
+        chooser = self._choosers.setdefault(
+            device, ModeChooser(float(battery.max_kw), device.port.powers, now)
         )
+        return chooser.choose(allowed_kw, setpoint_kw, now)
+
+    def _note_mode(self, device: Appliance, steering: Steering, lapse: Lapse, now: float) -> Mode:
+        """Returns a battery's mode, and notes the powers that would show that it is in it."""
+        battery = device.port.model
+        assert isinstance(battery, ModalBattery)
+        mode = steering.mode or self._mode_within(device, steering.power_kw, Room(0.0, 0.0), now)
+        others_kw, until = self._others_kw(device), now + lapse.left_s + GRACE_S
+        rated_kw = device.modes_kw(sum(others_kw)).get(mode, 0.0)
         if mode in ("hold", "normal"):  # it then follows the house, faster than any reading shows
-            high_kw = full_kw * (min(others_kw) < 0)
-            told = told._replace(kw=0.0, low_kw=-full_kw * (mode == "normal"), high_kw=high_kw, is_cut=True)
-        device.note(told)
+            low_kw = -float(battery.max_kw) * (mode == "normal")
+            high_kw = float(battery.max_kw) * (min(others_kw) < 0)
+            device.called_for.add(Sample(rated_kw, now))
+            device.note(Told(now, until, steering.power_kw, low_kw, high_kw, True, follows_the_house=True))
+        else:
+            least_kw, most_kw = device.response.limits_kw(-math.inf, math.inf)
+            power_kw = min(max(rated_kw, least_kw), most_kw)
+            told_kw = float(battery.forced_kw if mode == "charge" else -battery.max_kw)
+            device.note(Told(now, until, told_kw, power_kw, power_kw, False))
         return mode
+
+    def _others_kw(self, device: Appliance) -> list[float]:
+        others_kw = [each.port.fixed_kw() for each in self._bidder.counted if each is not device]
+        return [*others_kw, self._bidder.rest_kw()]
 
     def _sun_room_kw(self, device: Appliance, model: Solar) -> float:
         """The most that the home may come to give as that device's sun grows, within its limits.

@@ -3,6 +3,7 @@
 At each gate its readings are held against its command. After two misses it is one of two kinds:
 - It *falls short*: it moves the right way, but only so far, like a car on one phase of three. It is then bid
   up to what it reached, and is told more than its setpoint, in proportion. That cap is lifted after a while.
+  One command can't tell a proportion from a ceiling, so a lower setpoint is passed on as it is until it has.
 - It *strays*: it does something else. It is then bid as fixed load at what it draws. It is still told what
   the price calls for, so it is steered again as soon as it shows that it follows.
 """
@@ -11,11 +12,12 @@ import math
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+from hushgrid.devices.limits import METER_NOISE_KW
 from hushgrid.devices.models.model import METER_SLACK
 
 _SLACK_KW = 0.15
 _SLACK_SHARE = 0.03
-_USUAL_ERROR = 0.1
+USUAL_ERROR = 0.1
 """A charger's power is this far off when the voltage is. That is allowed for, and not reported."""
 _FIRST_WAIT = 12
 _LONGEST_WAIT = 48
@@ -29,6 +31,8 @@ class Seen(NamedTuple):
     low_kw: float
     high_kw: float
     did_kw: float
+    stood_still: bool = False
+    """It is a generator that did not set out for its setpoint."""
 
     @property
     def is_a_miss(self) -> bool:
@@ -40,6 +44,28 @@ class Reach(NamedTuple):
 
     share: float = 1.0
     most_kw: float = math.inf
+    is_proportion: bool = True
+    """Otherwise `share` is from one command alone, and `most_kw` may be a ceiling below which it does all."""
+    is_lifted: bool = False
+    """More than `most_kw` is bid, to try it. Plans still count on no more."""
+
+    @property
+    def cap_kw(self) -> float:
+        return math.inf if self.is_lifted else self.most_kw
+
+    def to_tell_kw(self, power_kw: float) -> float:
+        """Returns the command at which it does that power, or in doubt less."""
+        is_known = self.is_proportion or abs(power_kw) > self.most_kw - METER_NOISE_KW
+        return power_kw / self.share if is_known else power_kw
+
+
+class Build(NamedTuple):
+    """The ways in which a kind of device can fall short."""
+
+    goes_both_ways: bool = False
+    """A battery that won't go one way at all can still be steered the other way."""
+    parts: int | None = None
+    """It uses whole ones of so many equal parts, as a car does phases. A relay has one."""
 
 
 _FULL = Reach()
@@ -62,8 +88,8 @@ class Response:
 
     def limits_kw(self, least_kw: float, most_kw: float) -> tuple[float, float]:
         """The least and the most that it may be bid at, if its model allows those."""
-        gives_kw = min(self.gives.most_kw, min(self.gives.share, 1.0) * max(0.0, -least_kw))
-        return -gives_kw, min(self.draws.most_kw, min(self.draws.share, 1.0) * max(0.0, most_kw))
+        gives_kw = min(self.gives.cap_kw, min(self.gives.share, 1.0) * max(0.0, -least_kw))
+        return -gives_kw, min(self.draws.cap_kw, min(self.draws.share, 1.0) * max(0.0, most_kw))
 
     @property
     def problem(self) -> str | None:
@@ -73,10 +99,10 @@ class Response:
                 f"{self.miss.did_kw:+.2f} kW. It is bid at what it does until it follows again"
             )
         for verb, reach in ("draws", self.draws), ("gives", self.gives):
-            if reach.most_kw < math.inf:
+            if reach.cap_kw < math.inf:
                 amount = f"only {reach.most_kw:.2f} kW"
-            elif reach.share < 1 - _USUAL_ERROR:
-                amount = f"only {reach.share:.0%} of what it is told"
+            elif abs(reach.share - 1) > USUAL_ERROR:
+                amount = "only " * (reach.share < 1) + f"{reach.share:.0%} of what it is told"
             else:
                 continue
             return f"does not follow its setpoint: it {verb} {amount}, and is bid so. Check its settings"
@@ -87,20 +113,22 @@ def is_near(one_kw: float, other_kw: float) -> bool:
     return math.isclose(one_kw, other_kw, rel_tol=_SLACK_SHARE, abs_tol=_SLACK_KW)
 
 
-def judged(response: Response, seen: Seen | None, goes_both_ways: bool = False) -> Response:
+def judged(response: Response, seen: Seen | None, build: Build) -> Response:
     """After one more interval. `seen` is None if its readings show nothing about a command."""
     if seen and seen.is_a_miss:
         is_known = response.miss or response.problem
-        learnt = _learnt(response, seen, goes_both_ways) if is_known else response
+        learnt = _learnt(response, seen, build) if is_known else response
         return replace(learnt, miss=seen, intervals_since_miss=0)
     if seen and response.miss and _does_better(seen, response.miss):
         response = replace(response, miss=None, strays=False)
+    if seen:
+        response = _with_reach(response, seen, _borne_out(response.reach(seen.told_kw), seen))
     response = replace(response, intervals_since_miss=response.intervals_since_miss + 1)
     if response.intervals_since_miss != response.wait or response.strays:
         return response
-    if min(response.draws.most_kw, response.gives.most_kw) == math.inf:
+    if min(response.draws.cap_kw, response.gives.cap_kw) == math.inf:
         return replace(response, miss=None, wait=_FIRST_WAIT)
-    draws, gives = Reach(response.draws.share), Reach(response.gives.share)
+    draws, gives = (reach._replace(is_lifted=True) for reach in (response.draws, response.gives))
     return replace(response, draws=draws, gives=gives, wait=min(2 * response.wait, _LONGEST_WAIT))
 
 
@@ -110,22 +138,60 @@ def _does_better(seen: Seen, miss: Seen) -> bool:
     return has_moved and (seen.did_kw > miss.did_kw) == (miss.told_kw > miss.did_kw)
 
 
-def _learnt(response: Response, seen: Seen, goes_both_ways: bool) -> Response:
-    """A battery that won't go one way at all can still be steered the other way."""
+def for_the_next_car(response: Response) -> Response:
+    """The next car may be another, so it is bid in full. In case it is the same, it starts as early."""
+    return Response(draws=Reach(most_kw=response.draws.most_kw, is_lifted=True))
+
+
+def _borne_out(reach: Reach, seen: Seen) -> Reach:
+    """Returns what is known of a device that has done as expected."""
+    did_kw = seen.did_kw * math.copysign(1, seen.told_kw)
+    if is_near(did_kw, reach.most_kw) or is_near(did_kw, 0.0):
+        return reach
+    if did_kw > reach.most_kw:
+        return Reach(reach.share) if reach.is_lifted else reach
+    if not reach.is_proportion and is_near(seen.did_kw, seen.told_kw):
+        return reach._replace(share=1.0, is_proportion=True)
+    return reach
+
+
+def _learnt(response: Response, seen: Seen, build: Build) -> Response:
     told_kw, did_kw = abs(seen.told_kw), seen.did_kw * math.copysign(1, seen.told_kw)
     is_idle = is_near(did_kw, 0.0)
-    if is_idle and goes_both_ways:
+    is_stuck = seen.stood_still and response.miss is not None and response.miss.stood_still
+    if is_idle and build.goes_both_ways:
         reach = Reach(most_kw=0.0)
-    elif is_idle or not 0 < did_kw <= METER_SLACK * told_kw:
+    elif is_idle or not 0 < did_kw <= (1.0 if is_stuck else METER_SLACK) * told_kw:
         return Response(strays=True)
     elif is_near(did_kw, told_kw):
         reach = _FULL
-    elif abs(did_kw / told_kw - 1) < _USUAL_ERROR or did_kw > told_kw:
+    elif is_stuck:
+        reach = Reach(did_kw / told_kw, did_kw, is_proportion=False)
+    elif did_kw > (1 - USUAL_ERROR) * told_kw:
         reach = Reach(did_kw / told_kw)
-    elif is_near(did_kw, response.reach(seen.told_kw).most_kw):  # the same for another command: a ceiling
-        reach = Reach(most_kw=did_kw)
     else:
-        reach = Reach(did_kw / told_kw, did_kw)
-    if seen.told_kw > 0:
-        return replace(response, draws=reach, strays=False)
-    return replace(response, gives=reach, strays=False)
+        reach = _short_reach(response, seen, build)
+    return replace(_with_reach(response, seen, reach), strays=False)
+
+
+def _short_reach(response: Response, seen: Seen, build: Build) -> Reach:
+    """Two commands that give the same share show a proportion. Two with the same power show a ceiling."""
+    known, last = response.reach(seen.told_kw), response.miss
+    share, did_kw = seen.did_kw / seen.told_kw, abs(seen.did_kw)
+    earlier = [(known.share, known.most_kw)] if known.most_kw < math.inf else []
+    if last and last.told_kw * seen.told_kw > 0:
+        earlier.append((last.did_kw / last.told_kw, abs(last.did_kw)))
+    for earlier_share, earlier_kw in earlier:
+        is_another = not math.isclose(earlier_kw, did_kw, rel_tol=USUAL_ERROR, abs_tol=_SLACK_KW)
+        if is_another and math.isclose(share, earlier_share, rel_tol=USUAL_ERROR / 2):
+            return Reach(share, max(earlier_kw, did_kw))
+    if known.is_proportion and is_near(did_kw, known.most_kw):
+        return Reach(known.share, did_kw)
+    if build.parts:
+        whole_share = math.ceil(build.parts * share / (1 + USUAL_ERROR)) / build.parts
+        share = share if share > (1 - USUAL_ERROR) * whole_share else whole_share
+    return Reach(share, did_kw, is_proportion=False)
+
+
+def _with_reach(response: Response, seen: Seen, reach: Reach) -> Response:
+    return replace(response, draws=reach) if seen.told_kw > 0 else replace(response, gives=reach)

@@ -4,25 +4,32 @@ A bid is made for the room at its gate. The house may draw more later, a cloud m
 follow. So the room is worked out again from each reading, and setpoints are cut to it at once. A cut is eased
 only after a minute, or at the next gate, so that a load that comes and goes does not rattle a charger.
 
+Only measured power counts. A device that can't be reached, or is not seen to obey, is *stuck*. It is still
+told its cut, but it counts at its reading, and the others make the room. `overloads` has the meter's part.
+
 A car or panels that have no setpoint, as after a long outage, run on their own as far as the limits allow.
 """
 
 import math
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Hashable, Iterable, Mapping
+from functools import reduce
 from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
-from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, within_room_kw
+from hushgrid.devices.following import USUAL_ERROR, is_near
+from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, SIGNS, Claim, Rank, Room, within_room_kw
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.modal_battery import ModalBattery, Mode
 from hushgrid.devices.models.solar import Solar
+from hushgrid.devices.overloads import Overloads
 from hushgrid.devices.own_power import present_claim
 from hushgrid.devices.rooms import Limit, Rooms
+from hushgrid.devices.trace import Sample
 
 _EASED_AFTER_S = 60.0
 _OBEYS_WITHIN_S = 10.0
-_METER_NOISE_KW = 0.1
 
 
 class Steering(NamedTuple):
@@ -33,8 +40,8 @@ class Steering(NamedTuple):
     """How much further it could go without passing a limit: solar by giving, and any other by drawing."""
     cut_kw: float = 0.0
     """How far that is from its wanted power, to keep a limit or to let an inverter see its sun."""
-    spare_export_kw: float = 0.0
-    """How much more a battery could give without passing a limit."""
+    mode: Mode | None = None
+    """The one that a battery with modes is to be in."""
 
     @property
     def is_cut(self) -> bool:
@@ -42,12 +49,14 @@ class Steering(NamedTuple):
 
     def is_much_like(self, last: "Steering") -> bool:
         """A cut that is a little looser is not worth a command, since a meter's noise would bring many."""
-        slack_kw = _METER_NOISE_KW if SAME_KW < self.cut_kw < last.cut_kw else SAME_KW
+        slack_kw = METER_NOISE_KW if SAME_KW < self.cut_kw < last.cut_kw else SAME_KW
         return abs(self.power_kw - last.power_kw) < slack_kw and self.is_cut == last.is_cut
 
 
 SunRoom = Callable[[Appliance, Solar], float]
 """The most that the price lets a home give, as that device's sun grows."""
+ModeWithin = Callable[[Appliance, float, Room, float], Mode]
+"""Chooses a battery's mode, given its setpoint, the room that is spare beyond that, and the time."""
 
 
 class _Tightest(NamedTuple):
@@ -55,20 +64,59 @@ class _Tightest(NamedTuple):
     at: float = -math.inf
 
 
+class _Plan:
+    """The powers of the steered devices, while they are being cut."""
+
+    def __init__(self, claims: Mapping[Appliance, Claim], powers_kw: Mapping[Appliance, float]) -> None:
+        self._claims = claims
+        self.powers_kw = dict(powers_kw)
+
+    def span_kw(self, device: Appliance) -> tuple[float, float]:
+        """Returns the highest and the lowest power that it counts at."""
+        return self._claims[device].peak_kw(self.powers_kw[device]), self.powers_kw[device]
+
+    def left_of(self, rooms: Rooms, devices: Iterable[Appliance]) -> Rooms:
+        for device in devices:
+            rooms = rooms.less(device, *self.span_kw(device))
+        return rooms
+
+    def fit(self, devices: list[Appliance], rooms: Rooms) -> Rooms:
+        """Cuts those devices to the rooms that they share. Returns what they leave."""
+        claims = [self._claims[device] for device in devices]
+        powers_kw = [self.powers_kw[device] for device in devices]
+        for limit in rooms.limits:
+            powers_kw = within_room_kw(claims, list(map(limit.share, devices)), powers_kw, limit.room)
+        self.powers_kw.update(zip(devices, powers_kw, strict=True))
+        return self.left_of(rooms, devices)
+
+    def refit(self, devices: list[Appliance], left: Rooms) -> Rooms:
+        """Cuts those devices by as much as `left` is short. Returns what is then left."""
+        for device in devices:
+            left = left.without(device, *self.span_kw(device))
+        return self.fit(devices, left)
+
+
 class Guard:
-    def __init__(self, bidder: Bidder, period_s: float) -> None:
+    def __init__(
+        self, bidder: Bidder, period_s: float, sun_room_kw: SunRoom, mode_within: ModeWithin
+    ) -> None:
         self._bidder = bidder
+        self._sun_room_kw = sun_room_kw
+        self._mode_within = mode_within
         self._eased_after_s = min(_EASED_AFTER_S, period_s)
         self._settle_s = min(bidder.settle_s, _OBEYS_WITHIN_S)
-        self._tightest: dict[tuple[int, int], _Tightest] = {}
-        """By limit and direction."""
+        self._overloads = Overloads(bidder, self._settle_s, self._eased_after_s)
+        self._tightest: dict[Hashable, _Tightest] = {}
+        self._stuck: dict[int, list[Appliance]] = {sign: [] for sign in SIGNS}
+        self._disobeyed: dict[tuple[Appliance, int], Sample] = {}
+        """By the sign of the excess: a power well beyond a device's command, and when it last had that."""
 
     def ease(self) -> None:
         """Forget how tight the room has been."""
         self._tightest = {}
 
     def steer(
-        self, wanted_kw: Mapping[Appliance, float], envelope: Room, now: float, sun_room_kw: SunRoom
+        self, wanted_kw: Mapping[Appliance, float], envelope: Room, now: float
     ) -> dict[Appliance, Steering]:
         """Call often. Each device with a wanted power is steered, and so is any that would pass a limit."""
         counted = self._bidder.counted
@@ -77,88 +125,176 @@ class Guard:
             device: wanted_kw.get(device, _own_kw(device)) for device in counted if device not in steered
         }
         loose_kw = {device: power_kw for device, power_kw in own_kw.items() if power_kw is not None}
-        left = self._lasting(self._measured_rooms(envelope, steered, loose_kw), now)
-        for device in loose_kw:
-            left = left.less(device, device.port.fixed_kw())
-        claims, powers_kw = self._within_own_power(steered, wanted_kw)
-        for limit in left.limits:
-            powers_kw = within_room_kw(claims, list(map(limit.share, steered)), powers_kw, limit.room)
-        for device, claim, power_kw in zip(steered, claims, powers_kw, strict=True):
-            left = left.less(device, claim.peak_kw(power_kw), power_kw)
+        self._overloads.watch(envelope, steered, now)
+        rooms = self._bidder.present_rooms(envelope)
+        for device in own_kw:
+            rooms = rooms.less(device, device.port.fixed_kw())
+        plan = self._within_own_power(steered, wanted_kw)
+        left = _with_room_for_a_probe(plan, self._cut(plan, rooms, loose_kw, now))
+        modes, left = self._choose_modes(plan, left, now)
         steerings = {meter: Steering(wanted_kw[meter]) for meter in self._bidder.meters if meter in wanted_kw}
         for device in sorted(loose_kw, key=lambda each: each.is_an_idle_car):
             steering, left = _should_it_obey(device, loose_kw[device], left)
             if steering.is_cut or device in wanted_kw:
                 steerings[device] = steering
-        panels = sum(isinstance(device.port.model, Solar) for device in steered)
-        for device, power_kw in zip(steered, powers_kw, strict=True):
-            spare_kw, export_kw = left.left_for(device)
-            if isinstance(model := device.port.model, Solar):
-                spare_kw = min(export_kw, sun_room_kw(device, model) + sum(powers_kw)) / panels
-            cut_kw = abs(power_kw - wanted_kw[device])
-            steerings[device] = Steering(power_kw, max(0.0, spare_kw), cut_kw, max(0.0, export_kw))
+        for device, power_kw in plan.powers_kw.items():
+            spare_kw = max(0.0, self._spare_kw(device, plan, left))
+            steerings[device] = Steering(
+                power_kw, spare_kw, abs(power_kw - wanted_kw[device]), modes.get(device)
+            )
         return _with_a_probe_of_the_sun(steerings, left)
 
-    def _within_own_power(
-        self, steered: list[Appliance], wanted_kw: Mapping[Appliance, float]
-    ) -> tuple[list[Claim], list[float]]:
+    def _within_own_power(self, steered: list[Appliance], wanted_kw: Mapping[Appliance, float]) -> _Plan:
         """Returns each device's claim and power. Only a battery's can differ from those that it has."""
         spans_kw = {device: [device.port.fixed_kw()] for device in self._bidder.counted}
         for device in steered:
             spans_kw[device].append(wanted_kw[device])
-        claims, powers_kw, rest_kw = [], [], self._bidder.rest_kw()
+        claims, powers_kw, rest_kw = {}, {}, self._bidder.rest_kw()
         for device in steered:
-            claims.append(claim := present_claim(device, spans_kw, rest_kw))
+            claims[device] = claim = present_claim(device, spans_kw, rest_kw)
             least_kw, most_kw = (-math.inf, math.inf) if claim == device.claim else claim[:2]
-            powers_kw.append(min(max(wanted_kw[device], least_kw), most_kw))
-        return claims, powers_kw
+            powers_kw[device] = min(max(wanted_kw[device], least_kw), most_kw)
+        return _Plan(claims, powers_kw)
 
-    def _measured_rooms(self, envelope: Room, steered: list[Appliance], loose: Container[Appliance]) -> Rooms:
-        """Less what steered devices do beyond their commands, and what those do that nothing can limit."""
-        rooms = self._bidder.present_rooms(envelope)
+    def _cut(self, plan: _Plan, rooms: Rooms, loose: Container[Appliance], now: float) -> Rooms:
+        """Cuts every device as if it obeyed, and then the rest for those that don't. Returns what is left."""
+        steered = list(plan.powers_kw)
+        shared = [(steered, self._lasting(None, self._less_excesses(rooms, steered, loose, now), now))]
+        for sign in SIGNS:
+            beside, stuck = rooms, self._stuck_in_turn(steered, sign, now)
+            for count, device in enumerate(stuck, 1):
+                powers_kw = *plan.span_kw(device), device.port.fixed_kw()
+                beside = beside.less(device, max(powers_kw), min(powers_kw))
+                others = [each for each in steered if each not in stuck[:count]]
+                shared.append((others, self._lasting((sign, *stuck[:count]), _one_way(beside, sign), now)))
+        for devices, theirs in shared:
+            plan.fit(devices, theirs)
+        return reduce(Rooms.within, (plan.left_of(theirs, devices) for devices, theirs in shared))
+
+    def _less_excesses(
+        self, rooms: Rooms, steered: Container[Appliance], loose: Container[Appliance], now: float
+    ) -> Rooms:
+        """Takes off what devices do beyond their commands, and notes those that do much more.
+
+        A loose device already counts at its reading, so only a small error of it is taken off.
+        """
         for device in self._bidder.counted:
-            if device not in steered:
-                rooms = rooms if device in loose else rooms.less(device, device.port.fixed_kw())
-            elif (sample := device.port.powers.last) and (seen := device.expected(sample, self._settle_s)):
-                more_kw, less_kw = seen.did_kw - seen.high_kw, seen.low_kw - seen.did_kw
-                rooms = rooms.less(device, _past_noise_kw(more_kw), -_past_noise_kw(less_kw))
+            if not (device in steered or device in loose) or not (
+                seen := device.seen_now(now, self._settle_s)
+            ):
+                continue
+            usual_kw = USUAL_ERROR * abs(seen.did_kw)
+            excesses_kw = [
+                _past_noise_kw(seen.did_kw - seen.high_kw),
+                _past_noise_kw(seen.low_kw - seen.did_kw),
+            ]
+            for sign, excess_kw in zip(SIGNS, excesses_kw, strict=True):
+                if excess_kw > usual_kw:
+                    self._disobeyed[device, sign] = Sample(seen.did_kw, now)
+            more_kw, less_kw = (kw * (device in steered or kw <= usual_kw) for kw in excesses_kw)
+            rooms = rooms.less(device, more_kw, -less_kw)
         return rooms
 
-    def _lasting(self, rooms: Rooms, now: float) -> Rooms:
-        """The tightest that each has lately been."""
+    def _stuck_in_turn(self, steered: list[Appliance], sign: int, now: float) -> list[Appliance]:
+        """Returns the stuck devices in the order in which they stuck. Each keeps its cut for those before."""
+        devices = dict.fromkeys((*self._stuck[sign], *steered))
+        self._stuck[sign] = [each for each in devices if each in steered and self._is_stuck(each, sign, now)]
+        return self._stuck[sign]
+
+    def _is_stuck(self, device: Appliance, sign: int, now: float) -> bool:
+        """A device that has disobeyed is trusted again only a while after it has been seen to move."""
+        if last := self._disobeyed.pop((device, sign), None):
+            if is_near(device.port.fixed_kw(), last.value):
+                last = last._replace(at=now)
+            if now - last.at <= self._eased_after_s:
+                self._disobeyed[device, sign] = last
+        return (device, sign) in self._disobeyed or device.is_doubted or device.port.fault is not None
+
+    def _choose_modes(self, plan: _Plan, left: Rooms, now: float) -> tuple[dict[Appliance, Mode], Rooms]:
+        """Each battery with modes takes its room from what is spare. Also returns what is then left.
+
+        One that is using spare room keeps it. If no mode fits, the other devices make up for that.
+        """
+        batteries = [device for device in plan.powers_kw if isinstance(device.port.model, ModalBattery)]
+        if not batteries:
+            return {}, left
+        powers_kw = {device: device.port.fixed_kw() for device in self._bidder.counted} | plan.powers_kw
+        modes = {}
+        for device in sorted(batteries, key=lambda each: not each.is_in_a_forced_mode):
+            setpoint_kw = powers_kw.pop(device)
+            modes[device] = mode = self._mode_within(device, setpoint_kw, left.left_for(device), now)
+            house_kw = self._bidder.rest_kw() + sum(powers_kw.values())
+            powers_kw[device] = mode_kw = device.modes_kw(house_kw).get(mode, 0.0)
+            high_kw, low_kw = (
+                setpoint_kw + self._beyond_kw(device, setpoint_kw, mode_kw, sign) for sign in SIGNS
+            )
+            left = left.without(device, setpoint_kw).less(device, high_kw, low_kw)
+        settled = {*modes, *self._stuck[1], *self._stuck[-1]}
+        return modes, plan.refit([device for device in plan.powers_kw if device not in settled], left)
+
+    def _beyond_kw(self, device: Appliance, setpoint_kw: float, mode_kw: float, sign: int) -> float:
+        """Returns how far a mode takes a battery in that direction, beyond what it already counts at."""
+        counted_kw = [setpoint_kw, device.port.fixed_kw()] if device in self._stuck[sign] else [setpoint_kw]
+        return sign * max(0.0, min(sign * (mode_kw - kw) for kw in counted_kw))
+
+    def _spare_kw(self, device: Appliance, plan: _Plan, left: Rooms) -> float:
+        if not isinstance(model := device.port.model, Solar):
+            return left.left_for(device).import_kw
+        panels = sum(isinstance(each.port.model, Solar) for each in plan.powers_kw)
+        by_the_price_kw = self._sun_room_kw(device, model) + sum(plan.powers_kw.values())
+        return min(left.left_for(device).export_kw, by_the_price_kw) / panels
+
+    def _lasting(self, key: Hashable, rooms: Rooms, now: float) -> Rooms:
+        """Returns the tightest that the rooms under that key have lately been."""
         limits = []
         for k, (room, shares) in enumerate(rooms.limits):
             for direction, kw in enumerate(room):
-                tightest = self._tightest.get((k, direction), _Tightest())
+                tightest = self._tightest.get((key, k, direction), _Tightest())
                 if kw <= tightest.kw or now - tightest.at > self._eased_after_s:
-                    self._tightest[k, direction] = _Tightest(kw, now)
-            limits.append(Limit(Room(self._tightest[k, 0].kw, self._tightest[k, 1].kw), shares))
+                    self._tightest[key, k, direction] = _Tightest(kw, now)
+            limits.append(Limit(Room(self._tightest[key, k, 0].kw, self._tightest[key, k, 1].kw), shares))
         return Rooms(tuple(limits))
 
 
-def _with_a_probe_of_the_sun(steerings: dict[Appliance, Steering], left: Rooms) -> dict[Appliance, Steering]:
-    """An inverter that is probed may fill the export limit, and batteries stop giving to make room."""
-    if not (probed := [device for device in steerings if device.port.sun and device.port.sun.is_probed]):
-        return steerings
-    wanted_kw = sum(steerings[device].power_kw - device.port.ranges["power_kw"][0] for device in probed)
+def _one_way(rooms: Rooms, sign: int) -> Rooms:
+    """Returns those rooms with no limit in the other direction."""
+    other = {"export_kw" if sign > 0 else "import_kw": math.inf}
+    return Rooms(tuple(limit._replace(room=limit.room._replace(**other)) for limit in rooms.limits))
 
-    def export_kw() -> float:
-        return max(0.0, min(left.left_for(device).export_kw for device in probed))
 
-    for device, steering in steerings.items():
-        freed_kw = min(-steering.power_kw, wanted_kw - export_kw(), left.left_for(device).import_kw)
-        if isinstance(device.port.model, Battery) and not device.is_unsteered and freed_kw > SAME_KW:
-            steerings[device] = Steering(steering.power_kw + freed_kw, 0.0, steering.cut_kw + freed_kw)
+def _probed(devices: Iterable[Appliance]) -> list[Appliance]:
+    return [device for device in devices if device.port.sun and device.port.sun.is_probed]
+
+
+def _export_kw(probed: list[Appliance], left: Rooms) -> float:
+    return max(0.0, min(left.left_for(device).export_kw for device in probed))
+
+
+def _with_room_for_a_probe(plan: _Plan, left: Rooms) -> Rooms:
+    """Batteries stop giving, to make room for an inverter that is probed. Returns what is then left."""
+    if not (probed := _probed(plan.powers_kw)):
+        return left
+    wanted_kw = sum(plan.powers_kw[device] - device.port.ranges["power_kw"][0] for device in probed)
+    for device, power_kw in plan.powers_kw.items():
+        freed_kw = min(-power_kw, wanted_kw - _export_kw(probed, left), left.left_for(device).import_kw)
+        if isinstance(device.port.model, Battery) and freed_kw > SAME_KW:
+            plan.powers_kw[device] += freed_kw
             left = left.without(device, -freed_kw)
+    return left
+
+
+def _with_a_probe_of_the_sun(steerings: dict[Appliance, Steering], left: Rooms) -> dict[Appliance, Steering]:
+    """An inverter that is probed may fill the export limit."""
+    probed = _probed(steerings)
     for device, steering in steerings.items():
-        if isinstance(device.port.model, Solar):
-            spare_kw = export_kw() / len(probed) if device in probed else 0.0
+        if probed and isinstance(device.port.model, Solar):
+            spare_kw = _export_kw(probed, left) / len(probed) if device in probed else 0.0
             steerings[device] = steering._replace(spare_kw=spare_kw)
     return steerings
 
 
 def _past_noise_kw(kw: float) -> float:
-    return kw if kw > _METER_NOISE_KW else 0.0
+    return kw if kw > METER_NOISE_KW else 0.0
 
 
 def _own_kw(device: Appliance) -> float | None:

@@ -19,6 +19,9 @@ from hushgrid.market.bids import NO_LIMITS, Bids
 from hushgrid.market.rewriting import clipped
 
 SAME_KW = 0.001
+METER_NOISE_KW = 0.1
+SIGNS = 1, -1
+"""The sign of a power in each direction of a `Room`."""
 
 
 class Room(NamedTuple):
@@ -69,11 +72,11 @@ class Share(NamedTuple):
     """How a device's power counts against a limit. Against one on the home's sum, it counts whole."""
 
     part: float = 1.0
-    is_on_every_phase: bool = True
-    """Otherwise what it gives makes no room, since it may be on another phase than the one that is full."""
+    makes_room: bool = True
+    """What it gives is room for the others. Not so if it may be on another phase than the full one."""
 
     def of(self, power_kw: float) -> float:
-        return self.part * (power_kw if self.is_on_every_phase else max(0.0, power_kw))
+        return self.part * (power_kw if self.makes_room else max(0.0, power_kw))
 
     def of_claim(self, claim: Claim) -> Claim:
         return Claim(self.of(claim.least_kw), self.of(claim.most_kw), claim.rank, self.of(claim.least_on_kw))
@@ -130,13 +133,13 @@ def peak_kw(claims: Sequence[Claim], powers_kw: Sequence[float]) -> float:
 
 def rows_within(bids: Bids, shares: Sequence[Share], room: Room) -> Bids:
     """One home's rows, cut so that at any price they fit the room. `shares` are by device."""
-    part, is_on_every_phase = np.array(shares, np.float64)[bids.device].T
+    part, makes_room = np.array(shares, np.float64)[bids.device].T
     unlimited = np.full(len(part), np.inf)
     for counts, limits_by_row in (
         (bids.p_max_kw > 0, (np.full(len(part), room.import_kw), unlimited)),
         (bids.p_min_kw < 0, (unlimited, np.full(len(part), room.export_kw))),
     ):
-        counts |= is_on_every_phase > 0
+        counts |= makes_room > 0
         loads = replace(bids, p_max_kw=bids.p_max_kw * part * counts, p_min_kw=bids.p_min_kw * part * counts)
         cut = clipped(replace(loads, physical_kw=None), *limits_by_row, NO_LIMITS)
         bids = replace(

@@ -4,6 +4,9 @@ The meter is bid at the *rest*: its reading, less those devices' powers. Their r
 than its own, so a device that has just moved may be anywhere in a span. The rest is then the value that fits
 that span and is nearest to the rest at the last *steady moment*, when no device was moving.
 
+An overload brings a cut, and with it a span. So from an overload until the next steady moment, the rest is
+what it was in that overload, plus whatever the meter has risen by since the cut.
+
 The home's file need not say which devices the meter includes: `meter_evidence` weighs that, from how the
 meter and the devices have moved between two steady moments.
 """
@@ -11,7 +14,7 @@ meter and the devices have moved between two steady moments.
 import logging
 import math
 from collections.abc import Mapping, Sequence
-from itertools import compress
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
@@ -39,14 +42,21 @@ class _Moment(NamedTuple):
     devices_kw: dict[Appliance, float]
 
 
+class _Overload(NamedTuple):
+    reading: Sample
+    rest_kw: float
+    sign: int
+
+
 class Meter:
     def __init__(
         self, own: Appliance, listed: Sequence[Appliance] | None, others: Sequence[Appliance], lag_s: float
     ) -> None:
         """It includes the devices that its file has `listed`, and finds out which of the `others` it does."""
         self._own, self._listed, self._others, self._lag_s = own, listed or (), others, lag_s
-        self._is_described = listed is not None
+        self.is_described = listed is not None
         self._steady: _Moment | None = None
+        self._overload: _Overload | None = None
         self._watched_through = -math.inf
         self._intervals = 0
 
@@ -56,7 +66,7 @@ class Meter:
 
     @property
     def _found(self) -> list[Appliance]:
-        least = _LIKELY_AGAINST_THE_FILE if self._is_described else _LIKELY
+        least = _LIKELY_AGAINST_THE_FILE if self.is_described else _LIKELY
         return [device for device in self._others if _odds(device) > least]
 
     @property
@@ -70,21 +80,68 @@ class Meter:
             f"If that is right, write includes = [{listed}] under [devices.{self._own.name}]"
         )
 
+    @property
+    def in_doubt(self) -> list[Appliance]:
+        """The devices of which it is not yet known whether it includes them."""
+        return [] if self.is_described else list(filter(_is_in_doubt, self._others))
+
     def rest_kw(self) -> float:
-        """A device that is in doubt may have moved the meter since the last steady moment."""
-        port, included = self._own.port, self.included
-        if (sample := port.powers.last) is None or not port.knows_power:
-            return port.fixed_kw()
-        spans_kw = [self.span_kw(device, sample.at) for device in included]
-        likely_kw = sample.value - sum(device.port.fixed_kw() for device in included)
-        if (steady := self._steady) and all(device in steady.devices_kw for device in included):
+        """Returns the likeliest rest."""
+        least_kw, most_kw = self.rests_kw()
+        included, steady = self.included, self._steady
+        if self._overload:
+            likely_kw = self._overload.rest_kw
+        elif steady and all(device in steady.devices_kw for device in included):
             likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
-            for device, steady_kw in steady.devices_kw.items():
-                if device in self._others and not self._is_described and _is_in_doubt(device):
-                    low_kw, high_kw = self.span_kw(device, sample.at)
-                    spans_kw.append((min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)))
+        else:
+            likely_kw = self._own.port.fixed_kw() - sum(device.port.fixed_kw() for device in included)
+        return min(max(likely_kw, least_kw), most_kw)
+
+    def rests_kw(self) -> tuple[float, float]:
+        """Returns the least and the most that the rest may be."""
+        port = self._own.port
+        if (sample := port.powers.last) is None or not port.knows_power:
+            return port.fixed_kw(), port.fixed_kw()
+        spans_kw = self.parts_kw(sample.at).values()
         least_kw = sample.value - sum(high_kw for _, high_kw in spans_kw)
-        return min(max(likely_kw, least_kw), sample.value - sum(low_kw for low_kw, _ in spans_kw))
+        most_kw = sample.value - sum(low_kw for low_kw, _ in spans_kw)
+        if (overload := self._overload) is None or self._has_eased(overload):
+            return least_kw, most_kw
+        since = overload.reading, *port.powers.after(overload.reading.at)
+        rise_kw = sample.value - overload.sign * min(overload.sign * each.value for each in since)
+        risen_kw = min(max(overload.rest_kw + rise_kw, least_kw), most_kw)
+        if abs(rise_kw) < _NOISE_KW:
+            return least_kw, most_kw
+        return (risen_kw, most_kw) if overload.sign > 0 else (least_kw, risen_kw)
+
+    def parts_kw(self, at: float) -> dict[Appliance, tuple[float, float]]:
+        """Returns the least and the most that each device may have added to its reading at that time.
+
+        A device that is in doubt may have moved the meter since the last steady moment.
+        """
+        spans_kw = {device: self._span_kw(device, at) for device in self.included}
+        if (steady := self._steady) and all(device in steady.devices_kw for device in spans_kw):
+            for device in self.in_doubt:
+                if (steady_kw := steady.devices_kw.get(device)) is not None:
+                    low_kw, high_kw = self._span_kw(device, at)
+                    spans_kw[device] = min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)
+        return spans_kw
+
+    def note_overload(self, sign: int, assumes_the_worst: bool) -> None:
+        """Call as the fuse is passed, before the cut. A `sign` of -1 is for power that is given."""
+        if reading := self._own.port.powers.last:
+            rest_kw = self.rests_kw()[sign > 0] if assumes_the_worst else self.rest_kw()
+            self._overload = _Overload(reading, rest_kw, sign)
+
+    def _has_eased(self, overload: _Overload) -> bool:
+        """Says whether a device has since been told something that would explain a rise of the meter."""
+        for device in (*self.included, *self.in_doubt):
+            commands = device.commands(overload.reading.at, math.inf)
+            loads_kw = [told.high_kw if overload.sign > 0 else -told.low_kw for told in commands]
+            is_let_go = bool(commands) and device.port.command is None
+            if is_let_go or any(after > before + _NOISE_KW for before, after in pairwise(loads_kw)):
+                return True
+        return False
 
     def watch(self) -> None:
         """Call often. It looks at each of the meter's readings, once the devices have reported after it."""
@@ -101,26 +158,28 @@ class Meter:
                 if self._steady:
                     self._compare(self._steady, moment)
                 self._steady = moment
+                if self._overload and moment.at >= self._overload.reading.at:
+                    self._overload = None
 
     def on_trial(self) -> Appliance | None:
         """Call once an interval. A device that is to be bid at half its power, to see if the meter follows.
 
         That is one that has never moved, though the meter's reading looks as if it held the device's.
         """
-        if self._is_described or self._own.port.latest("power_kw") is None:
+        if self.is_described or self._own.port.latest("power_kw") is None:
             return None
         doubted = [device for device in self._others if _may_be_hidden(device, self.rest_kw())]
         self._intervals += bool(doubted)
         turn, place = divmod(self._intervals - _FIRST_TRIAL, _TRIAL_EVERY)
         return doubted[turn % len(doubted)] if doubted and place == 0 else None
 
-    def span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
+    def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""
         samples = device.port.powers.around(at - self._lag_s, at + self._lag_s)
         if not samples or not device.port.knows_power:
             return device.port.fixed_kw(), device.port.fixed_kw()
         powers_kw = [sample.value for sample in samples]
-        for told in device.commands(samples[0].at, at):
+        for told in () if device.is_doubted else device.commands(samples[0].at, at):
             if told.at > samples[-1].at - self._lag_s or 0 == told.low_kw < told.high_kw:
                 powers_kw += [told.low_kw, told.high_kw]
         return min(powers_kw), max(powers_kw)

@@ -18,7 +18,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.limits import Room, Share
+from hushgrid.devices.limits import SIGNS, Room, Share
 from hushgrid.devices.metering import Meter
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.model import METER_SLACK
@@ -61,19 +61,33 @@ class Phases:
 
     def limit(self) -> Limit:
         rooms_kw = (
-            self.fuse.phase_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in (1, -1)
+            self.fuse.phase_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in SIGNS
         )
         return Limit(Room(*rooms_kw), {device: self.share(device) for device in self._devices})
 
+    def metered_limit(self) -> Limit:
+        """Returns the room that the meters' own phases leave, if each device is at its last reading."""
+        rooms_kw = (
+            self.fuse.phase_kw - sum(self._metered_rest_kw(own, sign) for own in self._meters)
+            for sign in SIGNS
+        )
+        return Limit(Room(*rooms_kw), {device: self.share(device) for device in self._devices})
+
+    def assume_the_worst(self, sign: int) -> None:
+        """Takes the rest of the house to be the most that its span allows, in that direction."""
+        for own in self._meters:
+            self._rests_kw.pop((own, sign), None)
+
     def share(self, device: Appliance) -> Share:
         fuse, port = self.fuse, device.port
+        is_placed = not any(device in meter.in_doubt for meter in self._meters.values())
         if isinstance(car := port.model, Car):
             kw_per_amp = float(car.kw_per_amp) * min(1.0, device.response.draws.share)
-            return Share(fuse.volts / 1000 / kw_per_amp, is_on_every_phase=False)
+            return Share(fuse.volts / 1000 / kw_per_amp, makes_room=is_placed and fuse.phases == 1)
         rating_kw = max(map(abs, port.ranges["power_kw"])) / METER_SLACK
         is_large = rating_kw > _MOST_ON_ONE_PHASE_KW and not device.is_meter
         phases = min(port.phases or (fuse.phases if is_large else 1), fuse.phases)
-        return Share(1 / phases, phases == fuse.phases)
+        return Share(1 / phases, is_placed and phases == fuse.phases)
 
     def _rest_kw(self, own: Appliance, sign: int) -> float:
         """What the rest of the house draws on its fullest phase, or with a `sign` of -1 what it gives."""
@@ -82,7 +96,7 @@ class Phases:
             self._rests_kw.pop((own, sign), None)
             return min(self.share(own).of(sign * meter.rest_kw()), self.fuse.phase_kw)
         at = min(phase.at for phase in phases)
-        spans = [self._loads(device, meter.span_kw(device, at), at) for device in meter.included]
+        spans = [self._loads(device, span_kw, at) for device, span_kw in meter.parts_kw(at).items()]
         fullest_kw = [
             max(sign * kw for kw in _less(phases, [span[end] for span in spans], evenly))
             for end, evenly in product((0, 1), (True, False))
@@ -91,6 +105,15 @@ class Phases:
         self._rests_kw[own, sign] = rest_kw
         return rest_kw
 
+    def _metered_rest_kw(self, own: Appliance, sign: int) -> float:
+        """Without readings by the phase, only the load that is surely no device's counts as on one phase."""
+        meter = self._meters[own]
+        if (phases := self._phases_kw(own)) is None:
+            return min(self.share(own).of(min(sign * kw for kw in meter.rests_kw())), self.fuse.phase_kw)
+        within = *meter.included, *meter.in_doubt
+        devices_kw = sum(self.share(device).of(sign * device.port.fixed_kw()) for device in within)
+        return max(sign * phase.value for phase in phases) - devices_kw
+
     def _loads(self, device: Appliance, span_kw: tuple[float, float], at: float) -> tuple[_Load, _Load]:
         """The least and the most. A car that draws less than it is told may be using fewer phases."""
         part = 1 / self.fuse.phases if device.is_meter else self.share(device).part
@@ -98,12 +121,13 @@ class Phases:
         least, most = (_Load(part * kw, phases) for kw in span_kw)
         if isinstance(car := device.port.model, Car):
             commands = device.commands(at, at)
-            told_kw = (
-                part * commands[-1].high_kw if commands else float(car.max_amps) * self.fuse.volts / 1000
-            )
-            if most.kw < told_kw and told_kw > 0:
+            told_amps = commands[-1].kw / car.kw_per_amp if commands else car.max_amps
+            told_kw = float(max(told_amps, car.min_amps)) * self.fuse.volts / 1000
+            if most.kw < told_kw:
                 used = max(1, math.ceil(phases * most.kw / told_kw - _NOISE_PHASES))
                 most = _Load(most.kw * phases / used, used)
+            if not device.response.draws.is_proportion:
+                least = _Load(least.kw * phases / car.phases, car.phases)
         return least, most
 
     def _phases_kw(self, own: Appliance) -> list[Sample] | None:

@@ -19,6 +19,9 @@ class Limit(NamedTuple):
     def share(self, device: Appliance) -> Share:
         return self.shares.get(device, Share())
 
+    def within(self, room: Room) -> "Limit":
+        return self._replace(room=Room(*map(min, self.room, room)))
+
 
 class Rooms(NamedTuple):
     limits: tuple[Limit, ...] = (Limit(Room()),)
@@ -37,9 +40,18 @@ class Rooms(NamedTuple):
         """What is left beside a device whose power is `high_kw`, or anywhere from that down to `low_kw`."""
         return self._added(device, -1, high_kw, high_kw if low_kw is None else low_kw)
 
-    def without(self, device: Appliance, power_kw: float) -> "Rooms":
-        """What is left once a device no longer has that power."""
-        return self._added(device, 1, power_kw, power_kw)
+    def without(self, device: Appliance, high_kw: float, low_kw: float | None = None) -> "Rooms":
+        """What is left once a device no longer has that power. It undoes `less`."""
+        return self._added(device, 1, high_kw, high_kw if low_kw is None else low_kw)
+
+    def within(self, other: "Rooms") -> "Rooms":
+        """Returns the tighter of the two, for each limit and direction."""
+        pairs = zip(self.limits, other.limits, strict=True)
+        return Rooms(tuple(limit.within(others.room) for limit, others in pairs))
+
+    def with_sum_within(self, room: Room) -> "Rooms":
+        """Returns these, with one more limit on the sum."""
+        return Rooms((*self.limits[:-1], self.limits[-1].within(room)))
 
     def _added(self, device: Appliance, sign: int, high_kw: float, low_kw: float) -> "Rooms":
         limits = []

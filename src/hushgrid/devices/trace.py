@@ -43,4 +43,4 @@ class Trace:
         """The samples between those times, and the nearest on each side, where there is one."""
         samples = tuple(self._samples)
         first = max(0, bisect_right(samples, start, key=_AT) - 1)
-        return samples[first : bisect_left(samples, end, key=_AT) + 1]
+        return samples[first : bisect_left(samples, end, first, key=_AT) + 1]

@@ -1,0 +1,171 @@
+"""Only measured power counts towards the fuse, a car's departure and the ledger."""
+
+import random
+
+import pytest
+
+from tests.devices.homes import envelope
+from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, battery, charger, inverter
+from tests.devices.whole_house import KW_PER_AMP, House, late_by, modal_battery, tank, wallbox
+
+REACTS_WITHIN_S = 12
+
+
+@pytest.mark.parametrize("gives_kw", [0, 1.5])
+def test_a_battery_with_modes_is_counted_on_only_for_what_it_gives(gives_kw):
+    house = House(35, car=wallbox(), battery=modal_battery(does=lambda kw: max(kw, -gives_kw)))
+    house.load_amps[0] = 13
+    *_, third = house.run(DEAR, 3)
+    assert house.over_s <= 2 * REACTS_WITHIN_S and third.error_kw < 0.1
+    assert "does not follow" in house.shown("battery")
+
+
+def test_nor_for_a_surplus_that_it_does_not_store():
+    house = House(terms=envelope(2.0), solar=inverter(6), battery=modal_battery(modes=["hold", "normal"]))
+    house.run(CHEAP)
+    house.devices["battery"].does = lambda kw: min(kw, 0.0)
+    intervals = house.run(CHEAP, 3)
+    assert sum(kw < -2.1 for each in intervals for kw in each.devices_kw) <= 2 * REACTS_WITHIN_S
+    assert "does not follow" in house.shown("battery")
+
+
+@pytest.mark.parametrize(("volts", "power_factor"), [(212, 0.9), (212, 1), (230, 0.8)])
+def test_a_fuse_on_one_phase_is_kept_in_amps(volts, power_factor):
+    house = House(car=wallbox(does=lambda kw: kw * volts / 230, reports_every_s=30))
+    house.load_amps[0], house.volts, house.power_factor = 22, volts, power_factor
+    house.run(CHEAP, 4)
+    assert house.over_s <= 2 and house.fullest_amps[-1] == pytest.approx(40, abs=0.5)
+
+
+@pytest.mark.parametrize("shows_amps", [False, True])
+@pytest.mark.parametrize(
+    ("phases", "cars_phases", "cars_amps"), [(1, 1, 16), (3, 3, 16), (3, 3, 20), (3, 1, 16)]
+)
+def test_a_cut_is_not_scaled_up_for_a_car_with_a_ceiling(phases, cars_phases, cars_amps, shows_amps):
+    def does(told_kw):
+        return cars_phases * min(told_kw / phases, cars_amps * KW_PER_AMP)
+
+    car = wallbox(32, phases, does=does, reports_every_s=30)
+    house = House(35, phases, shows_amps=shows_amps, wired={"car": range(cars_phases)}, car=car)
+    house.load_amps = [2, 0, 0][:phases]
+    house.run(CHEAP, 2)
+    house.run(CHEAP, at={40: house.switch(21)})
+    assert house.over_s == 1 and house.devices["car"].power_kw > 0
+
+
+def test_nor_for_a_battery_with_one():
+    house = House(battery=battery(does=lambda kw: min(kw, 2.5)))
+    house.run(CHEAP, 2)
+    house.run(CHEAP, at={40: house.switch(32)})
+    assert house.over_s == 1 and house.fullest_amps[-1] == pytest.approx(40, abs=0.1)
+
+
+@pytest.mark.parametrize("shows_amps", [False, True])
+@pytest.mark.parametrize(
+    ("phases", "fuse", "car", "oven", "kettle"), [(1, 40, 32, 19, 10), (3, 25, 16, 13, 3)]
+)
+def test_a_second_load_is_not_taken_for_a_car_that_has_yet_to_report(
+    phases, fuse, car, oven, kettle, shows_amps
+):
+    house = House(fuse, phases, shows_amps=shows_amps, car=wallbox(car, phases, reports_every_s=60))
+    house.load_amps = [2, 0, 0][:phases]
+    house.run(CHEAP, at={120: house.switch(oven), 123: house.switch(kettle)})
+    assert house.over_s == 2 and house.devices["car"].power_kw > 0
+
+
+def test_nor_for_long_if_it_comes_just_as_the_car_obeys():
+    house = House(car=wallbox(reports_every_s=60))
+    house.run(CHEAP, at={120: house.switch(19), 121: house.switch(10)})
+    assert house.over_s <= REACTS_WITHIN_S
+
+
+def test_a_gate_just_after_a_cut_bids_the_load_that_caused_it():
+    house = House(car=wallbox(reports_every_s=70))
+    house.run(CHEAP, at={290: house.switch(19)})
+    assert house.run(CHEAP)[0].error_kw < 0.1 and house.over_s == 1
+
+
+def test_a_car_that_takes_a_few_seconds_is_cut_only_once():
+    house = House(car=wallbox(does=late_by(5), reports_every_s=30))
+    house.run(CHEAP, at={120: house.switch(19)})
+    assert house.over_s == 6 and min(house.fullest_amps[120:]) > 39.5
+
+
+@pytest.mark.parametrize("fault", [None, "silent"], ids=["unnoticed", "noticed"])
+@pytest.mark.parametrize("inside", [None, []], ids=["behind the meter", "beside it"])
+@pytest.mark.parametrize(("lost", "oven_amps"), [("battery", 3), ("battery", 15), ("car", 35)])
+def test_the_cut_falls_on_devices_that_can_be_reached(lost, oven_amps, inside, fault):
+    house = House(inside=inside, car=wallbox(16, reports_every_s=30), battery=battery())
+    house.run(CHEAP, at={60: house.lose(lost, fault), 80: house.switch(oven_amps)})
+    assert 1 <= house.over_s <= (1 if fault else REACTS_WITHIN_S)
+
+
+@pytest.mark.parametrize(
+    "limit", [{"amps": 40}, {"amps": 80, "terms": envelope(8.7)}], ids=["fuse", "envelope"]
+)
+def test_two_batteries_with_modes_take_turns_in_the_spare_room(limit):
+    house = House(**limit, one=modal_battery(97.5, 10), two=modal_battery(97.7, 10))
+    charged = set()
+    note = lambda: charged.update(name for name, each in house.devices.items() if each.power_kw > 0)  # noqa: E731
+    (interval,) = house.run(0.0, at=dict.fromkeys(range(300), note))
+    assert max(interval.devices_kw) == 5 and charged == {"one", "two"}
+
+
+def test_panels_that_the_meter_may_include_make_no_room_twice():
+    house = House(25, is_said=False, inside=["solar"], shows_amps=False, solar=inverter(1.5), car=wallbox())
+    house.load_amps[0] = 10
+    house.run(CHEAP)
+    assert house.over_s <= 1
+
+
+SLOW_CARS = {
+    "one phase of three": lambda kw: kw / 3,
+    "a ceiling": lambda kw: min(kw, 5.5),
+    "210 V": lambda kw: kw * 0.91,
+}
+
+
+@pytest.mark.parametrize("does", SLOW_CARS.values(), ids=SLOW_CARS)
+def test_a_car_that_draws_less_than_it_is_told_is_ready_in_time(does):
+    car = charger(does(11.04) * 36 / 60, 40 / 60, does=does)
+    car.table["spare_h"] = 1 / 60
+    home = SimulatedHome(includes=[], car=car)
+    home.run(CHEAP, 3)
+    home.run(DEAR, 37)
+    assert car.readings["needed_kwh"] == 0
+
+
+def test_and_at_its_next_stay_too():
+    car = charger(0.3, does=lambda kw: kw / 3)
+    home = SimulatedHome(includes=[], car=car)
+    home.run(CHEAP, 8)
+    car.readings.update(needed_kwh=3.68 * 30 / 60, leaves_in_h=50 / 60)
+    home.run(DEAR, 50)
+    assert car.readings["needed_kwh"] == 0
+
+
+def slow_generator(ramp_kw, follows):
+    noise, state = random.Random(0), {"kw": -5000.0}
+
+    def does(told_kw):
+        state["kw"] += follows * min(max(told_kw - state["kw"], -ramp_kw / 60), ramp_kw / 60)
+        return state["kw"] + noise.uniform(-5, 5)
+
+    table = {"kind": "generator", "max_kw": 9000, "ramp_kw_per_min": ramp_kw, "cost": {"a": 1, "b": 55}}
+    return SimulatedHome(includes=[], it=Device(table, does=does, own_kw=-5000))
+
+
+@pytest.mark.parametrize("price", [CHEAP, DEAR])
+@pytest.mark.parametrize("ramp_kw", [200, 350, 700])
+def test_a_slow_generator_is_reported_if_it_is_stuck_and_only_then(ramp_kw, price):
+    stuck, sound = slow_generator(ramp_kw, follows=False), slow_generator(ramp_kw, follows=True)
+    assert max(interval.error_kw for interval in stuck.run(price, 6)[2:]) < 20
+    sound.run(price, 5)
+    assert "does not follow" in stuck.shown("it") and not sound.shown("it")
+
+
+@pytest.mark.parametrize("make", [tank, modal_battery])
+def test_a_device_that_cannot_be_told_less_is_bid_at_the_more_that_it_draws(make):
+    home = SimulatedHome(includes=[], it=make(does=lambda kw: 1.17 * kw))
+    assert max(interval.error_kw for interval in home.run(CHEAP, 6)[2:]) < 0.05
+    assert "draws 117% of what it is told" in home.shown("it")
