@@ -29,6 +29,18 @@ def test_nor_for_a_surplus_that_it_does_not_store():
     assert "does not follow" in house.shown("battery")
 
 
+def test_nor_is_one_that_goes_on_charging_taken_to_store_the_sun():
+    house = House(solar=inverter(0.3), car=wallbox(), battery=modal_battery(modes=["hold", "normal"]))
+    house.run(CHEAP)
+    house.devices["battery"].does = lambda _: 4.0
+    assert house.run(CHEAP, 3)[-1].error_kw < 0.1 and house.over_s <= REACTS_WITHIN_S
+
+
+def test_one_that_stores_what_another_battery_gives_is_reported():
+    house = House(other=battery(), battery=modal_battery())
+    assert house.run(DEAR, 4)[-1].error_kw > 1 and "off its setpoints" in house.shown("battery")
+
+
 @pytest.mark.parametrize(("volts", "power_factor"), [(212, 0.9), (212, 1), (230, 0.8)])
 def test_a_fuse_on_one_phase_is_kept_in_amps(volts, power_factor):
     house = House(car=wallbox(does=lambda kw: kw * volts / 230, reports_every_s=30))

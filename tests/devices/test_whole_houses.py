@@ -101,7 +101,7 @@ def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed)
 def test_a_lasting_gap_between_the_ledger_and_the_house_is_reported(seed):
     house = RandomHouse(seed, 150)
     house.run(house.draw.choice([CHEAP, DEAR]), at={45: house.lose_devices, 60: house.change_the_load})
-    gaps_kw = [interval.error_kw for interval in house.run(house.draw.choice([CHEAP, DEAR]), 4)]
+    gaps_kw = [interval.error_kw for interval in house.run(house.draw.choice([CHEAP, DEAR]), 5)]
     blamed = {name for name, each in house.household.status().devices.items() if each.problem}
     assert blamed <= house.flaws.keys(), house.flaws
     assert blamed or min(gaps_kw[1:]) < 0.4, (house.flaws, gaps_kw)

@@ -249,15 +249,19 @@ class Appliance:
             return None
         return self.expected(sample._replace(at=now) if self.is_doubted else sample, settle_s)
 
-    def expected(self, sample: Sample, settle_s: float) -> Seen | None:
-        """What that reading should be. None if the device was on its own, up to `settle_s` before."""
+    def expected(self, sample: Sample, settle_s: float, called_since: float = math.inf) -> Seen | None:
+        """What that reading should be. None if the device was on its own, up to `settle_s` before.
+
+        A battery that follows the house may also do whatever that has called for from `called_since` on.
+        """
         commands = self.commands(sample.at - settle_s, sample.at)
         ends = [sample.at - settle_s, *(told.until for told in commands)]
         if not commands or ends[-1] < sample.at:
             return None
         if any(told.at > end for told, end in zip(commands, ends, strict=False)):
             return None
-        called_kw = [each.value for each in self.called_for.around(sample.at - settle_s, sample.at)]
+        calls = self.called_for.around(min(called_since, sample.at - settle_s), sample.at)
+        called_kw = [call.value for call in calls]
         powers_kw = [kw for told in commands for kw in _following_kw(told, called_kw)]
         if isinstance(self.port.model, Generator):  # it need only be on its way, at half its ramp
             powers_kw.append(self._way_kw(commands[0], sample.at - settle_s)[1])
@@ -300,7 +304,7 @@ class Appliance:
         if not samples or self.held_kw is None or self.is_let_go or self.is_meter:
             return None
         self.judged_through = samples[-1].at
-        if (seen := self.expected(samples[-1], settle_s)) is None:
+        if (seen := self.expected(samples[-1], settle_s, samples[0].at)) is None:
             return None
         if isinstance(self.port.model, Generator):
             seen = self._by_its_progress(seen, samples[-1].at, settle_s)
@@ -320,12 +324,13 @@ def _following_kw(told: Told, called_kw: Sequence[float]) -> tuple[float, float]
     """Returns the least and the most power that follow a command.
 
     A battery that follows the house must do as much as its setpoint, as far as the house has called for that.
+    It draws no more than either.
     """
-    if told.follows_the_house and (least_given_kw := max(told.kw, *called_kw)) < 0:
-        return told.low_kw, max(told.low_kw, least_given_kw)
-    if told.follows_the_house and (least_stored_kw := min(told.kw, *called_kw)) > 0:
-        return min(told.high_kw, least_stored_kw), told.high_kw
-    return told.low_kw, told.high_kw
+    if not told.follows_the_house:
+        return told.low_kw, told.high_kw
+    least_kw, most_kw = min(told.kw, *called_kw), max(told.kw, *called_kw)
+    high_kw = min(max(most_kw, told.low_kw), told.high_kw)
+    return min(least_kw, high_kw) if least_kw > 0 else told.low_kw, high_kw
 
 
 def _build_of(model: Model) -> Build:

@@ -39,7 +39,7 @@ from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, po
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.phases import Fuse
 from hushgrid.devices.plans import plan_kw
-from hushgrid.devices.reports import HouseholdStatus, LateCars, status_of, why_cut, why_not_charged
+from hushgrid.devices.reports import Gaps, HouseholdStatus, LateCars, status_of, why_cut, why_not_charged
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import held_within
@@ -113,6 +113,7 @@ class Household:
         self._resuming_kw: dict[str, float] | None = None
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
         self._late_cars = LateCars(self._bidder)
+        self._gaps = Gaps(self._devices)
         self._is_released = False
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
@@ -361,6 +362,7 @@ class Household:
         self._bid_at = self._now() - self._since_gate_s(self._interval)
         if is_new_interval := self._bid_at > self._judged_at + self._period_s / 2:
             self._judged_at = self._bid_at
+            self._gaps.count(self._now())
         self._make_bids(is_new_interval)
 
     def _make_bids(self, is_new_interval: bool) -> None:
@@ -432,7 +434,8 @@ class Household:
         meter = self._bidder.meters.get(device)
         cut = why_cut(device) if self._commander.is_cut(device) else None
         uncharged = why_not_charged(device, self._envelope(), self._bidder.main_fuse_kw)
-        return [self._late_cars.warnings.get(device), cut, uncharged, meter.finding if meter else None]
+        finding = meter.finding if meter else None
+        return [self._late_cars.warnings.get(device), cut, uncharged, self._gaps.note(device), finding]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

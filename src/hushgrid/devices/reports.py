@@ -1,7 +1,10 @@
 """What a household tells its owner about each device."""
 
 import logging
+import math
+from collections import deque
 from collections.abc import Sequence
+from statistics import fmean
 
 import msgspec
 
@@ -18,6 +21,8 @@ CUT_TO_OWN_POWER = "it is held back for now, to keep to your home's own power an
 LATE = "as things stand it will be late"
 """The warning of a late car starts with this."""
 _SHORT_KWH = 0.05
+_GAP_KW = 0.3
+_LASTING_INTERVALS = 3
 
 log = logging.getLogger(__name__)
 
@@ -68,6 +73,33 @@ def why_not_charged(device: Appliance, envelope: Room, fuse_kw: float) -> str | 
         f"it can't charge from the grid alone: it would take {model.forced_kw:g} kW, and {limit} is "
         f"{limit_kw:g} kW. Have its inverter set to charge more slowly, and that power entered as charge_kw"
     )
+
+
+class Gaps:
+    """Tells of a battery that keeps to its modes, and yet stays far from its setpoints."""
+
+    def __init__(self, devices: Sequence[Appliance]) -> None:
+        batteries = [device for device in devices if isinstance(device.port.model, ModalBattery)]
+        self._gaps_kw = {device: deque([0.0], maxlen=_LASTING_INTERVALS) for device in batteries}
+        self._counted_through = -math.inf
+
+    def count(self, now: float) -> None:
+        """Call as each interval ends."""
+        for device, gaps_kw in self._gaps_kw.items():
+            powers_kw = [sample.value for sample in device.port.powers.after(self._counted_through)]
+            gaps_kw.append(
+                fmean(powers_kw) - device.held_kw if powers_kw and device.held_kw is not None else 0.0
+            )
+        self._counted_through = now
+
+    def note(self, device: Appliance) -> str | None:
+        gaps_kw = self._gaps_kw.get(device, [0.0])
+        if min(gaps_kw) <= _GAP_KW and max(gaps_kw) >= -_GAP_KW:
+            return None
+        return (
+            f"it has been about {abs(fmean(gaps_kw)):.1f} kW off its setpoints for {_LASTING_INTERVALS} "
+            "intervals: in its modes it follows the rest of the house, and any other battery"
+        )
 
 
 class LateCars:

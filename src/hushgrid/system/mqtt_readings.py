@@ -8,6 +8,7 @@ import datetime
 import json
 import math
 import re
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Annotated, Any, NamedTuple
@@ -97,9 +98,14 @@ def _number(value: object, unit: str = "") -> float:
 
 
 def time_of(value: object) -> float | None:
-    """Unix seconds, from a time in any form that `read` takes. None if it is not one."""
+    """Unix seconds, from a time in any form that `read` takes. None if it is not one.
+
+    As summer time ends, each local time of one hour comes twice. It is taken for the one nearer to now.
+    """
     if not math.isnan(number := _number(value)):
         return number / 1000 if number > _MILLISECONDS_FROM else number
     with suppress(ValueError, OverflowError, OSError):
-        return datetime.datetime.fromisoformat(str(value)).timestamp()
+        moment = datetime.datetime.fromisoformat(str(value))
+        meanings = [moment.replace(fold=fold).timestamp() for fold in (0, 1)]
+        return min(meanings, key=lambda at: abs(at - time.time()))
     return None

@@ -15,6 +15,7 @@ import logging
 import math
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, Protocol
@@ -28,7 +29,7 @@ from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, Command, Port, upti
 from hushgrid.devices.adapters.relay import Relay
 from hushgrid.devices.adapters.settings import Device, MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
-from hushgrid.devices.adapters.sources import Source, Sum
+from hushgrid.devices.adapters.sources import SensorClock, Source, Sum
 from hushgrid.devices.choices import Choices
 from hushgrid.devices.trace import Sample
 from hushgrid.system.errors import BadInput
@@ -138,6 +139,7 @@ class Bridge:
         self._switches = [switch for device in devices if (switch := _switch_of(device))]
         self._switch_states = {topic: switch for switch in self._switches for topic in switch.state_topics}
         self._timeless: set[Source] = set()
+        self._clocks: defaultdict[Source, SensorClock] = defaultdict(SensorClock)
         self._listeners: dict[str, list[tuple[Port, str, Source, Sum]]] = {}
         for device in devices:
             topics = device.wiring.topics.items()
@@ -211,7 +213,10 @@ class Bridge:
                 if (heard := source.read(reading, message.payload)) is None:
                     continue
                 if heard.taken_at is not None:
-                    report, own_age_s = port.report_if_newer, max(age_s, time.time() - heard.taken_at)
+                    stamped_age_s = time.time() - heard.taken_at
+                    if not message.retain:
+                        stamped_age_s = self._clocks[source].age_s(stamped_age_s, uptime())
+                    report, own_age_s = port.report_if_newer, max(age_s, stamped_age_s)
                 elif not message.retain:
                     report, own_age_s = port.report, age_s
                     self._miss_the_time(source)
