@@ -3,6 +3,7 @@
     hushgrid enroll grid member > members.csv
     python3 tools/check-credits.py 2027-01 4.50 members.csv ledger.jsonl credits-2027-01.csv [ZONE]
 
+ZONE is the one that `settle` names, and is UTC by default.
 It exits 1 unless every account's credit is the same to the cent. It checks no hash or signature.
 """
 
@@ -37,12 +38,13 @@ def agents_that_delivered(record: dict, following: dict) -> set[int]:
 
 
 def kw_of(member: dict[str, str], month: str) -> Decimal:
-    """Each earlier figure is written as `5 before 2027-02`, oldest first."""
+    """Other figures are written as `5 before 2027-02` or `8 from 2027-05`, oldest first."""
     for earlier in filter(None, member["earlier_kw"].split(", ")):
         kw, before = earlier.split(" before ")
         if month < before:
             return Decimal(kw)
-    return Decimal(member["enrolled_kw"])
+    later = (each.split(" from ") for each in reversed(member["later_kw"].split(", ")) if each)
+    return Decimal(next((kw for kw, since in later if since <= month), member["enrolled_kw"]))
 
 
 def main(month: str, rate: str, members_csv: str, ledger: str, credits_csv: str, zone: str = "UTC") -> int:

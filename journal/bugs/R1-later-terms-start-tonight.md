@@ -1,5 +1,7 @@
 # R1: terms that were signed for a later day began tonight
 
+Status: fixed
+
 **Found by** an independent test of terms and envelopes, on real processes.
 
 **How it showed.** The board signed envelopes of 11 kW from a day 30 days ahead, and then `terms --fee 10`. After midnight, homes

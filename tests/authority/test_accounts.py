@@ -8,7 +8,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.invitations import Credentials
-from tests.authority.accounts import invite, table, use, with_an_auditor
+from tests.authority.accounts import PretendAuditor, invite, table, use, with_an_auditor
 from tests.authority.enrolled import hushgrid, output_of
 from tests.authority.joining import Board
 
@@ -114,6 +114,34 @@ def test_homes_that_were_enrolled_before_get_accounts_by_their_agents(grid):
     assert "revoked" not in output_of("enroll", grid, "member", "b")
 
 
+def test_a_new_box_on_a_shared_host_gives_a_member_no_neighbours_home(tmp_path):
+    board = Board(tmp_path, 2, broker=True)
+    with PretendAuditor(board).answering():
+        use(board.grid, invite(board.grid, "account,enrolled_kw\nX,5\n")["X"])
+        board.enroll("agents host-2 --homes 1")
+        invite(board.grid, "account,enrolled_kw,agent\nY,5,12\n")
+        board.enroll("member X --move-out")
+        assert use(board.grid, table(board.grid, "member", "Y", "--replace-box")["Y"]).host == 2
+    homes = [(row["agent"], row["earlier_agents"]) for row in table(board.grid, "member").values()]
+    assert homes == [("", "11"), ("12", "")]
+
+
+@pytest.mark.parametrize(
+    "spellings", [("12345678", "1.2345678E7"), ("1.2345678E+07", "12345678"), ("Zo\u00eb", "Zoe\u0308")]
+)
+def test_one_account_in_two_spellings_is_one_account(grid, spellings):
+    for account in spellings:
+        invite(grid, f"account,enrolled_kw\n{account},5\n")
+    assert len(table(grid, "member")) == 1
+
+
+@pytest.mark.parametrize(
+    "rows", ["a,1\nb,1\nc,2", "1,5\n2,5\nB-7,10", "SUM-1,5\nSUM-2,5", "SUM-1,5\nOAK-2,4"]
+)
+def test_members_who_only_resemble_a_row_of_totals_are_entered(grid, rows):
+    assert len(invite(grid, f"account,enrolled_kw\n{rows}\n")) == len(rows.split())
+
+
 def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(grid):
     sheet = '\ufeffMembers\r\n\r\nAccount;Name;E-mail;Enrolled (kW)\r\n-1;"=SUM(A1;A2)";@x;2,5\r\n;;;\r\n'
     row = invite(grid, sheet)["'-1"]
@@ -132,6 +160,11 @@ def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(gri
         ("a,1,\nb,inf,", "line 3: enrolled_kw is inf"),
         ("a,1,\n1.23E+11,1,", "a spreadsheet has rounded"),
         ("a,1,\nTotal,1,", "line 3: this is a row of totals"),
+        ("1001,5,\n1002,4,\nTotal (2 accounts),9,", "line 4: this is a row of totals"),
+        ("1001,5,\nNorth total,5,\n1002,4,", "line 3: this is a row of totals"),
+        ("1001,5,\n1002,4,\nYhteensä,9,", "line 4: this is a row of totals"),
+        ("a,1,\n1.2345E7,1,", "a spreadsheet has rounded"),
+        ("a,1,\n#N/A,1,", "line 3: account is #N/A, which is a formula's error"),
         ("a,1,0\nb,1,0", "line 3: agent 0 belongs to account 'a'"),
         ("a,1,0\nb,1,5", "line 3: agent 5 is not an enrolled home"),
         ("a,1,0\nb,1,999", "line 3: agent 999 is not an enrolled home"),

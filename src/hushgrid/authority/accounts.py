@@ -1,42 +1,58 @@
-"""The members' accounts, and which home is whose. They stay in the register, and no node learns of them.
+"""The members' accounts, and which home is whose. Only the authority can read them.
 
 An account's invitations are numbered by a keyed hash of the account and a count, and only the first number
 that is neither used nor withdrawn is ever handed out. So however often a member is invited, one home joins.
-The register's certificates show which, and they still do for an authority that was restored without the
-account, once it has read the spreadsheet again.
+Each cell notes which agent an invitation gave. The account itself lists any home that the board has named.
 """
 
+import functools
 import hmac
 import itertools
-import json
 import re
+import unicodedata
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from hushgrid.authority.register import Register
 from hushgrid.fleet.invitations import number_from
 from hushgrid.fleet.names import parse_peer
-from hushgrid.market.controls import checked, with_checksum
+from hushgrid.system.calendar import Calendar
 from hushgrid.system.errors import BadInput
+
+
+class Figure(NamedTuple):
+    """An enrolled kW, as the board gave it."""
+
+    month: str
+    """From which it counts, as YYYY-MM. It is empty for an account's first, which has always counted."""
+    kw: float
+    entered_at: float | None = None
+    """If the board named no month, the figure counts from that of this moment."""
 
 
 class Account(msgspec.Struct, frozen=True, array_like=True):
     account: str
     name: str
     bus: str
-    enrolled_kw: tuple[tuple[str, float], ...]
-    """Each figure with the month from which it counts, as YYYY-MM. The first has always counted."""
+    enrolled_kw: tuple[Figure, ...]
+    """In the order in which they were given. None is ever dropped."""
     agents: tuple[int, ...] = ()
     """Those that the board has named as its own, since they did not join by its invitations."""
     invitation: int = 0
     """The number of the last one that was handed out."""
     invited_until: float = 0.0
 
-    def kw_in(self, month: str) -> float:
-        return next(kw for since, kw in reversed(self.enrolled_kw) if since <= month)
+    def kw_from(self, calendar: Calendar) -> dict[str, float]:
+        """Returns each kW by its first month, in order. Of two figures for one month, the later counts."""
+        by_month = {month if at is None else calendar.month_of(at): kw for month, kw, at in self.enrolled_kw}
+        return dict(sorted(by_month.items()))
+
+    def kw_in(self, month: str, calendar: Calendar) -> float:
+        return next(kw for since, kw in reversed(self.kw_from(calendar).items()) if since <= month)
 
 
 class Home(NamedTuple):
@@ -68,6 +84,7 @@ class Member:
 
 
 _WHOLE_NUMBER = re.compile(r"(\d+|[1-9]\d{0,2}([.,'\s])\d{3}(?:\2\d{3})*)(?:[.,]00?)?")
+_WITH_EXPONENT = re.compile(r"([1-9])[.,](\d+)E\+?(\d{1,2})", re.IGNORECASE)
 _ACCOUNT = msgspec.msgpack.Decoder(Account)
 
 
@@ -79,56 +96,74 @@ def key_of(account: str) -> str:
     return key
 
 
+def plain(account: str) -> str:
+    """Returns it with its accents composed, and without an exponent if that has cost it no digit."""
+    if (number := _WITH_EXPONENT.fullmatch(account)) and len(number[2]) == int(number[3]):
+        return number[1] + number[2]
+    return unicodedata.normalize("NFC", account)
+
+
 class Accounts:
     def __init__(self, register: Register) -> None:
         self._register = register
-        self._store = register.store
+        self._rows = register.accounts
         self._secret = register.authority.derived_key(b"numbers of invitations 1").private_bytes_raw()
 
     def all(self) -> list[Account]:
         """Returns them in the order in which they were first entered."""
-        return [self._checked(*row) for row in self._store.rows("select * from accounts order by rowid")]
+        return [*itertools.starmap(self._decoded, self._rows.all().items())]
 
     def known(self, names: Iterable[str]) -> dict[str, Account]:
-        """Returns those of these that there are, by `key_of`."""
-        sql = "select * from accounts where key in (select value from json_each(?))"
-        return {
-            row[0]: self._checked(*row) for row in self._store.rows(sql, json.dumps([*map(key_of, names)]))
-        }
+        """Returns those of these that there are. An earlier release did not make their names `plain`."""
+        keys = [(name, key_of(spelling)) for name in names for spelling in dict.fromkeys((plain(name), name))]
+        rows = self._rows.with_keys(key for _, key in keys)
+        return {name: self._decoded(key, rows[key]) for name, key in keys if key in rows}
 
     def named(self, names: Sequence[str]) -> list[Account]:
         """Returns each once, and refuses any that is not known."""
         known = self.known(names)
         for name in names:
-            if key_of(name) not in known:
+            if name not in known:
                 raise BadInput(f"there is no account {name[:40]!r}; `invite --from` adds accounts")
-        return [known[key] for key in dict.fromkeys(map(key_of, names))]
+        return [*dict.fromkeys(known.values())]
 
     def put(self, accounts: Iterable[Account]) -> None:
-        self._store.for_each(
-            "insert into accounts values(?1, ?2) on conflict do update set account = ?2",
-            ((key_of(each.account), with_checksum(msgspec.msgpack.encode(each))) for each in accounts),
-        )
+        self._rows.put(_encoded(accounts))
+
+    def note_invitations(self, members: Sequence[Member], expires_at: float) -> None:
+        """The nodes keep no copy of a new date alone, or each run of a sheet would crowd out real changes."""
+
+        def invited(member: Member) -> Account:
+            return replace(member.account, invitation=member.open_number, invited_until=expires_at)
+
+        self._rows.put_unnoted(_encoded(invited(each) for each in members if each.is_invited))
+        self.put(invited(each) for each in members if not each.is_invited)
 
     def members(self, accounts: Sequence[Account]) -> list[Member]:
         register = self._register
-        hosts: list[list[int]] = [[] for _ in accounts]
+        used: list[list[int]] = [[] for _ in accounts]
+        host_of: dict[int, int] = {}
         first_open: dict[int, tuple[int, int]] = {}
+        holders_of_revoked = functools.cache(register.hosts.holders_of_revoked)
         places: Iterable[int] = range(len(accounts))
         for count in itertools.count():
             if not (numbers := {place: self._number(accounts[place], count) for place in places}):
                 break
-            used = register.issued.with_serials(numbers.values())
+            issued = register.issued.with_serials(numbers.values())
             for place, number in numbers.items():
-                if number in used:
-                    hosts[place].append(parse_peer(used[number].node).number)
-                elif not (register.servers.has_revoked(number) or register.hosts.has_revoked(number)):
+                if number in issued:
+                    host_of[number] = parse_peer(issued[number].node).number
+                elif register.hosts.has_revoked(number):  # a restore has lost its certificate
+                    host_of[number] = holders_of_revoked()[number]
+                elif not register.servers.has_revoked(number):
                     first_open[place] = count, number
+                if number in host_of:
+                    used[place].append(number)
             places = numbers.keys() - first_open.keys()
-        agent_of = register.hosts.first_agents(itertools.chain(*hosts))
+        agent_of = register.hosts.enrolled_by(host_of, register.issued)
         agents = [
-            dict.fromkeys([*account.agents, *(agent_of[host] for host in own)])
-            for account, own in zip(accounts, hosts, strict=True)
+            dict.fromkeys([*account.agents, *(agent_of[number] for number in own if number in agent_of)])
+            for account, own in zip(accounts, used, strict=True)
         ]
         homes = {row[0]: Home(*row) for row in register.hosts.homes(itertools.chain(*agents))}
 
@@ -142,8 +177,11 @@ class Accounts:
     def _number(self, account: Account, count: int) -> int:
         return number_from(hmac.digest(self._secret, f"{count} {key_of(account.account)}".encode(), "sha256"))
 
-    def _checked(self, key: str, stored: object) -> Account:
-        body = checked(stored) if isinstance(stored, bytes) else b""
-        if not body or key_of((account := _ACCOUNT.decode(body)).account) != key:
-            raise self._store.damaged("its list of accounts is damaged")
+    def _decoded(self, key: str, row: bytes) -> Account:
+        if key_of((account := _ACCOUNT.decode(row)).account) != key:
+            raise self._register.store.damaged("its list of accounts is damaged")
         return account
+
+
+def _encoded(accounts: Iterable[Account]) -> dict[str, bytes]:
+    return {key_of(each.account): msgspec.msgpack.encode(each) for each in accounts}

@@ -10,6 +10,8 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.notes import EndedChain
+from hushgrid.authority.register import Register
 from hushgrid.authority.settings import place_of
 from hushgrid.authority.terms import first_interval_from
 from hushgrid.fleet.chain_listing import ChainListing
@@ -87,6 +89,10 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     number = register.servers.charter.chain_number + 1
     etcd = _etcd(deployment, wanted)
     archive = deployment.keep_directory(f"chain-{number - 1}")
+    is_running = bool(deployment.check_against_nodes())
+    last_gate = before.interval_at(timetable.first_gate_at if is_running else now)
+    if last_gate is not None:
+        _note_end(register, EndedChain(number - 1, before, last_gate, is_stated=False))
     register.servers.end_chain()
     register.hosts.set_terms(_carried_over(register.directory.fleet, before, timetable))
     etcd = _for_chain(etcd, number)
@@ -96,6 +102,25 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
         deployment.place_auditor_log(log)
     deployment.touch(*deployment.nodes("auditor"), *deployment.nodes("concentrator"))
     return archive
+
+
+def state_end(register: Register, number: int, last_interval: int) -> None:
+    """Notes which record was an earlier chain's last."""
+    if number not in range(current := register.servers.charter.chain_number):
+        raise BadInput(
+            f"only an earlier chain has an end. Chains count from 0, and chain {current} is in use"
+        )
+    if not 0 <= last_interval < 1 << 31:
+        raise BadInput(f"{last_interval} is not an interval. For a chain with no record, give 0")
+    timetable = next(
+        (each.timetable for each in register.servers.notes.ended_chains if each.number == number), None
+    )
+    _note_end(register, EndedChain(number, timetable, last_interval, is_stated=True))
+
+
+def _note_end(register: Register, ended: EndedChain) -> None:
+    others = (each for each in register.servers.notes.ended_chains if each.number != ended.number)
+    register.servers.change_notes(ended_chains=(*others, ended))
 
 
 def _carried_over(fleet: Fleet, before: Timetable, after: Timetable) -> list[HomeTerms]:

@@ -13,6 +13,7 @@ import contextlib
 import os
 import time
 from collections.abc import Iterator, Mapping
+from datetime import date
 from pathlib import Path
 from typing import Any, NamedTuple, get_args
 
@@ -37,7 +38,8 @@ from hushgrid.authority.unfinished import (
 from hushgrid.fleet.authority import PublicKeys
 from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.chain_listing import ChainListing
-from hushgrid.fleet.directory import NO_INTERVAL
+from hushgrid.fleet.directory import NO_INTERVAL, BadDirectory, Directory
+from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.names import Peer, Role, peer_name
@@ -140,13 +142,15 @@ class Deployment:
             return if_unconfirmed
         return f"the auditor's differs by {min(apart_s):,.0f} s" if min(apart_s) > CLOCK_SLACK_S else None
 
-    def check_against_nodes(self, servers: list[Peer] | None = None) -> list[Peer]:
+    def check_against_nodes(
+        self, servers: list[Peer] | None = None, outcome: str = "nothing was signed"
+    ) -> list[Peer]:
         """An authority that was restored from a backup must sign nothing. Returns the nodes that answered."""
         answers = self.enquiry(servers or self.listening).ask()
         for peer, held in answers.items():
             if problem := self._problem_with(peer, held):
                 raise BadInput(
-                    f"nothing was signed, because this authority lacks a change that {peer_name(peer)} has: "
+                    f"{outcome}, because this authority lacks a change that {peer_name(peer)} has: "
                     f"{problem}. Restore a newer backup, or run: hushgrid enroll {self.folder} recover"
                 )
         return [*answers]
@@ -163,6 +167,13 @@ class Deployment:
         if problem := whole and register.directory.conflict_with(whole):
             return problem
         return f"two different directories have version {version}" if own else None
+
+    def last_written(self) -> Directory | None:
+        """Returns the directory beside the authority's folder, which may have outlived a register."""
+        with contextlib.suppress(OSError, BadDirectory):
+            directory = read_directory(self.folder / DIRECTORY_FILE, self.register.authority.key.public_key())
+            return directory if directory.signed_index else None
+        return None
 
     def tell_auditor(self, replicas: list[Peer] | None = None) -> dict[Peer, int]:
         """Offers the directory that was saved last. Returns the version in use at each that has taken it."""
@@ -295,6 +306,9 @@ class Deployment:
         """With no period there is no telling, so it is taken that no gate has closed."""
         interval = (chain or self.settings).timetable.interval_at(time.time())
         return NO_INTERVAL if interval is None else max(interval, NO_INTERVAL)
+
+    def day_of(self, interval: int) -> date:
+        return self.calendar.day_of(self.settings.timetable.gate_at(interval) or 0.0)
 
     def touch(self, *peers: Peer) -> None:
         """Have `save` update these nodes' folders. All but hosts always get a directory."""

@@ -11,7 +11,7 @@ import numpy as np
 
 from hushgrid.authority.cells import Cells, Outline
 from hushgrid.authority.certificates import Certificates
-from hushgrid.authority.members import Members, Table
+from hushgrid.authority.members import NOT_NOTED, Members, Table
 from hushgrid.authority.notes import OtherKey
 from hushgrid.authority.servers import Servers
 from hushgrid.authority.storage import Store
@@ -82,13 +82,32 @@ class Hosts:
         """Returns its active ones."""
         return self.cells[self.cell_of(host)].agents_of(host)["number"]
 
-    def first_agents(self, hosts: Iterable[int]) -> dict[int, int]:
-        """Returns by host the agent that it was enrolled with, even if that has left."""
-        found: dict[int, int] = {}
-        for cell, own in self.by_cell(hosts).items():
-            first = dict(self.cells[cell].agents[["host", "number"]][::-1].tolist())
-            found |= {host: first[host] for host in own}
-        return found
+    def enrolled_by(self, invitations: Mapping[int, int], certificates: Certificates) -> dict[int, int]:
+        """Takes the host that used each invitation. Returns the agent of each that enrolled a home.
+
+        One that only replaced a box is left out.
+        """
+        rows: dict[int, tuple[int, ...]] = {}
+        for cell, own in self.by_cell(invitations.values()).items():
+            members = self.cells[cell]
+            places = members.places_of(own)
+            ever_carried = np.bincount(members.host_places, minlength=len(members.hosts))[places]
+            columns = members.hosts["joined_by"][places], members.hosts["joined_as"][places], ever_carried
+            rows |= dict(zip(own, zip(*(each.tolist() for each in columns), strict=True), strict=True))
+
+        def has_enrolled(invitation: int, host: int) -> bool:
+            joined_by, _, agents = rows[host]
+            if joined_by == NOT_NOTED:
+                first = certificates.of_node(Peer("host", host))[:1] if agents > 1 else ()
+                return agents == 1 or any(each.serial == invitation for each in first)
+            return bool(joined_by == invitation)
+
+        return {number: rows[host][1] for number, host in invitations.items() if has_enrolled(number, host)}
+
+    def holders_of_revoked(self) -> dict[int, int]:
+        """Returns hosts by serial number. It opens every cell."""
+        cells = (self.cells[cell] for cell in range(len(self.cells)))
+        return {serial: host for members in cells for host, serial in members.revoked}
 
     def homes(self, agents: Iterable[int]) -> Iterator[tuple[int, int, bool]]:
         """Yields each of these that is or was a home, with its host and whether it is active."""

@@ -1,5 +1,7 @@
 """Reads the board's spreadsheet of members, and brings the accounts into line with it."""
 
+import functools
+import math
 import re
 import time
 from dataclasses import dataclass
@@ -8,16 +10,20 @@ from typing import NamedTuple
 
 import msgspec
 
-from hushgrid.authority.accounts import Account, Accounts, key_of
+from hushgrid.authority.accounts import Account, Accounts, Figure, key_of, plain
 from hushgrid.authority.register import Register
 from hushgrid.market.units import MAX_AGENT_KW
+from hushgrid.system.calendar import Calendar
 from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
 
 MOST_ROWS = 1_000_000
 _MOST_CHARACTERS = 200
-_ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
-_TOTAL = re.compile(r"((grand|sub) ?)?(totals?|sum):?", re.IGNORECASE)
+_ROUNDED = re.compile(r"\d([.,]\d+E\+?|E\+)\d+", re.IGNORECASE)
+_FORMULAS_ERROR = re.compile(r"#\D+|#\w+/0!|Err:\d+")
+_TOTAL = re.compile(
+    r"\b((grand|sub)[ -]?)?(total[set]?|totaal|sum(m?[ae])?|somme|gesamt(summe|ergebnis)?)\b:?", re.IGNORECASE
+)
 
 
 class Row(NamedTuple):
@@ -36,6 +42,16 @@ class Sheet:
     rows: list[Row]
 
 
+class Entered(NamedTuple):
+    accounts: list[Account]
+    """Each row's, as it now is."""
+    month: str
+    changed: int
+    """So many have another kW from that month on."""
+    with_later_kw: int
+    """So many keep a figure for a later month."""
+
+
 def read_sheet(path: Path) -> Sheet:
     table = read_csv(path, ("account", "enrolled_kw"), ("name", "bus", "agent"))
     accounts, powers = _accounts_in(table), table.numbers("enrolled_kw").tolist()
@@ -45,7 +61,13 @@ def read_sheet(path: Path) -> Sheet:
             table.refuse(row, f"enrolled_kw is {kw:g}, not from 0 to {MAX_AGENT_KW:.0f}")
     agents = [_agent(table, row, cell) for row, cell in enumerate(table.cells.get("agent", not_given))]
     names, buses = table.cells.get("name", not_given), table.cells.get("bus", not_given)
-    return Sheet(table, [*map(Row, accounts, powers, names, buses, agents)])
+    rows = [*map(Row, accounts, powers, names, buses, agents)]
+    for place in (0, len(rows) - 1):
+        if _is_total_of(rows[place], rows[:place] + rows[place + 1 :]):
+            table.refuse(
+                place, "this is a row of totals: delete it. If it is a member, put it between two others"
+            )
+    return Sheet(table, rows)
 
 
 def read_accounts(path: Path) -> list[str]:
@@ -53,56 +75,59 @@ def read_accounts(path: Path) -> list[str]:
     return _accounts_in(read_csv(path, ("account",)))
 
 
-def enter(register: Register, sheet: Sheet, month: str | None) -> list[Account]:
-    """Returns each row's account as it now is.
+def enter(register: Register, sheet: Sheet, month: str | None) -> Entered:
+    """Every row's kW counts from that `month` on. With none, those that are new count from this month.
 
-    Every row's kW counts from that `month` on. With none, those that have changed count from this month.
+    No figure for a later month is lost by that.
     """
-    accounts = Accounts(register)
+    accounts, calendar, now = Accounts(register), register.servers.charter.calendar, time.time()
+    start = Figure(month, 0.0) if month else Figure(calendar.month_of(now), 0.0, now)
     known = accounts.known(row.account for row in sheet.rows)
-    entered = [_updated(known.get(key_of(row.account)), row, month) for row in sheet.rows]
+    before = [known.get(row.account) or _opened(row, month) for row in sheet.rows]
+    entered = [_updated(*pair, start, calendar) for pair in zip(before, sheet.rows, strict=True)]
     accounts.put(entered)
     if any(row.agent is not None for row in sheet.rows):
-        entered = _with_named_homes(register, sheet)
+        entered = _with_named_homes(register, sheet, entered)
         accounts.put(entered)
-    return entered
+    changed = sum(old.enrolled_kw != new.enrolled_kw for old, new in zip(before, entered, strict=True))
+    with_later = sum(max(each.kw_from(calendar)) > start.month for each in known.values())
+    return Entered(entered, start.month, changed, with_later)
 
 
-def this_month() -> str:
-    return time.strftime("%Y-%m", time.gmtime())
+def _opened(row: Row, month: str | None) -> Account:
+    """Returns a new account. If its kW counts from a month, it has none before that."""
+    return Account(plain(row.account), "", "", (Figure("", 0.0 if month else row.enrolled_kw),))
 
 
-def _updated(before: Account | None, row: Row, month: str | None) -> Account:
-    if before is None:
-        return Account(row.account, row.name or "", row.bus or "", (("", row.enrolled_kw),))
-    figures, since = before.enrolled_kw, month or this_month()
-    if month or figures[-1][1] != row.enrolled_kw:
-        figures = tuple(each for each in figures if each[0] < since)
-    if figures[-1][1] != row.enrolled_kw:
-        figures += ((since, row.enrolled_kw),)
-    name = before.name if row.name is None else row.name
-    bus = before.bus if row.bus is None else row.bus
-    return msgspec.structs.replace(before, name=name, bus=bus, enrolled_kw=figures)
+def _updated(account: Account, row: Row, start: Figure, calendar: Calendar) -> Account:
+    """A row with no month is no news if it repeats a figure that is yet to begin."""
+    given = {account.kw_in(start.month, calendar)}
+    if start.entered_at is not None:
+        given.update(kw for month, kw in account.kw_from(calendar).items() if month > start.month)
+    added = () if row.enrolled_kw in given else (start._replace(kw=row.enrolled_kw),)
+    name = account.name if row.name is None else row.name
+    bus = account.bus if row.bus is None else row.bus
+    return msgspec.structs.replace(account, name=name, bus=bus, enrolled_kw=account.enrolled_kw + added)
 
 
-def _with_named_homes(register: Register, sheet: Sheet) -> list[Account]:
-    """Gives accounts the agents that their rows name. No home may be paid for twice."""
+def _with_named_homes(register: Register, sheet: Sheet, of_rows: list[Account]) -> list[Account]:
+    """Gives accounts the agents that their rows name, even retired ones. No home may be paid for twice."""
     accounts = Accounts(register)
     members = {key_of(each.account.account): each for each in accounts.members(accounts.all())}
     owners = {home.agent: each for each in members.values() for home in each.homes}
     named = (row.agent for row in sheet.rows if row.agent is not None)
-    active = {agent for agent, _, is_active in register.hosts.homes(named) if is_active}
+    is_active = {agent: active for agent, _, active in register.hosts.homes(named)}
     entered = []
     for place, row in enumerate(sheet.rows):
-        member, agent = members[key_of(row.account)], row.agent
+        member, agent = members[key_of(of_rows[place].account)], row.agent
         if agent is None or owners.get(agent) is member:
             entered.append(member.account)
             continue
         if agent in owners:
             sheet.table.refuse(place, f"agent {agent} belongs to account {owners[agent].account.account!r}")
-        if agent not in active:
+        if agent not in is_active:
             sheet.table.refuse(place, f"agent {agent} is not an enrolled home")
-        if member.home or member.is_invited:
+        if is_active[agent] and (member.home or member.is_invited):
             sheet.table.refuse(place, "this account has another home, or an invitation: move it out first")
         owners[agent] = member
         entered.append(msgspec.structs.replace(member.account, agents=(*member.account.agents, agent)))
@@ -117,16 +142,40 @@ def _accounts_in(table: CsvTable) -> list[str]:
         for row, cell in enumerate(cells):
             if len(cell) > _MOST_CHARACTERS:
                 table.refuse(row, f"{name} has over {_MOST_CHARACTERS} characters")
+    shapes = functools.cache(lambda: {_shape(each) for each in accounts if not _TOTAL.search(each)})
+
+    def looks_like_an_account(label: str) -> bool:
+        return not shapes() or _shape(label) in shapes()
+
     for row, account in enumerate(accounts):
-        if not (key := key_of(account)) or not key.isprintable():
+        if not (key := key_of(plain(account))) or not key.isprintable():
             table.refuse(row, "account is empty, or has a character that does not show")
-        if _ROUNDED.fullmatch(account):
+        if _ROUNDED.fullmatch(key):
             table.refuse(row, f"account is {account}, which a spreadsheet has rounded: format it as text")
-        if _TOTAL.fullmatch(account):
+        if _FORMULAS_ERROR.fullmatch(account):
+            table.refuse(row, f"account is {account}, which is a formula's error")
+        if _TOTAL.fullmatch(account) or (_TOTAL.search(account) and not looks_like_an_account(account)):
             table.refuse(row, "this is a row of totals: delete it")
         if (first := first_rows.setdefault(key, row)) != row:
             table.refuse(row, f"account {account!r} is on line {table.lines[first]} too")
     return accounts
+
+
+def _is_total_of(row: Row, others: list[Row]) -> bool:
+    """In any language, a row of totals has the others' kW, and does not look like them."""
+    if len(others) < 2 or row.name or row.agent is not None or not row.enrolled_kw:
+        return False
+    if not math.isclose(row.enrolled_kw, math.fsum(each.enrolled_kw for each in others), rel_tol=1e-3):
+        return False
+    if all(each.name for each in others):
+        return True
+    has_a_word = re.search(r"[^\W\d]{2}", row.account) is not None
+    return has_a_word and _shape(row.account) not in {_shape(each.account) for each in others}
+
+
+def _shape(account: str) -> str:
+    """Returns `a-9` for `HG-1001`."""
+    return re.sub(r"\d+", "9", re.sub(r"[^\W\d]+", "a", key_of(plain(account))))
 
 
 def _agent(table: CsvTable, row: int, cell: str | None) -> int | None:

@@ -1,6 +1,7 @@
 """One cell's hosts and agents, as the authority changes them. They are stored as its roll and keys."""
 
 import dataclasses
+import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -12,6 +13,7 @@ import numpy as np
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.notes import SERIAL_TYPE, CellNotes, OtherKey
 from hushgrid.fleet.directory.charter import Fee
+from hushgrid.fleet.directory.parts import pack, unpack
 from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll
 from hushgrid.fleet.exchange import KEY_BYTES
 from hushgrid.fleet.fleet import Protocols
@@ -21,7 +23,15 @@ from hushgrid.market.units import Flags, Floats, Index, Ints
 
 Table = np.typing.NDArray[Any]
 
-HOST = np.dtype([("number", "i4"), ("key", f"V{KEY_BYTES}"), ("invitation", "u8")])
+HOST = np.dtype(
+    [
+        ("number", "i4"),
+        ("key", f"V{KEY_BYTES}"),
+        ("invitation", "u8"),
+        ("joined_by", "u8"),
+        ("joined_as", "i4"),
+    ]
+)
 AGENT = np.dtype(
     [
         ("number", "i4"),
@@ -35,6 +45,8 @@ AGENT = np.dtype(
 UNNUMBERED = 1 << 30
 """New agents count from here until they have a cell, from whose block they then get their numbers."""
 JOINS_NOTED = 256
+NOT_NOTED = 1
+"""It stands for the invitation that enrolled a host, if an earlier release did not note which that was."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,6 +94,7 @@ class Members:
         agents["active"] = roll.active
         agents["cohort"] = roll.cohort
         agents["rating_kw"] = np.inf if roll.rating_kw is None else roll.rating_kw
+        hosts["joined_by"], hosts["joined_as"] = _first_joins(notes, roll, hosts["invitation"])
         limits_kw = np.full((len(agents), len(fees), 2), np.inf)
         for place, fee in enumerate(fees):
             agent, *both_kw = roll.envelopes_for(fee.version).columns()
@@ -120,7 +133,14 @@ class Members:
         )
 
     def keys(self) -> Keys:
-        notes = CellNotes(self.hosts["invitation"].astype(SERIAL_TYPE).tobytes(), self.next_keys, self.joined)
+        last, first = self.hosts["invitation"], self.hosts["joined_by"]
+        notes = CellNotes(
+            last.astype(SERIAL_TYPE).tobytes(),
+            self.next_keys,
+            self.joined,
+            zlib.compress((first ^ last).astype(SERIAL_TYPE).tobytes(), 1),  # zero until a box is replaced
+            pack(self.hosts["joined_as"]),
+        )
         return Keys(exchange_keys=self.hosts["key"].tobytes(), notes=msgspec.msgpack.encode(notes))
 
     def _envelopes(self, place: int, fee: Fee) -> Envelopes:
@@ -217,12 +237,29 @@ class Members:
         hosts["key"][self.places_of([*keys])] = np.frombuffer(b"".join(keys.values()), HOST["key"])
         return dataclasses.replace(self, hosts=hosts)
 
-    def with_joins(self, joins: Mapping[int, Issued]) -> Self:
-        """Lists these hosts' first certificates, whose serial numbers are those of their invitations."""
+    def with_joins(self, joins: Mapping[int, Issued], new_hosts: Sequence[int]) -> Self:
+        """Lists these boxes' first certificates, whose serial numbers are those of their invitations.
+
+        Each of the `new_hosts` has just been enrolled with one home. The others have a new box.
+        """
         hosts = self.with_exchange_keys({host: each.exchange_key for host, each in joins.items()}).hosts
         hosts["invitation"][self.places_of([*joins])] = [each.serial for each in joins.values()]
+        for place in self.places_of(new_hosts):
+            hosts["joined_by"][place] = hosts["invitation"][place]
+            (hosts["joined_as"][place],) = self.agents["number"][self.host_places == place]
         joined = (*self.joined, *joins.values())
         return dataclasses.replace(self, hosts=hosts, joined=joined[max(0, len(joined) - JOINS_NOTED) :])
+
+
+def _first_joins(notes: CellNotes, roll: Roll, last_invitations: Table) -> tuple[Table, Index]:
+    """Returns by host the invitation that enrolled it, and the agent that this gave."""
+    if notes.joined_by:
+        differences = np.frombuffer(zlib.decompress(notes.joined_by), SERIAL_TYPE)
+        return last_invitations ^ differences, unpack(notes.joined_as, len(roll.hosts))
+    first_agents = np.zeros(len(roll.hosts), np.int32)
+    places, firsts = np.unique(roll.host, return_index=True)
+    first_agents[places] = roll.agents[firsts]
+    return np.where(last_invitations, NOT_NOTED, 0), np.where(last_invitations, first_agents, 0)
 
 
 def _places_by(group: Ints, groups: int) -> list[Ints]:

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 
-import msgspec
 import numpy as np
 
 from hushgrid.authority.accounts import Accounts, Member
@@ -43,26 +42,37 @@ def invite(
     if not members:
         return iter(())
     inviter = Inviter(deployment, expires_at, rating_kw)
-    Accounts(deployment.register).put(
-        msgspec.structs.replace(each.account, invitation=each.open_number, invited_until=expires_at)
-        for each in members
-    )
+    Accounts(deployment.register).note_invitations(members, expires_at)
     return (inviter.make(each.open_number, each.home.host if each.home else None) for each in members)
 
 
 def move_out(deployment: Deployment, members: Sequence[Member]) -> int:
     """Retires their homes, cuts off their boxes and ends their invitations. Returns how many had any.
 
-    The accounts stay, since they may be owed for this month.
+    The accounts stay, since they may be owed for this month. A register that was restored can't be sure that
+    it knows of every invitation, so it ends the open number in any case.
     """
     register, homes = deployment.register, [each.home for each in members if each.home]
-    withdraw(register, {each.open_number for each in members if each.is_invited})
+    may_have_forgotten = register.store.fact("was_recovered")
+    invited = (each for each in members if each.is_invited or (may_have_forgotten and not each.home))
+    withdraw(register, {each.open_number for each in invited})
     deployment.retire(np.array([home.agent for home in homes], np.int32))
     emptied = {home.host for home in homes if not len(register.hosts.agents_of(home.host))}
     register.revoke(
         [one for host in emptied for one in register.certificates(Peer("host", host))], NO_INTERVAL
     )
     return sum(each.is_invited or each.home is not None for each in members)
+
+
+def what_accounts_lack(deployment: Deployment) -> str | None:
+    """Says which changes `recover` could not get back, until the board has entered them again."""
+    if (lost_from := deployment.register.store.fact("accounts_lack_from")) is None:
+        return None
+    return (
+        f"the accounts lack changes that were made from {deployment.calendar.spelled(lost_from)} on. Restore "
+        "a newer backup, or give those spreadsheets to `invite --from` again, in order: each change of kW "
+        "with its --kw-from, and the last with --restored"
+    )
 
 
 def _named(member: Member) -> str:

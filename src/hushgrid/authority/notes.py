@@ -1,4 +1,4 @@
-"""What the authority writes into the directory for itself. No node reads it, and none of it is secret.
+"""What the authority writes into the directory for itself. No node reads it, and what is secret is encrypted.
 
 An authority that was restored from a backup learns from it what it has forgotten.
 """
@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from hushgrid.authority.certificates import Issued
+from hushgrid.market.timetable import Timetable
 
 SERIAL_TYPE = ">u8"
 
@@ -21,6 +22,25 @@ class OtherKey(NamedTuple):
     """Of its oldest certificate that stands."""
 
 
+class EndedChain(msgspec.Struct, frozen=True, array_like=True):
+    number: int
+    timetable: Timetable | None
+    """It is None if an earlier release ended the chain."""
+    last_interval: int
+    is_stated: bool
+    """Whether the board has said that this is its last record. If not, it is the last gate that it had."""
+
+
+class AccountsChange(msgspec.Struct, frozen=True, array_like=True):
+    """What one command did to the members' accounts."""
+
+    number: int
+    """They count from 1."""
+    made_at: float
+    encrypted: bytes
+    """It is empty if the change was too large."""
+
+
 class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     cell_hosts: int
     """How many hosts a new cell gets."""
@@ -32,12 +52,18 @@ class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     """Of replicas and concentrators."""
     waiting_pairs: tuple[int, ...] = ()
     """Pairs of brokers that get no cell until the enrolment service has reached them."""
+    ended_chains: tuple[EndedChain, ...] = ()
+    accounts_changes: tuple[AccountsChange, ...] = ()
+    """The newest ones, oldest first."""
 
 
 class CellNotes(msgspec.Struct, frozen=True, array_like=True):
     invitations: bytes
-    """By host, as `SERIAL_TYPE`: the number of the one that it joined by, or zero."""
+    """By host, as `SERIAL_TYPE`: the number of the one that its newest box joined by, or zero."""
     next_keys: tuple[OtherKey, ...] = ()
     """Those that hosts are about to change to."""
     joined: tuple[Issued, ...] = ()
     """The certificates of the last homes to join, so that `recover` need not ask for them."""
+    joined_by: bytes = b""
+    joined_as: bytes = b""
+    """By host: the invitation that enrolled it, and the agent that this gave. `Members` packs them."""

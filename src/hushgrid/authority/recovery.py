@@ -19,6 +19,7 @@ from hushgrid.fleet.chain_listing import age_of
 from hushgrid.fleet.directory import FORMAT, BadDirectory, Directory, RecordKey
 from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.directory.older_formats import open_flat
+from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.fleet.names import Peer, parse_peer, peer_name, peer_names
@@ -41,9 +42,10 @@ def recover(
 ) -> Recovered:
     """Uses these files, besides the nodes that answer and the certificates in the nodes' folders.
 
-    It goes on from the newest whole directory. One cell's gives only its revocations, and a version to stay
-    above. No revocation is undone, whichever directory has it. Any other change that the nodes lack is
-    dropped, so certificates for keys that their directory does not list as current are revoked.
+    It goes on from their newest whole directory, or from a later one in this folder that was made from it.
+    One cell's gives only its revocations, and a version to stay above. No revocation is undone, whichever
+    directory has it. Any other change that conflicts with the nodes' is dropped, and certificates for keys
+    that are not listed as current are revoked.
     """
     register = deployment.register
     register.store.check()
@@ -52,13 +54,14 @@ def recover(
     if all(directory.fleet.part for directory in held):
         lacking = "a host holds only its own cell's directory" if held else "no node answered"
         raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
-    newest, every = _newest_whole(held), [*held, register.directory]
+    own = [*filter(None, (register.directory, deployment.last_written()))]
+    newest, every = _furthest_from(_newest_whole(held), own, register), [*held, *own]
     last_interval = deployment.last_closed_interval(newest.chain)
     paths = [*deployment.folders.handed_out(), *certificates]
     found = [read_issued(path, register.authority.certificate) for path in paths]
     found.sort(key=lambda each: (counter_of(each), each.not_valid_before_utc))
 
-    register.go_on_from(newest, max(directory.fleet.version for directory in every))
+    _go_on_from(newest, max(directory.fleet.version for directory in every), register)
     books = _Books(register)
     for directory in every:
         books.keep_revocations_of(directory)
@@ -79,6 +82,26 @@ def recover(
         deployment.touch(*deployment.nodes("auditor"))
     version = max(directory.fleet.version for directory in held)
     return Recovered(version, unlisted, needs_auditor_key, books.without_standing_certificate())
+
+
+def _furthest_from(newest: Directory, own: list[Directory], register: Register) -> Directory:
+    """Returns the last of these that has all that `newest` has. The register knows each of its versions."""
+    if register.store.hash_of_version(newest.fleet.version) == hash_of(newest.signed_index):
+        newest = register.directory
+    for directory in own:
+        if directory.descends_from(newest):
+            newest = directory
+    return newest
+
+
+def _go_on_from(newest: Directory, version: int, register: Register) -> None:
+    own_changes, own_until = register.servers.notes.accounts_changes, register.servers.index.signed_at
+    register.go_on_from(newest, version)
+    store = register.store
+    lost_from = register.accounts.catch_up(own_changes, register.servers.notes.accounts_changes, own_until)
+    if lost_from is not None:
+        store.note("accounts_lack_from", int(min(lost_from, store.fact("accounts_lack_from") or lost_from)))
+    store.note("was_recovered", True)
 
 
 def _read_directory(register: Register, path: Path) -> Directory:

@@ -19,6 +19,7 @@ import msgspec
 import numpy as np
 from cryptography import x509
 
+from hushgrid.authority.account_rows import AccountRows
 from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.authority.hosts import Hosts
 from hushgrid.authority.members import Members
@@ -62,6 +63,7 @@ class Register:
         self.authority = authority
         self.store = store
         self.issued = Certificates(store)
+        self.accounts = AccountRows(store, authority)
         self.signed_index = b""
         self._public = authority.key.public_key()
         self._directory: Directory | None = None
@@ -105,7 +107,10 @@ class Register:
         return register
 
     def go_on_from(self, directory: Directory, version: int) -> None:
-        """Drops all but the certificates. The next version follows `version`, and signs every part anew."""
+        """Keeps only certificates and accounts.
+
+        The next version follows `version`, and signs every part anew.
+        """
         self.store.rows("delete from versions")
         self.store.put(directory.bundle())
         self._read()
@@ -141,7 +146,7 @@ class Register:
     @property
     def changed(self) -> bool:
         """Whether `save` will make a new version of the directory."""
-        return self.servers.changed or bool(self.hosts.cells.changed)
+        return self.servers.changed or bool(self.hosts.cells.changed) or self.accounts.changed
 
     def sign(self) -> None:
         """Makes the next version of the directory, if anything has changed. It is not yet on the disk."""
@@ -150,6 +155,7 @@ class Register:
             return
         servers.place(placed(servers.groups(), dict(servers.index.sites)))
         servers.change_notes(cell_sizes=tuple(each.size for each in hosts.cells.outlines))
+        servers.change_notes(accounts_changes=self.accounts.noted_after(servers.notes.accounts_changes))
         servers.change_index(signed_at=time.time(), sample=hosts.sample())
         draft = Draft(servers.charter, servers.index, hosts.drafts())
         last_index = b"" if self._signs_all else self.signed_index
@@ -295,7 +301,9 @@ class Register:
             )
         self.issued.add(joins.values())
         for cell, own in self.hosts.by_cell(hosts).items():
-            self.hosts.cells[cell] = self.hosts.cells[cell].with_joins({host: joins[host] for host in own})
+            new_hosts = [host for host in own if hosts[host].for_host is None]
+            members = self.hosts.cells[cell]
+            self.hosts.cells[cell] = members.with_joins({host: joins[host] for host in own}, new_hosts)
         return [*joins.values()]
 
     def issue_all(self, requests: Mapping[Peer, PublicKeys], days: float) -> list[x509.Certificate]:

@@ -2,17 +2,15 @@
 
 A home *delivered* in an interval if that record is fresh and counts it, and the next record does not say that
 it failed to act. An account's credit is its enrolled kW, times the rate, times the share of the month's event
-intervals in which a home of its delivered.
+intervals in which a home of its delivered. An interval belongs to the month in which its gate closes.
 """
 
 import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from datetime import datetime, tzinfo
 from decimal import Decimal
 from fractions import Fraction
-from typing import NamedTuple, Self
 
 import numpy as np
 
@@ -20,19 +18,7 @@ from hushgrid.authority.accounts import Member
 from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol.agent_lists import Runs
 from hushgrid.protocol.record import Record
-
-
-class Month(NamedTuple):
-    """An interval belongs to the month in which its gate closes."""
-
-    starts_at: float
-    ends_at: float
-
-    @classmethod
-    def named(cls, name: str, zone: tzinfo) -> Self:
-        year, month = map(int, name.split("-"))
-        first_days = datetime(year, month, 1), datetime(year + month // 12, month % 12 + 1, 1)
-        return cls(*(day.replace(tzinfo=zone).timestamp() for day in first_days))
+from hushgrid.system.calendar import Month
 
 
 @dataclass(frozen=True)

@@ -22,11 +22,13 @@ AUTHORITY_KEY_FILE = "authority.key"
 REGISTER_FILE = "register.db"
 LOCK_WAIT_S = 60.0
 
-Fact = Literal["index", "handed_over", "last_command", "held_back"]
+Fact = Literal["index", "handed_over", "last_command", "held_back", "was_recovered", "accounts_lack_from"]
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
-was saved; and the newest version that must wait for steps of the board's."""
+was saved; the newest version that must wait for steps of the board's; whether `recover` has ever run; and
+the time from which it could not get back every change to the accounts."""
 
-_SCHEMA_VERSION = 2
+_SCHEMA_VERSION = 3
+"""Version 1 had no accounts. Those of version 2 are read as they are."""
 _ACCOUNTS = "create table if not exists accounts(key text primary key, account blob)"
 _SCHEMA = f"""
     pragma user_version = {_SCHEMA_VERSION};
@@ -71,8 +73,10 @@ class Store:
         with _naming(path):
             db = sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", LOCK_WAIT_S, uri=True)
             db.executescript(_SETTINGS)
-            if db.execute("pragma user_version").fetchall() == [(1,)]:
-                db.executescript(f"begin immediate; {_ACCOUNTS}; pragma user_version = 2; commit")
+            if db.execute("pragma user_version").fetchall() in ([(1,)], [(2,)]):
+                db.executescript(
+                    f"begin immediate; {_ACCOUNTS}; pragma user_version = {_SCHEMA_VERSION}; commit"
+                )
         store = cls(db, path)
         if store.value("pragma user_version") != _SCHEMA_VERSION:
             raise BadInput(f"{path}: it is from a later release, or damaged; upgrade hushgrid, or restore it")

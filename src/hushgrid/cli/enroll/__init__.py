@@ -25,14 +25,13 @@ from hushgrid.cli.enroll import (
     terms,
     upgrades,
     upkeep,
+    witnesses,
     zone,
 )
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.identity import CERTIFICATE_FILE
-from hushgrid.fleet.names import peer_names
-from hushgrid.transport.config import DIRECTORY_FILE
 
 _SIGNING_NOTHING = {"invite": joining.invite, "serve": joining.serve, "backup": upkeep.back_up}
 _TAKE_OTHER_STEPS_FIRST = ("chain", "hosts", "move", "new-chain", "replace-auditor-key")
@@ -83,6 +82,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
     chain.add_arguments(change_chain)
     chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
+    chain.add_end_arguments(action("chain-end", chain.state_end, "say where an earlier chain ended"))
     renew = action("renew", certificates.renew, "issue a node a new certificate")
     revoke = action("revoke", certificates.revoke, "cut off everyone who holds a node's certificates")
     move = action("move", nodes.move, "change a node's address")
@@ -193,7 +193,7 @@ def _change(arguments: argparse.Namespace) -> int:
         register, cells_before = deployment.register, len(deployment.register.hosts.cells)
         saves = action != "list" or deployment.is_unfinished  # `list` too finishes what was cut short
         if saves and action not in ("recover", "migrate"):
-            _check_against_nodes(deployment)
+            witnesses.check_against_nodes(deployment)
         report = "" if action == "list" else arguments.change(deployment, arguments)
         if action in _TAKE_OTHER_STEPS_FIRST:
             deployment.hold_back()
@@ -204,7 +204,7 @@ def _change(arguments: argparse.Namespace) -> int:
         else:
             deployment.folders.write_for_members()
         if saves and action != "migrate":  # for which the nodes are stopped
-            _tell_auditor(deployment)
+            witnesses.tell_auditor(deployment)
         is_held_back, to_do = bool(deployment.held_back), [*overview.left_to_do(deployment)]
     actions = action, *(change.action for change in cut_short)
     if changed and "replace-auditor-key" not in actions and not is_held_back:  # those need another order
@@ -219,23 +219,3 @@ def _change(arguments: argparse.Namespace) -> int:
     lines = overview.listing(deployment.authority_folder) if action == "list" else [report]
     sys.stdout.writelines(f"{line}\n" for line in itertools.chain(lines, to_do))
     return 0
-
-
-def _check_against_nodes(deployment: Deployment) -> None:
-    if not deployment.check_against_nodes():
-        version = deployment.register.version
-        print(
-            f"Warning: no node answered, so nothing confirms that version {version} is the newest. "
-            "If this folder came from a backup, hand nothing out, and first run `recover`.",
-            file=sys.stderr,
-        )
-
-
-def _tell_auditor(deployment: Deployment) -> None:
-    """Or the operator could keep it on an old directory, whose homes are few, or have since been retired."""
-    if behind := sorted({*deployment.nodes("auditor")} - deployment.tell_auditor().keys()):
-        print(
-            f"Warning: the directory did not reach {peer_names(behind)}. Copy "
-            f"{deployment.folder / DIRECTORY_FILE} there yourself, and don't leave that to the operator.",
-            file=sys.stderr,
-        )

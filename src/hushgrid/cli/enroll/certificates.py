@@ -106,7 +106,7 @@ def recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     )
     lines = [
         f"Recovered from version {version}. Every revocation "
-        "stands. Any other change that the nodes never took is dropped: make it again."
+        "stands. Any other change that was made between the restore and now may be dropped: check it."
     ]
     if unlisted:
         lines.append(

@@ -1,4 +1,4 @@
-"""`hushgrid enroll DIR chain` and `new-chain`: the board signs the timetable, and the stores' places."""
+"""`hushgrid enroll DIR chain`, `new-chain` and `chain-end`: the timetable, and the stores' places."""
 
 import argparse
 
@@ -25,6 +25,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     AUDITOR_ETCD.add_to(parser)
 
 
+def add_end_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "last_interval", type=int, metavar="INTERVAL", help="the last in the auditor's old log"
+    )
+    parser.add_argument("--chain", type=int, metavar="N", help="default: the one before the present one")
+
+
+def state_end(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    register = deployment.register
+    number = register.servers.charter.chain_number - 1 if arguments.chain is None else arguments.chain
+    chain.state_end(register, number, arguments.last_interval)
+    return f"`settle` now needs chain {number}'s ledger up to interval {arguments.last_interval}."
+
+
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     chain.change(deployment, _wanted(deployment, arguments))
     return _what_configs_must_say(deployment)
@@ -39,6 +53,7 @@ def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
     new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
     return (
         f"Chain {listed.number} is signed. Keep {archive} with the old ledger, which verifies against it.\n"
+        f"Say which record was its last: hushgrid enroll {deployment.folder} chain-end INTERVAL\n"
         f"{_what_configs_must_say(deployment)}\n"
         f"Copy {deployment.folder / DIRECTORY_FILE} to every node.{new_ledger}\n"
         f"Copy the new {AUDITOR_KEY_FILE} from its folder to each replica of the auditor, and {new_log}."

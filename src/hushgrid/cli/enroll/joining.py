@@ -24,6 +24,11 @@ def add_invite_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--kw-from", type=parse_month, metavar="MONTH", help="when a changed kW begins (default: this month)"
     )
+    # Gains: `settle` pays again after a recovery that lost changes (nothing to measure). Off so that a sheet
+    # of a few rows does not pass for all of them. Turn it on with the last. See journal/design/restoring.md.
+    parser.add_argument(
+        "--restored", action="store_true", help="this is the last sheet that `recover` lacked"
+    )
     add_invitation_arguments(parser)
 
 
@@ -41,8 +46,8 @@ def invite(arguments: argparse.Namespace) -> None:
     if arguments.sheet:
         members.invite_from(arguments)
         return
-    if arguments.kw_from:
-        raise BadInput("--kw-from is for the members in a spreadsheet, so give --from too")
+    if arguments.kw_from or arguments.restored:
+        raise BadInput("--kw-from and --restored are for the members in a spreadsheet, so give --from too")
     if not 1 <= arguments.count <= _MOST_AT_ONCE:
         raise BadInput(f"--count must be from 1 to {_MOST_AT_ONCE:,}")
     expires_at = expiry(arguments.days)

@@ -13,15 +13,17 @@ from hushgrid.authority.accounts import Accounts, Member
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet
 from hushgrid.authority.register import Register
+from hushgrid.cli.enroll import witnesses
 from hushgrid.cli.enroll.values import add_invitation_arguments, expiry
 from hushgrid.cli.times import utc
 from hushgrid.fleet.names import Peer
+from hushgrid.system.calendar import Calendar
 from hushgrid.system.csv_output import write_rows
 from hushgrid.system.errors import BadInput
 
 _LISTED = (
     "account", "name", "bus", "enrolled_kw", "state", "host", "agent", "earlier_agents", "earlier_kw",
-    "invitation",
+    "invitation", "later_kw",
 )  # fmt: skip
 
 
@@ -40,11 +42,14 @@ def invite_from(arguments: argparse.Namespace) -> None:
     expires_at, sheet = expiry(arguments.days), read_sheet(arguments.sheet)
     with opened(arguments.folder) as deployment:
         register = deployment.register
-        members = Accounts(register).members(enter(register, sheet, arguments.kw_from))
+        entered = enter(register, sheet, arguments.kw_from)
+        members = Accounts(register).members(entered.accounts)
         rows = [row for row, member in enumerate(members) if membership.is_yet_to_join(member)]
         invited = [members[row] for row in rows]
         invitations = membership.invite(deployment, invited, expires_at, arguments.rating_kw)
-        register.save(deployment.authority_folder)
+        if arguments.restored:
+            register.store.note("accounts_lack_from", None)
+        _save(deployment)
     others = [each for each in sheet.table.other_columns if each[0].strip() not in ("", *_LISTED)]
     _print(
         ["account", "name", *(title for title, _ in others), "invitation"],
@@ -57,6 +62,10 @@ def invite_from(arguments: argparse.Namespace) -> None:
     said = f"Of {len(members):,} members, {len(invited):,} are invited and {joined:,} have joined."
     if out := len(members) - len(invited) - joined:
         said += f" {out:,} have moved out, or had their invitation withdrawn: see `member --move-in`."
+    if entered.changed:
+        said += f" {entered.changed:,} have a new kW from {entered.month}."
+    if entered.with_later_kw:
+        said += f" {entered.with_later_kw:,} keep a kW for a later month, which only its --kw-from changes."
     print(said, *([how_to_use(arguments.folder, expires_at)] if invited else []), sep="\n", file=sys.stderr)
 
 
@@ -84,7 +93,11 @@ def show_or_invite(arguments: argparse.Namespace) -> None:
         else:
             accounts = Accounts(deployment.register)
             shown, members = [], accounts.members(accounts.all())
-    return print(*shown, sep="\n\n") if shown else _print(_LISTED, map(_listed, members))
+    if shown:
+        return print(*shown, sep="\n\n")
+    calendar = deployment.calendar
+    month = calendar.month_of(time.time())
+    return _print(_LISTED, (_listed(member, month, calendar) for member in members))
 
 
 def _invite(arguments: argparse.Namespace) -> None:
@@ -98,7 +111,7 @@ def _invite(arguments: argparse.Namespace) -> None:
         else:
             membership.check_have_no_home(members)
         invitations = membership.invite(deployment, members, expires_at, arguments.rating_kw)
-        deployment.register.save(deployment.authority_folder)
+        _save(deployment)
     pairs = zip(members, invitations, strict=True)
     _print(
         ["account", "name", "invitation"],
@@ -107,6 +120,21 @@ def _invite(arguments: argparse.Namespace) -> None:
     if arguments.replace_box:
         print("An old box works until its new one joins. If it is stolen, `revoke` it now.", file=sys.stderr)
     print(how_to_use(arguments.folder, expires_at), file=sys.stderr)
+
+
+def _save(deployment: Deployment) -> None:
+    """A change to the accounts makes a new directory, so that the nodes keep an encrypted copy of it."""
+    register, is_news = deployment.register, deployment.register.changed
+    if is_news:
+        witnesses.check_against_nodes(deployment)
+    register.save(deployment.authority_folder)
+    if is_news:
+        deployment.folders.write_whole_directory(deployment.folder)
+        witnesses.tell_auditor(deployment)
+        if not register.servers.notes.accounts_changes[-1].encrypted:
+            print("Warning: the nodes keep no copy of so large a change. Run `backup` now.", file=sys.stderr)
+    if lacking := membership.what_accounts_lack(deployment):
+        print(f"To do: {lacking}.", file=sys.stderr)
 
 
 def _named(register: Register, arguments: argparse.Namespace) -> list[Member]:
@@ -135,14 +163,16 @@ def _earlier_agents(member: Member) -> str:
     return " ".join(str(home.agent) for home in member.homes if not home.is_active)
 
 
-def _listed(member: Member) -> list[object]:
+def _listed(member: Member, month: str, calendar: Calendar) -> list[object]:
     account, home = member.account, member.home
+    figures = account.kw_from(calendar).items()
     return [
-        *(account.account, account.name, account.bus, account.enrolled_kw[-1][1], _state(member)),
+        *(account.account, account.name, account.bus, account.kw_in(month, calendar), _state(member)),
         *((f"host-{home.host}", home.agent) if home else ("", "")),
         _earlier_agents(member),
-        ", ".join(f"{kw} before {month}" for (_, kw), (month, _) in itertools.pairwise(account.enrolled_kw)),
+        ", ".join(f"{kw} before {end}" for (_, kw), (end, _) in itertools.pairwise(figures) if end <= month),
         f"hushgrid-{member.open_number}" if member.is_invited else "",
+        ", ".join(f"{kw} from {since}" for since, kw in figures if since > month),
     ]
 
 
@@ -153,7 +183,8 @@ def _shown(deployment: Deployment, member: Member) -> str:
         "name": account.name,
         "bus": account.bus,
         "enrolled": ", then ".join(
-            f"{kw:g} kW{since and ' from '}{since}" for since, kw in account.enrolled_kw
+            f"{kw:g} kW{since and ' from '}{since}"
+            for since, kw in account.kw_from(deployment.calendar).items()
         ),
         "state": _state(member),
         **(_of_home(deployment, member.home.host, member.home.agent) if member.home else {}),
@@ -167,14 +198,25 @@ def _shown(deployment: Deployment, member: Member) -> str:
     return "\n".join(lines)
 
 
+def _envelopes(deployment: Deployment, limits_kw: list[list[float]]) -> str:
+    """Takes a home's limits by the charter's fees. Describes those in force, and each change to come."""
+    now, steps = max(deployment.last_closed_interval(), 0), {"": "none"}
+    for fee, both_kw in zip(deployment.register.servers.charter.fees, limits_kw, strict=True):
+        limits = zip(both_kw, ("import", "export"), strict=True)
+        text = ", ".join(f"{kw:g} kW of {way}" for kw, way in limits if kw < float("inf")) or "none"
+        if fee.first_interval <= now:
+            steps[""] = text
+        elif text != [*steps.values()][-1]:
+            steps[f"; from {deployment.day_of(fee.first_interval)}: "] = text
+    return "".join(itertools.chain(*steps.items()))
+
+
 def _of_home(deployment: Deployment, host: int, agent: int) -> dict[str, str]:
     register = deployment.register
     cell = register.hosts.cells[register.hosts.cell_of(host)]
     place = cell.agents["number"].searchsorted(agent)
     facts = {"home": f"agent {agent} on host-{host}, rated {cell.agents['rating_kw'][place]:g} kW"}
-    for newest_kw in cell.limits_kw[place, -1:].tolist():
-        limits = zip(newest_kw, ("import", "export"), strict=True)
-        facts["envelope"] = ", ".join(f"{kw:g} kW of {way}" for kw, way in limits if kw < float("inf"))
+    facts["envelope"] = _envelopes(deployment, cell.limits_kw[place].tolist())
     for issued in register.certificates(Peer("host", host))[-1:]:
         facts["certificate"] = "revoked" if register.is_revoked(issued) else f"until {utc(issued.expires_at)}"
     return facts

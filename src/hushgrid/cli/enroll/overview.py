@@ -9,6 +9,7 @@ from pathlib import Path
 
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.membership import what_accounts_lack
 from hushgrid.authority.missing_ratings import runs_of
 from hushgrid.authority.register import Register
 from hushgrid.cli.enroll.certificates import REQUEST_FILE
@@ -72,6 +73,8 @@ def left_to_do(deployment: Deployment) -> Iterator[str]:
     """Each is said after every command, until it is done."""
     yield from _left_to_upgrade(deployment)
     yield from _left_to_grow(deployment)
+    if lacking := what_accounts_lack(deployment):
+        yield f"To do: {lacking}."
     if deployment.held_back:
         yield (
             f"To do: version {deployment.held_back} needs other steps first, so the enrolment service "

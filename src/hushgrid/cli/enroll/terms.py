@@ -36,10 +36,7 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     (terms, *later), day, replaced = change_terms(
         deployment, arguments.fee, arguments.envelopes, arguments.day, arguments.trust_clock
     )
-
-    def day_of(interval: int) -> date:
-        return deployment.calendar.day_of(deployment.settings.timetable.gate_at(interval) or 0.0)
-
+    day_of = deployment.day_of
     when = "the first interval"
     if day:
         when = f"the start of {day} in {deployment.calendar.zone}, which is interval {terms.first_interval}"

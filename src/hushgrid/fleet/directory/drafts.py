@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.directory.bundle import Bundle, Find
 from hushgrid.fleet.directory.charter import Charter, open_charter, sign_charter
-from hushgrid.fleet.directory.index import CellRow, DirectoryIndex, open_index, sign_index
+from hushgrid.fleet.directory.index import CellRow, DirectoryIndex, ancestors_after, open_index, sign_index
 from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.directory.placement import placed
 from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, sign_pages
@@ -99,6 +99,7 @@ def sign_next(
         is_divided=is_divided,
         cells=cells,
         revoked_tokens=sign_pages(key, OF_THE_CHARTER, charter.revoked, version, last.revoked_tokens),
+        ancestors=ancestors_after(last_index, last) if last_index and version == last.version + 1 else b"",
     )
     index = replace(index, cells=placed(index, last))
     made[index.charter] = signed_charter

@@ -270,7 +270,15 @@ class Directory:
             return f"version {version} of the directory goes back to an earlier chain or ledger"
         if self.charter.with_key_ends_of(held.charter) != self.charter:
             return f"version {version} of the directory revives a key that version {held_version} ended"
+        if self.descends_from(held) is False:
+            return f"version {version} of the directory was not made from this version {held_version}"
         return None
+
+    def descends_from(self, held: "Directory") -> bool | None:
+        """See `DirectoryIndex.descends_from`. One cell's directory has no index, and so can't tell."""
+        if self.index is None or not held.signed_index:
+            return None
+        return self.index.descends_from(held.signed_index, held.fleet.version)
 
     def _has_revocations_of(self, held: "Directory") -> bool:
         serials, dates = self._revocations(self._cells_unlike(held))

@@ -6,8 +6,11 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from hushgrid.fleet.directory import parts
-from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, NO_HASH, AgentCount, Count, Hash
+from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, NO_HASH, AgentCount, Count, Hash, hash_of
 from hushgrid.system.addresses import parse_address
+
+_ANCESTOR_BYTES = 8
+_ANCESTORS = 64
 
 
 class CellRow(msgspec.Struct, frozen=True, array_like=True, kw_only=True, gc=False):
@@ -55,6 +58,8 @@ class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True)
     """What a restored authority must learn of the servers and of itself. No node reads it."""
     revoked_tokens: tuple[bytes, ...] = ()
     """`sign_next` makes these pages from the charter's revocations."""
+    ancestors: bytes = b""
+    """`sign_next` puts here the start of the hash of each version before it, newest first."""
 
     def __post_init__(self) -> None:
         for address in filter(None, (*self.concentrators, *(each for pair in self.brokers for each in pair))):
@@ -70,6 +75,18 @@ class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True)
         return [
             *dict.fromkeys((self.charter, *(each for row in self.cells for each in (row.roll, row.keys))))
         ]
+
+    def descends_from(self, signed: bytes, version: int) -> bool | None:
+        """Returns whether it was made from that index. It is None if its `ancestors` lack that version."""
+        start = _ANCESTOR_BYTES * (self.version - 1 - version)
+        if start not in range(len(self.ancestors)):
+            return None
+        return self.ancestors.startswith(hash_of(signed)[:_ANCESTOR_BYTES], start)
+
+
+def ancestors_after(signed: bytes, index: DirectoryIndex) -> bytes:
+    """Returns those of the version that follows this index."""
+    return (hash_of(signed)[:_ANCESTOR_BYTES] + index.ancestors)[: _ANCESTOR_BYTES * _ANCESTORS]
 
 
 def sign_index(index: DirectoryIndex, authority: Ed25519PrivateKey) -> bytes:

@@ -1,0 +1,218 @@
+"""After a restore the register is as the board confirmed it, or `settle` refuses and says what is missing."""
+
+import random
+from dataclasses import dataclass, field
+
+import pytest
+
+from hushgrid.fleet.directory import ConflictingDirectory
+from tests.authority.accounts import PretendAuditor, invite, restore, table, use
+from tests.authority.enrolled import COORDINATOR, hushgrid
+from tests.authority.joining import Board
+from tests.authority.pay import export, settled
+from tests.zones import clock_at, moment
+
+NOW = moment("2026-01-10", "UTC")
+MONTHS = "2026-01", "2026-02", "2026-03"
+DELIVERING = [agent for agent in range(60) if agent % 3]
+
+
+@pytest.fixture
+def board(tmp_path):
+    options = "--first-gate-at", NOW, "--period-s", 86_400, "--zone", "UTC", "--cell-hosts", 4
+    with clock_at(NOW + 1):
+        board = Board(tmp_path, 2, *options, broker=True)
+        events = range(1, 3), range(30, 32), range(60, 62)
+        board.ledger = export(board, "ledger", 85, *events, homes=DELIVERING)
+        board.auditor, board.backup = PretendAuditor(board), tmp_path / "backup"
+        board.enroll(f"backup --out {board.backup}")
+        with board.auditor.answering():
+            yield board
+
+
+def enter(board, rows, *options):
+    return invite(board.grid, f"account,enrolled_kw,agent\n{rows}\n", *options)
+
+
+def paid(board, month=MONTHS[0]):
+    return settled(board.grid, month, [board.ledger])
+
+
+@dataclass
+class Promised:
+    """What one member has been told."""
+
+    kw_from: dict[str, int]
+    state: str
+    homes: list[int] = field(default_factory=list)
+    invitation: dict[str, str] | None = None
+
+    def credit(self, month):
+        kw = self.kw_from[max(since for since in self.kw_from if since <= month)]
+        return 10 * kw * any(home in DELIVERING for home in self.homes)
+
+
+class Story:
+    """Plays random commands, and keeps its own account of what each has confirmed."""
+
+    def __init__(self, board, seed):
+        self.board, self.lot, self.backups = board, random.Random(seed), [board.backup]
+        self.members, self.unowned, self.min_share = {}, [0, 1, 2, 3, 4, 6, 7, 8, 9, 10], 0.75
+
+    def new_member(self):
+        name, kw = f"M-{len(self.members)}", self.lot.randrange(1, 9)
+        if self.unowned and self.lot.random() < 0.4:
+            self.members[name] = Promised({"": kw}, "joined", [agent := self.unowned.pop()])
+            enter(self.board, f"{name},{kw},{agent}")
+        else:
+            self.members[name] = Promised({"": kw}, "invited", [], enter(self.board, f"{name},{kw},")[name])
+
+    def change_kw(self):
+        for name, member in self._one(lambda _: True):
+            month, kw = self.lot.choice(MONTHS), self.lot.randrange(1, 9)
+            enter(self.board, f"{name},{kw},", "--kw-from", month)
+            member.kw_from[month] = kw
+
+    def join(self):
+        for _, member in self._one(lambda each: each.invitation):
+            host = use(self.board.grid, member.invitation).host
+            member.homes += self.board.register.hosts.agents_of(host).tolist()
+            member.state, member.invitation = "joined", None
+
+    def replace_box(self):
+        for name, member in self._one(lambda each: each.state == "joined" and each.homes[-1] > 10):
+            member.invitation = table(self.board.grid, "member", name, "--replace-box")[name]
+            member.state = "awaits a new box"
+
+    def move(self):
+        for name, member in self._one(lambda each: each.homes):
+            if member.state == "moved out":
+                member.invitation = table(self.board.grid, "member", name, "--move-in")[name]
+                member.state = "invited"
+            else:
+                self.board.enroll(f"member {name} --move-out")
+                member.state, member.invitation = "moved out", None
+
+    def change_a_rule(self):
+        self.min_share = self.lot.randrange(100) / 100
+        self.board.enroll(f"rules --min-share {self.min_share}")
+
+    def change_the_auditors_key(self):
+        for command in ("replace-auditor-key", "hand-over", "revoke-auditor-keys"):
+            self.board.enroll(command)
+
+    def back_up(self):
+        self.backups.append(self.board.grid.with_name(f"backup-{len(self.backups)}"))
+        self.board.enroll(f"backup --out {self.backups[-1]}")
+
+    def lose_the_disk(self):
+        restore(self.board.grid, self.lot.choice(self.backups))
+        self.board.enroll("recover")
+
+    def lose_what_no_node_has_seen(self):
+        """Either the directory beside the register survives, or a new backup does."""
+        self.board.auditor.is_up = False
+        self.change_a_rule()
+        self.change_kw()
+        self.board.auditor.is_up = True
+        if self.lot.random() < 0.5:
+            restore(self.board.grid, self.lot.choice(self.backups), whole_disk=False)
+        else:
+            self.back_up()
+            restore(self.board.grid, self.backups[-1])
+        self.board.enroll("recover")
+
+    def _one(self, is_fit):
+        fit = [each for each in self.members.items() if is_fit(each[1])]
+        return self.lot.sample(fit, min(1, len(fit)))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(6))
+def test_backups_lost_disks_and_new_keys_among_the_boards_commands_change_nothing(board, seed):
+    story = Story(board, seed)
+    work = story.new_member, story.change_kw, story.join, story.join, story.replace_box, story.move
+    upkeep = story.change_a_rule, story.change_the_auditors_key, story.back_up
+    faults = story.lose_the_disk, story.lose_what_no_node_has_seen
+    for step in story.new_member, *story.lot.choices(2 * work + upkeep + faults, k=50), story.lose_the_disk:
+        step()
+        states = {name: row["state"] for name, row in table(board.grid, "member").items()}
+        assert states == {name: each.state for name, each in story.members.items()}
+        assert board.register.servers.charter.min_share == story.min_share
+    for month in MONTHS:
+        assert paid(board, month)[0] == {name: each.credit(month) for name, each in story.members.items()}
+
+
+@pytest.mark.parametrize("is_up", [True, False])
+def test_nobody_is_paid_from_a_backup_that_has_not_been_recovered(board, is_up):
+    enter(board, "A,5,1")
+    board.enroll(f"backup --out {(backup := board.grid.with_name('later'))}")
+    enter(board, "A,8,1")
+    restore(board.grid, backup, whole_disk=is_up)
+    board.auditor.is_up = is_up
+    credits, printed = paid(board)
+    assert credits is None and "recover" in printed
+
+
+@pytest.mark.parametrize("most_bytes", [10, 100], ids=["too large", "crowded out"])
+def test_changes_that_the_nodes_could_not_keep_are_asked_for_and_a_leaver_is_paid(
+    board, monkeypatch, most_bytes
+):
+    monkeypatch.setattr("hushgrid.authority.account_rows.MOST_NOTED_BYTES", most_bytes)
+    enter(board, "A,5,1")
+    board.enroll("member A --move-out")
+    enter(board, "B,3,2")
+    restore(board.grid, board.backup)
+    assert "the accounts lack changes that were made from 2026-01-10" in board.enroll("recover")
+    enter(board, "B,3,2")
+    credits, printed = paid(board)
+    assert credits is None and "--restored" in printed
+    assert enter(board, "A,5,1", "--restored") == {}
+    assert paid(board)[0] == {"A": 50, "B": 30}
+
+
+def test_what_was_entered_into_a_backup_before_recovering_gives_way_and_is_asked_for(board):
+    enter(board, "A,5,1")
+    restore(board.grid, board.backup)
+    (sheet := board.grid.with_name("other.csv")).write_text("account,enrolled_kw\nB,3\n")
+    assert hushgrid("enroll", board.grid, "invite", "--from", sheet)[0] == 2
+    board.auditor.is_up = False
+    enter(board, "B,3,1")
+    board.auditor.is_up = True
+    assert "the accounts lack changes" in board.enroll("recover")
+    assert [*table(board.grid, "member")] == ["A"] and paid(board)[0] is None
+
+
+def test_a_leaver_is_paid_though_the_certificate_of_its_box_is_lost(board, monkeypatch):
+    monkeypatch.setattr("hushgrid.authority.members.JOINS_NOTED", 0)
+    use(board.grid, enter(board, "A,5,")["A"])
+    use(board.grid, table(board.grid, "member", "A", "--replace-box")["A"])
+    board.enroll("member A --move-out")
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    assert paid(board)[0] == {"A": 50}
+
+
+@pytest.mark.parametrize("is_up", [True, False])
+def test_moving_out_ends_an_invitation_that_was_made_since_the_backup(board, is_up):
+    enter(board, "A,5,1")
+    board.enroll("member A --move-out")
+    board.auditor.is_up = is_up
+    invitation = table(board.grid, "member", "A", "--move-in")["A"]
+    board.auditor.is_up = True
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    board.enroll("member A --move-out")
+    assert "withdrawn" in use(board.grid, invitation).reason
+
+
+def test_a_node_refuses_a_higher_version_that_has_forgotten_a_change(board):
+    board.enroll("rules --min-share 0.5")
+    board.copy("directory.signed")
+    coordinator, board.auditor.is_up = board.membership(COORDINATOR), False
+    restore(board.grid, board.backup)
+    for currency in ("EUR", "AUD"):
+        board.enroll(f"currency {currency}")
+    with pytest.raises(ConflictingDirectory):
+        coordinator.adopt((board.grid / "directory.signed").read_bytes())
+    assert "was not made from" in coordinator.conflict and coordinator.fleet.min_share == 0.5
