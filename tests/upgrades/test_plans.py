@@ -217,3 +217,24 @@ def test_the_board_does_not_sign_over_files_that_were_altered_in_its_folder(tmp_
         path.write_text(path.read_text().replace("library", "spyware"))
     code, printed = hushgrid("release", releases.folder, "renew")
     assert code == 2 and "is damaged" in printed
+
+
+def test_taking_a_release_back_moves_only_its_own_boxes(tmp_path):
+    releases = Releases(tmp_path / "releases")
+    for version, share in ("1.0", 1), ("2.0", 1), ("2.1", 0.99):
+        releases.give(tiny_release(tmp_path, version), share)
+    code, printed = hushgrid("release", releases.folder, "plan", "2.0", "--share", "10%")
+    assert code == 2 and "lower the share of 2.1" in printed
+    assert "99% of the boxes run 2.1, and the others 1.0" in releases.do("plan", "2.0", "--share", 0)
+    assert "all boxes run 1.0" in releases.do("plan", "2.1", "--share", 0)
+    assert "all boxes run what their owners installed" in releases.do("plan", "1.0", "--share", 0)
+
+
+def test_an_init_that_was_cut_short_can_be_run_again_but_none_replaces_keys_in_use(tmp_path):
+    releases = Releases(tmp_path / "releases")
+    (timestamp := releases.public / "metadata/timestamp.json").unlink()
+    releases.do("init")
+    releases.give(tiny_release(tmp_path, "1.0"))
+    timestamp.unlink()
+    code, printed = hushgrid("release", releases.folder, "init")
+    assert code == 2 and "has keys already" in printed

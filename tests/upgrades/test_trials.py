@@ -85,3 +85,18 @@ def test_a_plan_that_is_taken_back_ends_a_trial():
     box.play(3)
     box.wanted = Wanted("old", plan=2)
     assert box.play(3) == "noo" and box.saved == Saved("old")
+
+
+def test_a_release_is_taken_back_while_every_record_is_stale_at_its_deadline():
+    assert Story().play(5, record_at=0.81, is_fresh=False) == "ooonn"
+
+
+def test_a_box_whose_settled_release_cannot_run_tries_until_its_line_is_back():
+    box = Story()
+    for now in range(100):
+        box.look(now, exit_code=1 if box.run.installation == "old" else None)
+    assert box.saved.trial.tries > 10
+
+
+def test_a_box_that_hears_no_record_still_tries_daily():
+    assert Story().play(300, record_at=None).count("on") == 2

@@ -61,7 +61,7 @@ def _sign(arguments: argparse.Namespace) -> Iterator[str]:
     if action != "init":
         repository = Repository.load(folder)
         repository.unlock(arguments.key)
-    elif (repository := Repository(folder)).root_path(1).exists():
+    elif (repository := Repository(folder)).has_been_used:
         raise BadInput(f"{folder} has keys already. Use `replace-keys`, or choose another folder")
     if action in ("init", "replace-keys"):
         yield _make_keys(repository, arguments.keys, arguments.threshold)

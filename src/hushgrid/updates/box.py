@@ -77,6 +77,7 @@ class Box:
         self._run = Run.begun(self._saved.settled, self._now())
         self._checked: tuple[Wanted | None, str | None] = None, None
         """What the plan last named, and why the box can't turn to that. Only the checking thread sets it."""
+        self._clock_behind_s = 0.0
         self._status = ""
         self._stopping = False
         self._reports, self._childs_end = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -124,7 +125,9 @@ class Box:
         if select.select([self._reports], [], [], wait_s)[0]:
             for line in os.read(self._reports, _PIPE_BYTES).splitlines():
                 with contextlib.suppress(ValueError):
-                    self._run = self._run.hearing(msgspec.json.decode(line, type=Report), self._now())
+                    report = msgspec.json.decode(line, type=Report)
+                    self._run = self._run.hearing(report, self._now())
+                    self._clock_behind_s = report.clock_behind_s
 
     # Switching.
 
@@ -132,8 +135,8 @@ class Box:
         return time.monotonic() / self._node.timetable.period_s
 
     def _step(self) -> None:
-        gates = self._node.timetable
-        moment = Moment(self._now(), (time.time() - gates.first_gate_at) / gates.period_s, self._child.poll())
+        gates, market_s = self._node.timetable, time.time() + self._clock_behind_s
+        moment = Moment(self._now(), (market_s - gates.first_gate_at) / gates.period_s, self._child.poll())
         if self._stopping:  # the same signal may have stopped the child
             return
         wanted, problem = self._checked

@@ -4,6 +4,9 @@ import hashlib
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
+
+from hushgrid.system.errors import BadInput
 
 PLAN_FILE = "plan.json"
 METADATA_FOLDER = "metadata"
@@ -21,6 +24,8 @@ class Plan(msgspec.Struct, frozen=True):
     """What the other boxes run. None is whatever each box's owner installed."""
     wheels: dict[FileName, list[FileName]] = msgspec.field(default_factory=dict)
     """By release, for every kind of box."""
+    earlier: tuple[FileName, ...] = ()
+    """Those that were given to all ahead of `before`, and not taken back. The newest is last."""
 
     def release_for(self, host: int) -> str | None:
         """Each release has its own lot. A box that is within a share is within every larger one."""
@@ -28,9 +33,23 @@ class Plan(msgspec.Struct, frozen=True):
         return self.release if lot < self.share else self.before
 
     def followed_by(self, release: str, share: float, number: int) -> "Plan":
-        """The other boxes run the last other release that was given to all."""
-        before = self.release if self.share == 1 and release != self.release else self.before
-        return Plan(number, release, share, before, self.wheels)
+        """The other boxes run the last other release that was given to all, and not taken back.
+
+        Taking a release back moves only the boxes that run it.
+        """
+        is_staged = 0 < self.share < 1 and release != self.release
+        given = [*self.earlier, self.before, self.release if self.share == 1 else None]
+        others = [each for each in given if each and each != release]
+        if is_staged and share == 0:
+            assert self.release
+            release, share = self.release, self.share
+        elif is_staged and share < 1 and release in given:
+            raise BadInput(
+                f"{100 * self.share:g}% of the boxes run {self.release}, and this would move them all. To "
+                f"bring some back, lower the share of {self.release}. To bring all back, give it a share of 0"
+            )
+        before, earlier = others[-1] if others else None, tuple(others[:-1])
+        return replace(self, number=number, release=release, share=share, before=before, earlier=earlier)
 
 
 def target_of(release: str, wheel: str) -> str:

@@ -76,6 +76,11 @@ class Repository:
     def exists(self) -> bool:
         return (self._metadata / _TIMESTAMP_FILE).exists()
 
+    @property
+    def has_been_used(self) -> bool:
+        """It is false for what an `init` that was cut short left, since no box can know those keys."""
+        return self.exists or self.root_path(2).exists() or any(self._metadata.parent.rglob("*.whl"))
+
     def root_path(self, version: int) -> Path:
         return self._metadata / root_file(version)
 

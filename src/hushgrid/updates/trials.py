@@ -19,7 +19,7 @@ MOST_MISSED = 3
 RESTART_PERIODS = 0.2
 """How long a host may take to stop, start and connect."""
 MOST_TRIES = 3
-RECORDS_BETWEEN_TRIES = 288
+PERIODS_BETWEEN_TRIES = 288
 """A trial may have failed only because the line was down. So it is tried again, daily at the usual period."""
 
 
@@ -47,11 +47,10 @@ class Run(NamedTuple):
     """How an installation has done since the box turned to it. Times are monotonic, and in periods."""
 
     installation: str
-    heard_at: float
+    began_at: float
     took_part_at: float
     interval: int | None = None
     """Of the newest record."""
-    records: int = 0
     took_part: int = 0
     left_out: int = 0
     """Of fresh records in a row."""
@@ -61,7 +60,7 @@ class Run(NamedTuple):
         return cls(installation, now, now)
 
     def hearing(self, report: Report, now: float) -> Self:
-        heard = self._replace(heard_at=now, interval=report.interval, records=self.records + 1)
+        heard = self._replace(interval=report.interval)
         if report.took_part:
             return heard._replace(took_part_at=now, took_part=self.took_part + 1, left_out=0)
         return heard._replace(left_out=self.left_out + report.is_fresh)
@@ -71,7 +70,7 @@ class Moment(NamedTuple):
     now: float
     """Monotonic, in periods."""
     gates: float
-    """Periods since the first gate, by the wall clock."""
+    """Periods since the first gate, by the market's clock as the host last told it."""
     exit_code: int | None
     """None while the host runs."""
 
@@ -88,7 +87,7 @@ def decide(saved: Saved, run: Run, wanted: Wanted | None, moment: Moment) -> tup
     if wanted.installation == saved.settled:
         return Saved(saved.settled), saved.settled
     last = saved.trial if saved.trial and saved.trial.of == wanted else Trial(wanted, 0)
-    if not _may_try(last, run):
+    if not _may_try(last, run, moment):
         return saved, run.installation
     return replace(saved, trial=Trial(wanted, last.tries + 1)), wanted.installation
 
@@ -102,12 +101,17 @@ def _failure(run: Run, moment: Moment) -> str | None:
 
 
 def _costs_no_interval(run: Run, moment: Moment) -> bool:
-    """A restart is free between a record and the next gate, and for a host that gets no records anyway."""
+    """A restart is free between a record and the next gate, and for a host that takes no part anyway."""
     is_between_gates = run.interval is not None and 0 <= moment.gates - run.interval < 1 - RESTART_PERIODS
-    return is_between_gates or moment.exit_code is not None or moment.now - run.heard_at > MOST_MISSED
+    return is_between_gates or moment.exit_code is not None or moment.now - run.took_part_at > MOST_MISSED
 
 
-def _may_try(last: Trial, run: Run) -> bool:
-    """A failure is not held against a release if the settled one can't take part either."""
+def _may_try(last: Trial, run: Run, moment: Moment) -> bool:
+    """A failure is not held against a release if the settled one can't take part either.
+
+    While the settled one can't even run, a try costs nothing, so the tries are not counted.
+    """
     is_excused = last.failure is None or run.left_out >= MOST_MISSED
-    return (is_excused and last.tries < MOST_TRIES) or run.records >= RECORDS_BETWEEN_TRIES
+    cannot_run = moment.exit_code is not None and moment.now - run.took_part_at > MOST_MISSED
+    is_due = cannot_run or moment.now - run.began_at >= PERIODS_BETWEEN_TRIES - 1
+    return (is_excused and last.tries < MOST_TRIES) or is_due

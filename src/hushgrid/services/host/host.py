@@ -141,7 +141,7 @@ class Host(Driver):
     def _follow(self, job: jobs.FollowRecord) -> None:
         self._store.follow(job, is_last_queued=job is self._last_record)
         if job.is_for_devices:
-            report_to_the_box(job.record, self._store.state.memory.followed)
+            report_to_the_box(job.record, self._store.state.memory.followed, self.device.clock.read())
 
     def _run_job(self, job: Job[Any]) -> Any:
         store, bidding, head = self._store, self._bidding, self._store.state.memory.head
