@@ -328,6 +328,31 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [T5](T5-flood-stalls-the-emulator.md) | a flood at one cell made every emulated home miss two gates | fixed |
 | [T6](T6-two-more-fragile-tests.md) | a test sent more than a guard allows, and another took a port too soon | fixed |
 | [T7](T7-a-suspended-machine.md) | CI's machine was suspended for 35 s under a fault test | fixed |
+| [A1](A1-paid-for-a-neighbours-home.md) | a member was paid for a neighbour's home | fixed |
+| [A2](A2-move-out-leaves-the-invitation.md) | after a restore, `--move-out` left an invitation good | fixed |
+| [A3](A3-share-0-gives-it-to-all.md) | taking a release back could give it to all boxes | fixed |
+| [A4](A4-leaver-unpaid-after-a-restore.md) | after a restore, a leaver lost their credit (also E10) | fixed |
+| [A5](A5-release-init-cut-short.md) | a `release init` that was killed could not be finished | fixed |
+| [E2](E2-earlier-chain-cut-short.md) | `settle` paid from an earlier chain's export that ended early | fixed |
+| [E6](E6-kw-from-undone.md) | the unchanged sheet undid `--kw-from` | fixed |
+| [E7](E7-new-kw-on-the-first.md) | a kW that was changed on the 1st, east of UTC, changed last month's pay (also U5) | fixed |
+| [E9](E9-backup-lacks-earlier-chain.md) | after a restore, `settle` knew of no earlier chain | fixed |
+| [E13, and E8 = C3 = Y3](E13-posts-reach-closed-gates.md) | posts reached gates that had closed | fixed |
+| [G4](G4-box-stays-on-a-failing-release.md) | a box went back to a release that can't run, and stayed there | fixed |
+| [G7](G7-stale-market-blocks-the-way-back.md) | a bad release could not be taken back while the market was stale | fixed |
+| [K1](K1-restored-authority-forgets.md) | a restored authority forgot confirmed changes | fixed |
+| [N690](N690-replaced-box-says-two-things.md) | a replaced box gave one of two reasons, by a race | fixed |
+| [N691](N691-tests-read-a-page-too-early.md) | browser tests read one part of a page after waiting for another | fixed |
+| [R1](R1-later-terms-start-tonight.md) | terms that were signed for a later day began tonight | fixed |
+| [R2](R2-dead-transformer-counts.md) | `envelopes` counted a transformer that had no supply | fixed |
+| [R3](R3-homes-further-down.md) | `envelopes` gave a transformer's room away twice | fixed |
+| [R4](R4-decimal-mark-by-interval.md) | a host cleared 2,000 kW as 2 kW | fixed |
+| [R5](R5-column-in-watts-dropped.md) | a column `Import (W)` was dropped, and `import_kw (A)` was read as kW | fixed |
+| [R6](R6-tied-on-or-off-steps.md) | two on-or-off devices at one price passed the envelope | fixed |
+| [U2](U2-cents-read-as-euros.md) | prices in `c€/kWh` were read 100 times too high | fixed |
+| [U3](U3-skipped-hour.md) | a row for the hour that clocks skip took the next hour's price | fixed |
+| [U7](U7-one-account-two-spellings.md) | one account in two spellings became two | fixed |
+| [U11](U11-totals-row-becomes-a-member.md) | a row of totals was entered as a member | fixed |
 
 ## Suspected, and tried without harm
 

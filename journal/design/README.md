@@ -69,6 +69,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A flipped bit in the ledger](ledger-damage.md) | Finding and healing damage in the store | |
 | [Who may append](ledger-leadership.md) | Leases and fencing in the store | in part, by [commit.md](commit.md) |
 | [Clocks](clocks.md) | The market's time is the middle of three clocks | in part, by [what-devices-are-told.md](what-devices-are-told.md) |
+| [A post starts at a gate](posts-start-at-a-gate.md) | | |
 
 ## Cells, brokers and links
 
@@ -102,6 +103,8 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [How the outer layer skips what it does not know](outer-layer.md) | How two releases talk | |
 | [Boxes that update themselves, and cells that switch](self-updating-boxes.md) | Getting a release into homes, and out again | |
 | [Members' accounts, and their pay](members.md) | Whose home an agent is, and credits for events | |
+| [What a restored authority knows](restoring.md) | | |
+| [One time zone](time-zone.md) | | |
 
 ## Hosts and gateways
 
