@@ -36,7 +36,7 @@ The premium is then shared between two hours. Any start at all would give the op
 **Opting out is sitting out.** A pause would have been private, but a paused home is listed as taking part, and would be paid. Sitting out uses the lists that exist. It counts against `min_share`.
 
 **The VEN keeps no state.** A file of its own would differ between coordinators, so after a failover it could not cancel what another had called. It reads the posted orders instead.
-Only the last 100 are kept, which limits how long it respects an operator's change.
+Only the last 100 are kept, which limits how long it respects an operator's change. That was a mistake: see [following a supplier](following-a-supplier.md).
 
 **"The day before" is the only baseline that the console shows.** In the study a true cut of 5,338 kW read as 5,942 that way, and as 7,588 with the usual adjustment by the hours before, since homes charge then.
 Adding up the homes' own plans predicted a cut within 3% from eight hours ahead with a flat price, but needs another sum over the homes, and was not built.

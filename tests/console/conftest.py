@@ -18,8 +18,8 @@ def site(tmp_path: Path) -> Iterator[Site]:
 
 @pytest.fixture
 def event_site(tmp_path: Path) -> Iterator[Site]:
-    """Its board has signed a programme, and its first gate has just closed."""
-    made = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 3))
+    """Its board has signed a programme, and its first gate has just closed, off the clock's hours."""
+    made = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 2.5))
     give_directory(tmp_path, programme=Programme(400.0, events_a_month=3, most_hours=3))
     made.commit()
     yield made

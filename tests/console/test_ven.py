@@ -1,10 +1,18 @@
-"""A supplier's OpenADR 3 events become the same orders that an operator posts."""
+"""A supplier's OpenADR 3 events are fetched, read and followed."""
 
+from datetime import UTC, datetime
+
+import msgspec
 import pytest
 
-from hushgrid.console.events.ven import Ven
+from hushgrid.console.controls import post_of
+from hushgrid.console.events.ven import BY, Ven
 from hushgrid.console.settings import VenConfig, parse_http
+from hushgrid.ledger.export import from_jsonl, jsonl_lines
+from hushgrid.market.controls import Order
+from hushgrid.market.events import Call
 from hushgrid.market.outlook import HOUR
+from hushgrid.protocol.record import FIELDS
 from hushgrid.system.errors import BadInput
 from tests.console.posting import alarms, gate
 from tests.console.vtn import serving_vtn, supplier_event
@@ -73,7 +81,7 @@ def test_a_second_or_restarted_ven_repeats_nothing_and_leaves_what_an_operator_d
     assert client.delete(f"/api/events/{6 * HOUR}").is_success
     rig.ven = rig.new_ven(guard_kw=5500.0)
     assert rig.recorded(*events) == [(9, 10, 3000), (12, 13, 1)]
-    assert len(rig.site.posted().orders) == 4
+    assert len(rig.site.posted().orders) == 3
     assert rig.recorded() == [(12, 13, 1)]
 
 
@@ -86,7 +94,7 @@ def test_a_ven_with_an_older_answer_does_not_undo_what_another_has_posted(rig, m
 
     monkeypatch.setattr(slow._supplier, "events", held_up)
     slow.poll()
-    assert [order.call.cap_kw for order in rig.site.posted().orders] == [2000]
+    assert len(rig.site.posted().orders) == 1 and gate(rig.site).events[0].cap_kw == 2000
 
 
 def test_a_call_that_no_record_listed_is_made_again(rig):
@@ -107,7 +115,8 @@ def test_an_event_that_cannot_be_called_raises_an_alarm_and_the_others_go_ahead(
         (rig.event(6, 1, kind="DISPATCH_SETPOINT"), "asks for DISPATCH_SETPOINT"),
         (rig.event(6, 3, payloadDescriptors=in_mw), "in MW"),
         (rig.event(6, "lots"), "valid number"),
-        (rig.event(6, 3000) | {"duration": "P9999Y"}, "repeats"),
+        (rig.event(6, 3000) | {"duration": "P9999Y"}, "from 1 to 3 hours"),
+        (rig.event(6, 3000, step_s=1) | {"duration": "P9999Y"}, "repeats"),
         (rig.event(6, 3000) | {"intervalPeriod": {"duration": "PT1H"}}, "valid datetime"),
     ):
         assert rig.recorded(wrong, good) == [(2, 3, 3000)]
@@ -123,6 +132,116 @@ def test_a_supplier_that_fails_or_cannot_be_understood_cancels_nothing(rig):
     assert rig.recorded() == [(6, 7, 3000)] and "/v3/events answers 503" in rig.alarm
     rig.ven = rig.new_ven(client_secret="wrong")
     assert rig.recorded() == [(6, 7, 3000)] and "/v3/auth/token answers 401" in rig.alarm
+
+
+def test_a_deleted_event_goes_although_another_is_not_understood(rig):
+    other = rig.event(50, 50, kind="EXPORT_CAPACITY_LIMIT")
+    assert rig.recorded(rig.event(6, 3000), other) == [(6, 7, 3000)]
+    assert rig.recorded(other) == [] and "EXPORT_CAPACITY_LIMIT" in rig.alarm
+
+
+def test_the_import_limit_of_an_event_that_also_limits_export_is_kept_with_an_alarm(rig):
+    event = rig.event(6, 3000)
+    event["intervals"][0]["payloads"].append({"type": "EXPORT_CAPACITY_LIMIT", "values": [50]})
+    assert rig.recorded(event) == [(6, 7, 3000)] and "EXPORT_CAPACITY_LIMIT" in rig.alarm
+
+
+def test_a_short_page_is_not_the_last(rig):
+    rig.vtn.page, prices = 20, [rig.event(hour, 0.3, kind="PRICE") for hour in range(10, 34)]
+    assert rig.recorded(*prices, rig.event(6, 3000)) == [(6, 7, 3000)]
+
+
+def test_an_event_that_one_reading_misses_is_not_taken_for_withdrawn(rig, monkeypatch):
+    rig.recorded(event := rig.event(6, 3000))
+    monkeypatch.setattr(rig.ven._supplier, "events", iter([[], [event]]).__next__)
+    assert rig.recorded(event) == [(6, 7, 3000)]
+
+
+def test_several_values_share_their_interval(rig):
+    rig.ven, event = rig.new_ven(cap_kw=2000.0), rig.event(6, 0, step_s=3 * 3600, kind="SIMPLE")
+    event["intervals"][0]["payloads"][0]["values"] = [0, 1, 0]
+    assert rig.recorded(event) == [(7, 8, 2000)]
+
+
+@pytest.mark.parametrize("start", ["0001-01-01", "0001-01-01T00:00:00", "0001-01-01T00:00:00Z"])
+def test_an_interval_of_the_year_one_starts_with_its_event_or_after_the_one_before(rig, start):
+    event = rig.event(6, 3000, 1000, 2000)
+    for interval in event["intervals"]:
+        interval["intervalPeriod"] = {"start": start, "duration": "PT1H"}
+    assert rig.recorded(event) == [(6, 9, 1000)] and not rig.alarm
+
+
+@pytest.mark.parametrize("duration", ["PT1H", "P9999Y"])
+def test_an_event_for_now_raises_an_alarm(rig, duration):
+    now = {"intervalPeriod": {"start": "0001-01-01T00:00:00Z", "duration": duration}}
+    assert rig.recorded(rig.event(6, 3000) | now) == [] and '"now"' in rig.alarm
+    now["createdDateTime"] = datetime.fromtimestamp(rig.site.timetable.gate_at(0), UTC).isoformat()
+    assert rig.recorded(rig.event(6, 3000) | now) == [] and "it has begun" in rig.alarm
+
+
+def test_a_day_that_has_been_repeating_for_a_year_is_called_as_often_as_the_programme_allows(rig):
+    daily = rig.event(-365 * 24, *[9e9] * 6, 3000, *[9e9] * 17) | {"duration": "P9999Y"}
+    assert rig.recorded(daily)[:3] == [(6, 7, 3000), (30, 31, 3000), (54, 55, 3000)]
+    assert "3 a month" in rig.alarm
+
+
+def test_the_lower_number_has_priority_and_none_comes_last(rig):
+    plain, planned = rig.event(6, 500, 500, id="plain"), rig.event(6, 1000, 1000, id="planned", priority=10)
+    assert rig.recorded(plain, planned) == [(6, 8, 1000)]
+    assert rig.recorded(plain, planned, rig.event(6, 4000, 9e9, priority=0)) == [(6, 7, 4000)]
+
+
+def test_the_programs_unit_holds_unless_the_event_gives_its_own(rig):
+    limit = {"payloadType": "IMPORT_CAPACITY_LIMIT"}
+    rig.vtn.program["payloadDescriptors"] = [limit | {"units": "PERCENT"}]
+    assert rig.recorded(rig.event(6, 80)) == [] and "in PERCENT" in rig.alarm
+    assert rig.recorded(rig.event(6, 80, payloadDescriptors=[limit | {"units": "KW"}])) == [(6, 7, 80)]
+
+
+@pytest.mark.parametrize("status", [400, 500])
+def test_a_token_is_renewed_however_its_end_is_answered(rig, status):
+    rig.recorded()
+    rig.vtn.token, rig.vtn.expired = "the first has expired", status
+    assert rig.recorded(rig.event(6, 3000)) == [(6, 7, 3000)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_disk_lost", [True, False])
+def test_the_records_alone_say_what_is_the_suppliers_and_what_an_operator_changed(rig, is_disk_lost):
+    site, kept = rig.site, rig.event(6, 3000)
+    rig.recorded(kept, rig.event(9, 3000))
+    client = site.client(rig.board)
+    hour = {"starts_at": site.timetable.gate_at(6 * HOUR), "ends_at": site.timetable.gate_at(7 * HOUR)}
+    assert client.post("/api/events", json=hour | {"cap_kw": 3500, "guard_kw": 5000}).is_success
+    gate(site)
+    if is_disk_lost:
+        site.lose_posts()
+    else:
+        for _ in range(100):
+            assert client.post("/api/controls/terms", json={"target_kw": 5500}).is_success
+        gate(site)
+    assert not any(order.by == BY for order in site.posted().orders)
+    assert Rig(site, rig.vtn).recorded(kept) == [(6, 7, 3500)]
+
+
+def test_the_calls_of_an_earlier_release_are_taken_over_with_an_operators_changes(rig):
+    calls = [Order(BY, 1.0, call=Call(hour * HOUR, (hour + 1) * HOUR, 3000.0, 5000.0)) for hour in (3, 6, 9)]
+    lowered = calls[1].call._replace(cap_kw=2000.0)
+    now, head = rig.board.records.clock.now(), rig.site.ledger.head()
+    for order in *calls, Order("ana", 1.0, cancel=3 * HOUR), Order("ana", 1.0, call=lowered):
+        dated = msgspec.structs.replace(order, at=now)
+        rig.board.posts.add(lambda posted, dated=dated: post_of(rig.board, dated, posted, head))
+    assert len(gate(rig.site).events) == 2
+    assert rig.recorded(rig.event(3, 3000), rig.event(6, 3000)) == [(6, 7, 2000)]
+
+
+def test_a_record_has_the_suppliers_requests_in_a_further_field_and_is_exported_whole(rig):
+    rig.recorded(rig.event(6, 3000))
+    record = rig.site.ledger.head()
+    header = msgspec.msgpack.decode(record.header)
+    assert header[FIELDS[6].index("controls")].keys() == {"changes", "generators_out", "terms", "events"}
+    assert header[-1][0] == "supplier" and record.controls.supplier.requests
+    assert list(from_jsonl(jsonl_lines([record]))) == [record]
 
 
 def test_the_secret_is_never_sent_in_the_clear(tmp_path):

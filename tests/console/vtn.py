@@ -41,10 +41,12 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         url = urlsplit(self.path)
         query = dict(parse_qsl(url.query))
-        if url.path != "/v3/events" or self.headers["Authorization"] != f"Bearer {self.server.token}":
-            return self._answer(401, {})
-        own = [event for event in self.server.events if event["programID"] == query["programID"]]
-        self._answer(self.server.status, own[int(query["skip"]) :][: min(50, int(query["limit"]))])
+        if self.headers["Authorization"] != f"Bearer {self.server.token}":
+            return self._answer(self.server.expired, {})
+        own = [event for event in self.server.events if event["programID"] == query.get("programID")]
+        listed = {"/v3/events": own, "/v3/programs": [self.server.program]}[url.path]
+        page = listed[int(query["skip"]) :][: min(self.server.page, int(query["limit"]))]
+        self._answer(self.server.status, page)
 
     def _answer(self, status: int, body: object) -> None:
         self.send_response(status)
@@ -57,9 +59,10 @@ class _Handler(BaseHTTPRequestHandler):
 
 @contextmanager
 def serving_vtn() -> Iterator[ThreadingHTTPServer]:
-    """Its `events`, `token` and `status` may be changed. Its `settings` are for `[http.ven]`."""
+    """Its `settings` are for `[http.ven]`. The other attributes that are set here may be changed."""
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.events, server.token, server.status = [], "first", 200
+        server.program, server.page, server.expired = {"id": "peaks", "programName": "Peaks"}, 50, 401
         server.settings = CREDENTIALS | {
             "url": f"http://127.0.0.1:{server.server_port}/v3",
             "program_id": "peaks",

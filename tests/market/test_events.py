@@ -12,6 +12,7 @@ from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Event, Programme, premiums, terms_under
 from hushgrid.market.outlook import DAY, HOUR, outlook_from
 from hushgrid.market.timetable import Timetable
+from hushgrid.system.calendar import Calendar
 
 MIDNIGHT = datetime.fromisoformat("2027-01-29T00:00Z").timestamp()
 FEBRUARY = 3 * DAY
@@ -54,6 +55,10 @@ def test_neither_the_leader_nor_the_auditor_takes_an_event_outside_the_programme
         (EVENING._replace(premium=900.0),),
         (EVENING._replace(end=21 * HOUR),),
         (EVENING._replace(called_in=30),),
+        (EVENING._replace(first=16 * HOUR, end=19 * HOUR),),
+        (EVENING, EVENING._replace(first=18 * HOUR)),
+        (EVENING._replace(end=19 * HOUR), EVENING._replace(first=18 * HOUR)),
+        (EVENING._replace(end=18 * HOUR, premium=900.0),),
         (EVENING._replace(cancelled_in=18 * HOUR + 1),),
         (EVENING, Event(*call(8, 1), 900.0, 30)),
         (EVENING, Event(*call(8, 1), 400.0, 24)),
@@ -98,6 +103,26 @@ def test_the_auditor_allows_whatever_orders_give_and_no_month_has_more_in_its_fo
         assert RULES.allows(before, events, interval)
     assert sum(first < FEBRUARY for first, _ in announced) <= 2
     assert sum(first >= FEBRUARY for first, _ in announced) <= 2
+
+
+@pytest.mark.parametrize(
+    ("zone", "first", "last", "next_months"),
+    [
+        ("Australia/Adelaide", "2027-04-04T02:00+09:30", "2027-04-30T23:00+09:30", "2027-05-01T00:00+09:30"),
+        ("America/Los_Angeles", "2027-03-14T03:00-07:00", "2027-03-31T17:00-07:00", "2027-04-01T00:00-07:00"),
+        ("Europe/Berlin", "2027-10-31T02:00+02:00", "2027-10-31T23:00+01:00", "2027-11-01T00:00+01:00"),
+    ],
+)
+def test_hours_and_months_are_those_of_the_boards_zone_across_a_change_of_its_clocks(
+    zone, first, last, next_months
+):
+    times = [datetime.fromisoformat(each).timestamp() for each in (first, last, next_months)]
+    rules = EventRules(Programme(400.0, 1), Timetable(first_gate_at=times[0] - 86_100), Calendar(zone))
+    calls = [Call(rules.interval_from(at), rules.interval_from(at + 3600), 50.0, 90.0) for at in times]
+    events = rules.called((), calls[0], 0)
+    with pytest.raises(ValueError, match=f"{first[:7]} has them"):
+        rules.called(events, calls[1], 0)
+    assert rules.allows((), rules.called(events, calls[2], 0), 0)
 
 
 def test_the_cap_holds_in_the_event_and_the_guard_for_a_day_on_each_side():

@@ -1,5 +1,6 @@
 """A record's hash and signatures, written from docs/ledger.md alone."""
 
+import base64
 import contextlib
 import hashlib
 import itertools
@@ -63,7 +64,9 @@ def hashed_bytes(record):
         agents = [] if record.get("lists_root") else record[name]
         fields[name] = zlib.compress(bitmap(agents, max(agents) // 8 + 1), 6) if agents else b""
     names = FIELDS.split()
-    return pack([fields[name] for name in names[: names.index(LAST_FIELD[min(record["version"], 6)]) + 1]])
+    parts = [pack(fields[name]) for name in names[: names.index(LAST_FIELD[min(record["version"], 6)]) + 1]]
+    parts += map(base64.b64decode, record.get("later_fields", []))
+    return head(len(parts), (0xDC, "H")) + b"".join(parts)
 
 
 def record_hash(record):

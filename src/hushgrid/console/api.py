@@ -12,6 +12,7 @@ from hushgrid.console.problems.advice import ProblemCode
 from hushgrid.console.records import RECENT_RECORDS, Recent
 from hushgrid.console.reissue import Reissue
 from hushgrid.console.replies import Answers, Slots, refusals
+from hushgrid.console.standing import DOUBTS
 from hushgrid.console.views import (
     ForecastHour,
     HistoryPage,
@@ -21,13 +22,6 @@ from hushgrid.console.views import (
 )
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
-
-_DOUBTS: tuple[ProblemCode, ...] = (
-    "ledger_unreachable",
-    "ledger_diverged",
-    "overdue",
-    "record_refused",
-)
 
 
 class Archive:
@@ -47,7 +41,7 @@ class Archive:
     def doubts(self, shown: Record | Reissue) -> list[ProblemCode]:
         """Reasons to doubt that the newest record, or its reissue, is in force. An older one has none."""
         is_newest = isinstance(shown, Reissue) or (self.head and shown.hash == self.head.hash)
-        return [each.code for each in self._board.health.problems if is_newest and each.code in _DOUBTS]
+        return [each.code for each in self._board.health.problems if is_newest and each.code in DOUBTS]
 
     def recent(self) -> Recent:
         recent = self._records.recent

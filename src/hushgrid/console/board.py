@@ -15,14 +15,16 @@ import msgspec
 from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.damage import Damage
 from hushgrid.console.diagnosis import diagnose
-from hushgrid.console.health_views import ClusterHealth
+from hushgrid.console.health_views import ClusterHealth, Standing
 from hushgrid.console.layout import Layout, layout_of
 from hushgrid.console.orders import Orders
 from hushgrid.console.problems.ledger import SHARED_KEY, overdue
 from hushgrid.console.problems.market import control_problems, price_problems, ven_problems
+from hushgrid.console.problems.problem import Problem
 from hushgrid.console.records import RECENT_RECORDS, Recent, Records
 from hushgrid.console.reissue import Reissue, reissue
 from hushgrid.console.report import Report, if_live
+from hushgrid.console.standing import slow_for_s, standing_of
 from hushgrid.fleet.ledger_access import is_shared_key
 from hushgrid.ledger.genuine import GenuineReader
 from hushgrid.ledger.location import open_reader
@@ -72,11 +74,15 @@ class Board:
     @property
     def health(self) -> ClusterHealth:
         """As last polled. But after a pause a request may come first, and must not take old news for new."""
-        health = self._health
-        if any(problem.code == "overdue" for problem in health.problems):
-            return health
-        late = overdue(self.records.recent, self._report, self.timetable, time.time(), self._started_at)
-        return health.model_copy(update={"problems": [*late, *health.problems]}) if late else health
+        health, recent = self._health, self.records.recent
+        problems = health.problems
+        if all(problem.code != "overdue" for problem in problems):
+            problems = overdue(recent, self._report, self.timetable, time.time(), self._started_at) + problems
+        standing = self._standing(health, problems, recent)
+        is_current = (problems, standing) == (health.problems, health.standing)
+        return (
+            health if is_current else health.model_copy(update={"problems": problems, "standing": standing})
+        )
 
     @property
     def live_report(self) -> Report | None:
@@ -93,7 +99,8 @@ class Board:
 
     @property
     def event_rules(self) -> EventRules:
-        return EventRules(self._directory().charter.programme, self.timetable)
+        charter = self._directory().charter
+        return EventRules(charter.programme, self.timetable, charter.calendar)
 
     def next_gate(self, head: Record | None) -> int:
         """Returns the first interval that a post can still reach. One that is being cleared is too late."""
@@ -146,7 +153,12 @@ class Board:
         if self.grid and not self.grid.island:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
         health.problems.sort(key=lambda problem: problem.severity != "critical")
-        return health
+        standing = self._standing(health, health.problems, recent)
+        return health.model_copy(update={"standing": standing})
+
+    def _standing(self, health: ClusterHealth, problems: list[Problem], recent: Recent) -> Standing:
+        is_slow = slow_for_s(recent, self.timetable, self.records.clock.now()) is not None
+        return standing_of(health.newest, self.reissue(recent), problems, is_slow)
 
     def _scrub(self) -> None:
         """Old records wait until the newest have been read, or found unreadable."""

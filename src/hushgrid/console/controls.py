@@ -21,6 +21,7 @@ from fastapi import APIRouter, HTTPException, Path, Request
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
 from hushgrid.console.board import POLL_S, Board
+from hushgrid.console.events.target import event_target
 from hushgrid.console.orders import controls_and_next_interval
 from hushgrid.console.replies import Slots, Wait, refusals
 from hushgrid.console.views import (
@@ -30,6 +31,7 @@ from hushgrid.console.views import (
     View,
 )
 from hushgrid.market.controls import REFUSED, Controls, Order, Posted, Reading, Span, terms_in_force
+from hushgrid.market.following import Gate
 from hushgrid.market.posts import Post
 from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
@@ -313,7 +315,8 @@ def post_of(board: Board, order: Order, posted: Posted, head: Record | None) -> 
     last_interval = _last_to_list(order, interval, board.timetable)
     order = msgspec.structs.replace(order, first_interval=board.next_gate(head))
     order = posted.with_order(order, recorded, interval).orders[-1]
-    what = order.applied_to(before, terms, order.first_interval, board.event_rules).changes[-1].what
+    gate = gate_to_come(board, posted, head, order.first_interval)
+    what = order.applied_to(before, terms, gate).changes[-1].what
     if what.startswith(REFUSED):
         raise HTTPException(400, f"{what}.")
     return Post(order=order, last_interval=last_interval and max(last_interval, order.first_interval))
@@ -333,6 +336,12 @@ def controls_to_come(board: Board, posted: Posted, head: Record | None) -> Contr
     return posted.controls_to_come(
         recorded, board.grid.terms if board.grid else None, interval, board.event_rules
     )
+
+
+def gate_to_come(board: Board, posted: Posted, head: Record | None, first: int) -> Gate:
+    recorded, interval = controls_and_next_interval(head)
+    terms = board.grid.terms if board.grid else None
+    return posted.gate_to_come(recorded, terms, interval, board.event_rules, first)
 
 
 def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
@@ -375,6 +384,9 @@ def _state(board: Board, posted: Posted) -> ControlsState:
         next_interval=next_gate,
         terms=GridTerms(**msgspec.structs.asdict(terms)) if terms else None,
         terms_changed=bool(terms and controls and controls.terms),
+        event_target=event_target(terms, controls.events, next_gate, board.event_rules)
+        if terms and controls
+        else None,
         wholesale_price=grid.wholesale_price if grid and terms and price is None else price,
         wholesale_posted=price is not None,
         metered_kw=reading.import_kw if reading and is_read else None,

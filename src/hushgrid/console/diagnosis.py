@@ -12,6 +12,7 @@ from hushgrid.console.problems import generators, hosts, ledger, market, schedul
 from hushgrid.console.records import Recent
 from hushgrid.console.releases import protocol_problems
 from hushgrid.console.report import Report, if_live
+from hushgrid.console.standing import slow_for_s
 from hushgrid.console.views import Summary
 from hushgrid.market.timetable import Timetable
 
@@ -37,6 +38,8 @@ def diagnose(
         problems += generators.lost_generators(recent, report.generators, layout.generator_hosts, gone, names)
     if head:
         problems += [schedule.staleness(head, live, state)] if head.status == "stale" else []
+        if live and state and head.status == "fresh" and (waited_s := slow_for_s(recent, timetable, now)):
+            problems += schedule.waiting_for_homes(head, waited_s, live, state)
         problems += market.grid_problems(head, live.meter_problem if live else None)
         problems += market.participation_problems(
             head, report.homes_needed_at(head.interval) if report else None

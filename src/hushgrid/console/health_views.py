@@ -118,6 +118,16 @@ class CoordinatorState(View):
     """Of all cells. Only the leader knows."""
 
 
+class Standing(View):
+    """Whether the schedule that is in force now is a fresh one."""
+
+    state: Literal["fresh", "late", "stale", "doubtful", "empty"]
+    """It is late while an interval is slow to get its price, and empty before the first record."""
+    interval: int | None
+    reason: str | None = None
+    """Why it is stale."""
+
+
 class ClusterHealth(View):
     at: float
     problems: list[Problem]
@@ -131,6 +141,7 @@ class ClusterHealth(View):
     """The timetable has a last interval, and it is committed."""
     currency: str | None = None
     """Of all prices, if the board has named one."""
+    standing: Standing | None = None
 
     def for_a_viewer(self) -> Self:
         """With counts, but nothing that tells which home is away."""

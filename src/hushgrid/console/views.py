@@ -198,6 +198,14 @@ class ControlChange(View):
     """While it is pending, the interval at whose gate it starts."""
 
 
+class EventTarget(View):
+    """The target that a peak event sets in place of a higher one."""
+
+    kind: Literal["cap", "guard"]
+    target_kw: float
+    until: float
+
+
 class ControlsState(View):
     next_interval: int
     """The first whose gate has not closed."""
@@ -206,6 +214,8 @@ class ControlsState(View):
     terms_changed: bool
     """They are an operator's, and not the config's."""
     wholesale_price: float | None
+    event_target: EventTarget | None
+    """Null unless an event holds the target below that of `terms`."""
     wholesale_posted: bool
     """False if it is the config's."""
     metered_kw: float | None

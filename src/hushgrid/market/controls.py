@@ -21,6 +21,8 @@ from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
 from hushgrid.market.events import Call, terms_under
+from hushgrid.market.following import Gate, Step, described, follow, ordered
+from hushgrid.market.requests import Followed, Listing
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
 
@@ -58,6 +60,7 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     """In place of those in the config."""
     events: Annotated[Events, msgspec.Meta(max_length=MOST_LISTED)] = ()
     """A record that has none leaves the key out, so that those from before events keep their hashes."""
+    supplier: Followed | None = None
 
     @property
     def number(self) -> int:
@@ -78,6 +81,7 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     call: Call | None = None
     cancel: int | None = None
     """The first interval of the event to cancel."""
+    listing: Listing | None = None
     first_interval: int = 0
     """It starts at this interval's gate. No earlier record lists it, however late that is written."""
 
@@ -95,44 +99,33 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             parts.append("back to the config's terms")
         if self.cancel is not None:
             parts.append(f"event {self.cancel} cancelled")
-        if call := self.call:
-            limits = f"a cap of {call.cap_kw:.12g} kW and a guard of {call.guard_kw:.12g} kW"
-            parts.append(f"event {call.first}, through interval {call.end - 1}, with {limits}")
+        if self.call:
+            parts.append(self.call.describe())
+        if self.listing:
+            parts.append("a new list of events")
         return ", ".join(parts)
 
-    def applied_to(
-        self,
-        before: Controls | None,
-        configured: Terms | None,
-        interval: int = 0,
-        rules: EventRules = NO_EVENTS,
-    ) -> Controls:
+    def applied_to(self, before: Controls | None, configured: Terms | None, gate: Gate) -> Controls:
         """With this as the only change. One that is impossible or not allowed is listed, and does nothing."""
         out = set(before.generators_out if before else ())
         terms = before.terms if before else None
         in_force = terms_in_force(configured, before) if configured else None
-        events = before.events if before else ()
+        step = old = _step_of(before)
         try:
-            terms, events = (
-                self._terms_after(terms, in_force),
-                self._events_after(events, in_force, interval, rules),
-            )
+            terms, step = self._terms_after(terms, in_force), self._events_after(step, in_force, gate)
         except (ValueError, TypeError) as error:
             what = f"{REFUSED}{self.describe()}, as {error}"
         else:
-            what = self.describe(in_force)
+            followed = described(old.events, step.events, gate.interval) if self.listing else []
+            what = ", ".join(followed) or self.describe(in_force)
             out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
-        return Controls((change,), tuple(sorted(out)), terms, events)
+        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed)
 
-    def _events_after(
-        self, events: Events, in_force: Terms | None, interval: int, rules: EventRules
-    ) -> Events:
-        if self.cancel is not None:
-            events = rules.cancelled(events, self.cancel, interval)
-        if self.call and (in_force is None or in_force.island):
+    def _events_after(self, step: Step, in_force: Terms | None, gate: Gate) -> Step:
+        if (self.call or self.listing) and (in_force is None or in_force.island):
             raise ValueError("this market is an island")
-        return rules.called(events, self.call, interval) if self.call else events
+        return follow(self.listing, gate) if self.listing else ordered(step, self.call, self.cancel, gate)
 
     def _terms_after(self, terms: Terms | None, in_force: Terms | None) -> Terms | None:
         if not self.terms:
@@ -291,13 +284,25 @@ class Posted(msgspec.Struct, frozen=True):
     ) -> Controls | None:
         """Returns those of that interval's record, which follows the one that has `recorded`."""
         due = [(first, order) for first, order in self.starts(recorded, interval) if first == interval]
-        return _applied(due, recorded, configured, rules)
+        return _applied(due, recorded, configured, rules)[0]
 
     def controls_to_come(
         self, recorded: Controls | None, configured: Terms | None, interval: int, rules: EventRules
     ) -> Controls | None:
         """Returns them as they will be once every order that waits has started."""
-        return _applied(self.starts(recorded, interval), recorded, configured, rules)
+        return _applied(self.starts(recorded, interval), recorded, configured, rules)[0]
+
+    def gate_to_come(
+        self,
+        recorded: Controls | None,
+        configured: Terms | None,
+        interval: int,
+        rules: EventRules,
+        first: int,
+    ) -> Gate:
+        """Returns the gate of interval `first`, as one more order would find it."""
+        controls, gate = _applied(self.starts(recorded, interval), recorded, configured, rules)
+        return gate.moved_to(first, _step_of(controls))
 
     def at_gate(
         self,
@@ -329,13 +334,20 @@ class Posted(msgspec.Struct, frozen=True):
 
 def _applied(
     starts: list[tuple[int, Order]], recorded: Controls | None, configured: Terms | None, rules: EventRules
-) -> Controls | None:
-    controls = recorded
+) -> tuple[Controls | None, Gate]:
+    controls, gate = recorded, Gate(rules)
     changes: tuple[Change, ...] = ()
     for interval, order in starts:
-        controls = order.applied_to(controls, configured, interval, rules)
+        gate = gate.moved_to(interval, _step_of(controls))
+        controls = order.applied_to(controls, configured, gate)
         changes += controls.changes
-    return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded
+        if order.event is not None:
+            gate = gate._replace(base=_step_of(controls))
+    return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded, gate
+
+
+def _step_of(controls: Controls | None) -> Step:
+    return Step(controls.events, controls.supplier) if controls else Step()
 
 
 def with_checksum(body: bytes) -> bytes:

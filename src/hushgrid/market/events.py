@@ -49,6 +49,10 @@ class Call(NamedTuple):
     cap_kw: float
     guard_kw: float
 
+    def describe(self) -> str:
+        limits = f"a cap of {self.cap_kw:.12g} kW and a guard of {self.guard_kw:.12g} kW"
+        return f"event {self.first}, through interval {self.end - 1}, with {limits}"
+
 
 class Event(NamedTuple):
     """It runs from interval `first` up to, but not including, `end`."""
@@ -73,6 +77,10 @@ class Event(NamedTuple):
         """Returns the intervals in which homes may be charging ahead of it, or catching up after it."""
         after = DAY if self.intervals else _OUTLOOK_LAG
         return range(max(self.called_in, self.first - DAY), self.intervals.stop + after)
+
+    def left_at(self, interval: int) -> range:
+        """Returns those of its intervals that are that one or later."""
+        return range(max(self.first, interval), self.intervals.stop)
 
     def most_kw(self, interval: int) -> float:
         """Returns the cap or the guard, whichever holds in that interval. It is infinite if neither does."""

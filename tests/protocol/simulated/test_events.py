@@ -88,7 +88,7 @@ def test_a_leader_lists_an_event_outside_the_programme_as_refused_and_clears_wit
 def test_the_auditor_signs_nothing_for_a_leader_that_goes_by_another_programme(cluster, monkeypatch, claimed):
     post(cluster, CALL._replace(end=HOUR + claimed.most_hours * HOUR))
     with monkeypatch.context() as altered:
-        altered.setattr(coordinator, "EventRules", lambda _, timetable: EventRules(claimed, timetable))
+        altered.setattr(coordinator, "EventRules", lambda _, *rest: EventRules(claimed, *rest))
         cluster.network.run_until(lambda: False, 100)
     assert cluster.ledger.records == []
     cluster.network.run_until(lambda: cluster.interval > 4, 200)

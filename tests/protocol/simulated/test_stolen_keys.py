@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.market.controls import Change, Controls
+from hushgrid.market.requests import Followed, Request
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.agent_lists import AgentLists, Division
 from tests.protocol.simulated.stories import Keys, Story, gate_s
@@ -51,8 +52,10 @@ def with_only(record, agent, division=None):
     return record.with_lists(AgentLists.of(division or record.lists.division, flags, flags, flags))
 
 
-def with_controls(record, generators_out=(), number=1, at=0.0):
-    return replace(record, controls=Controls((Change(number, "thief", at, ""),), generators_out, None))
+def with_controls(record, generators_out=(), number=1, at=0.0, **more):
+    return replace(
+        record, controls=Controls((Change(number, "thief", at, ""),), generators_out, None, **more)
+    )
 
 
 POISONS = {
@@ -67,6 +70,7 @@ POISONS = {
     "a generator that no message can name": lambda r: with_controls(r, generators_out=(-1,)),
     "a change that no order comes after": lambda r: with_controls(r, at=1e300),
     "a change with the last number": lambda r: with_controls(r, number=2**64 - 1),
+    "a request with no end": lambda r: with_controls(r, supplier=Followed((Request(0, 2**62, "", 1.0),))),
 }
 
 

@@ -1,6 +1,6 @@
 """The routes under /api/events. Calling and cancelling are controls, so only a record confirms them."""
 
-from datetime import UTC, datetime, timedelta
+import math
 from typing import Annotated, Literal
 
 import msgspec
@@ -14,10 +14,14 @@ from hushgrid.console.events.outcome import EventOutcome, outcome_of
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
 from hushgrid.market.controls import Order, Posted
-from hushgrid.market.event_rules import Events
-from hushgrid.market.events import Call, Event, to_come
+from hushgrid.market.event_rules import EventRules, Events
+from hushgrid.market.events import MOST_HOURS, Call, Event, to_come
 from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.market.timetable import NOMINAL_PERIOD_S
 from hushgrid.market.units import MAX_AGENT_KW
+
+_HOUR_S = 3600
+_LATEST_AT = 1e11  # any zone can give its date
 
 Kilowatts = Annotated[Number, Field(ge=0, le=MAX_AGENT_KW)]
 EventId = Annotated[int, Path(ge=0, le=2**40)]
@@ -72,12 +76,11 @@ def routes(board: Board, archive: Archive) -> APIRouter:
 
     @router.get("", responses=refusals(424, 429))
     async def peak_events(month: Month = None) -> EventList:
-        """The events of a month in UTC. Without one: those to come, and at least this month's."""
+        """The events of a month in the board's zone. Without one: those to come, and this month's."""
         rules, recent, events = board.event_rules, archive.recent(), _listed(board)
         if month is None:
             return _list(board, events)
-        next_month = (datetime.strptime(month, "%Y-%m") + timedelta(days=31)).replace(day=1, tzinfo=UTC)
-        end = rules.interval_from(next_month.timestamp())
+        end = rules.interval_from(rules.calendar.month(month).ends_at)
         if 0 < end < recent.end:  # only that month's own records are sure to list all of its events
             known = {(event.first, event.called_in) for event in events}
             past = (await archive.one(end - 1)).events
@@ -91,6 +94,8 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         first, end = (
             board.event_rules.interval_from(at.timestamp()) for at in (body.starts_at, body.ends_at)
         )
+        if not any(event.first == first for event in to_come(_listed(board), 0)):
+            _check_start(body.starts_at.timestamp(), board.event_rules)
         call = Call(first, end, body.cap_kw, body.guard_kw)
         order = Order(request.state.token.name, board.records.clock.now(), call=call)
         return _view(board, _named(_listed(board, await writer.order(request, order)), first))
@@ -107,11 +112,19 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         """How an event went, or has gone so far."""
         recent = archive.recent()
         called = _named((await archive.one(id)).events if id < recent.end else _listed(board), id)
-        records = await archive.span(recent, max(0, id - DAY), called.end + DAY + 1)
+        records = await archive.span(recent, max(0, id - DAY), id + MOST_HOURS * HOUR + DAY + 1)
         versions = [each for record in records for each in record.events if each.first == id]
         return outcome_of(versions[-1] if versions else called, records)
 
     return router
+
+
+def _check_start(at: float, rules: EventRules) -> None:
+    """Where gates close on the clock's hours, any other time is a slip, and is not moved to a gate."""
+    if rules.period_s != NOMINAL_PERIOD_S or rules.time_of(0) % NOMINAL_PERIOD_S:
+        return
+    if math.remainder(at + rules.calendar.offset_s(min(max(0.0, at), _LATEST_AT)), _HOUR_S):
+        raise HTTPException(400, f"starts_at: an event must start on the hour in {rules.calendar.zone}.")
 
 
 def _listed(board: Board, posted: Posted | None = None) -> Events:

@@ -1,39 +1,23 @@
-"""A supplier's OpenADR 3 server, the VTN: fetching its events, and reading them as caps on import.
+"""Fetches a program's events from a supplier's OpenADR 3 server, the VTN."""
 
-`IMPORT_CAPACITY_LIMIT` gives the cap in kW. `SIMPLE` above 0 asks for the cap in the config. Stretches
-that touch become one, with the lowest of their caps.
-"""
-
-import math
 import ssl
-from collections.abc import Iterable, Iterator
-from datetime import timedelta
+import time
+from contextlib import suppress
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import httpx
-from pydantic import AwareDatetime, BaseModel, ConfigDict, FiniteFloat, TypeAdapter
-from pydantic.alias_generators import to_camel
+from pydantic import BaseModel, TypeAdapter
 
 from hushgrid.console.settings import VenConfig
 
+Object = dict[str, Any]
+
 _PAGE = 50
-_MOST_PAGES = 100
-_MOST_REPEATS = 1000
+_MOST_OBJECTS = 5000
 _PATIENCE_S = 20.0
-_LIMIT, _LEVEL = "IMPORT_CAPACITY_LIMIT", "SIMPLE"
-_ONLY_INFORMING = {"PRICE", "EXPORT_PRICE", "GHG"}
-_OBJECTS = TypeAdapter(list[dict[str, Any]])
-_NUMBERS = TypeAdapter(list[FiniteFloat])
-_TIME = TypeAdapter(AwareDatetime)
-
-
-class Request(NamedTuple):
-    """The supplier asks for a cap from one Unix time to another."""
-
-    starts_at: float
-    ends_at: float
-    cap_kw: float
+_NOT_OFFERED = (401, 403, 404, 405, 501)
+_OBJECTS = TypeAdapter(list[Object])
 
 
 class Supplier:
@@ -44,26 +28,42 @@ class Supplier:
         self._client = httpx.Client(base_url=config.url, verify=trusted, timeout=_PATIENCE_S)
         self._token: str | None = None
 
-    def events(self) -> list[dict[str, Any]]:
-        """Returns all of the program's, or raises `httpx.HTTPError` or `ValueError`."""
-        events: list[dict[str, Any]] = []
-        for _ in range(_MOST_PAGES):
-            events += (page := self._page(len(events)))
-            if len(page) < _PAGE:
-                return events
-        raise ValueError(f"it lists over {_PAGE * _MOST_PAGES} events")
+    def events(self) -> list[Object]:
+        """Returns all of the program's, or raises `httpx.HTTPError` or `ValueError`.
 
-    def _page(self, skip: int) -> list[dict[str, Any]]:
-        """An access token is used until it is refused."""
-        is_new = self._token is None
-        self._token = self._token or self._sign_in()
-        query: dict[str, str | int] = {"programID": self._config.program_id, "skip": skip, "limit": _PAGE}
-        reply = self._client.get("events", params=query, headers={"Authorization": f"Bearer {self._token}"})
-        if reply.status_code in (401, 403):
-            self._token = None
-            if not is_new:
-                return self._page(skip)
-        return _OBJECTS.validate_json(reply.raise_for_status().content)
+        An access token is used until a request fails, since servers answer an expired one differently.
+        """
+        query = {"programID": self._config.program_id}
+        if self._token:
+            with suppress(httpx.HTTPStatusError):
+                return self._all("events", query)
+        self._token = self._sign_in()
+        return self._all("events", query)
+
+    def program(self) -> Object:
+        """Returns the program, or an empty one if the server hides it from this client. Raises likewise."""
+        try:
+            programs = self._all("programs", {})
+        except httpx.HTTPStatusError as error:
+            if error.response.status_code not in _NOT_OFFERED or error.request.method != "GET":
+                raise
+            return {}
+        return next((each for each in programs if each.get("id") == self._config.program_id), {})
+
+    def _all(self, path: str, query: Object) -> list[Object]:
+        """A server may give fewer than it is asked for, so only an empty page is the last."""
+        found: list[Object] = []
+        while page := self._page(path, query | {"skip": len(found), "limit": _PAGE}):
+            if page == found and len(page) != _PAGE:  # it does not page, and has given all
+                break
+            found += page
+            if len(found) > _MOST_OBJECTS:
+                raise ValueError(f"it lists over {_MOST_OBJECTS} {path}")
+        return found
+
+    def _page(self, path: str, query: Object) -> list[Object]:
+        headers = {"Authorization": f"Bearer {self._token}"}
+        return _OBJECTS.validate_json(self._answer("GET", path, params=query, headers=headers))
 
     def _sign_in(self) -> str:
         config = self._config
@@ -73,124 +73,19 @@ class Supplier:
             "client_secret": config.client_secret,
         }
         form |= {"scope": config.scope} if config.scope else {}
-        reply = self._client.post(config.token_url or "auth/token", data=form)
-        return _Grant.model_validate_json(reply.raise_for_status().content).access_token
+        answer = self._answer("POST", config.token_url or "auth/token", data=form)
+        return _Grant.model_validate_json(answer).access_token
+
+    def _answer(self, method: str, url: str, **options: Any) -> bytes:
+        """The client's own timeout is for each read, so an answer that trickles would never meet it."""
+        deadline, body = time.monotonic() + _PATIENCE_S, bytearray()
+        with self._client.stream(method, url, **options) as reply:
+            for chunk in reply.raise_for_status().iter_bytes():
+                if time.monotonic() > deadline:
+                    raise httpx.ReadTimeout(f"{reply.url.path} takes over {_PATIENCE_S:g} s to answer")
+                body += chunk
+        return bytes(body)
 
 
 class _Grant(BaseModel):
     access_token: str
-
-
-class _Object(BaseModel):
-    model_config = ConfigDict(alias_generator=to_camel)
-
-
-class _Period(_Object):
-    start: str | None = None
-    """It is parsed only if the duration is not zero: a cancelled event may start in the year 1."""
-    duration: timedelta | None = None
-
-
-class _Payload(_Object):
-    type: str
-    values: list[Any]
-
-
-class _Interval(_Object):
-    interval_period: _Period | None = None
-    payloads: list[_Payload]
-
-
-class _Descriptor(_Object):
-    payload_type: str
-    units: str | None = None
-
-
-class _Event(_Object):
-    duration: timedelta | None = None
-    interval_period: _Period | None = None
-    payload_descriptors: list[_Descriptor] | None = None
-    intervals: list[_Interval] | None = None
-
-
-def requests_in(listed: dict[str, Any], usual_cap_kw: float | None, now: float) -> list[Request]:
-    """Returns none for an event that is over. Raises `ValueError` if it can't be understood."""
-    event = _Event.model_validate(listed)
-    intervals = event.intervals or []
-    if all(payload.type in _ONLY_INFORMING for interval in intervals for payload in interval.payloads):
-        return []
-    timed = _lasting(list(_timed(event)), event.duration)
-    if all(ends_at <= now for _, ends_at, _ in timed):
-        return []
-    for each in event.payload_descriptors or []:
-        if each.payload_type == _LIMIT and (each.units or "KW").upper() != "KW":
-            raise ValueError(f"its limit is in {each.units}, and not in KW")
-    return [
-        Request(starts_at, ends_at, cap_kw)
-        for starts_at, ends_at, interval in timed
-        for payload in interval.payloads
-        if (cap_kw := _cap_kw(payload, usual_cap_kw)) is not None
-    ]
-
-
-def joined(requests: Iterable[Request]) -> list[Request]:
-    whole: list[Request] = []
-    for each in sorted(requests):
-        if whole and each.starts_at <= (last := whole[-1]).ends_at:
-            whole[-1] = Request(
-                last.starts_at, max(last.ends_at, each.ends_at), min(last.cap_kw, each.cap_kw)
-            )
-        else:
-            whole.append(each)
-    return whole
-
-
-_Timed = tuple[float, float, _Interval]
-
-
-def _timed(event: _Event) -> Iterator[_Timed]:
-    """An interval with no period of its own has the event's duration, and follows the one before."""
-    usual, ends_at = event.interval_period or _Period(), None
-    for interval in event.intervals or []:
-        own = interval.interval_period or _Period()
-        if (duration := usual.duration if own.duration is None else own.duration) is None:
-            raise ValueError("an interval has no duration")
-        if duration > timedelta(0):
-            if own.start or ends_at is None:
-                ends_at = _TIME.validate_python(own.start or usual.start).timestamp()
-            starts_at, ends_at = ends_at, ends_at + duration.total_seconds()
-            yield starts_at, ends_at, interval
-
-
-def _lasting(timed: list[_Timed], duration: timedelta | None) -> list[_Timed]:
-    """An event's own duration cuts its intervals short, or repeats them."""
-    if duration is None or not timed:
-        return timed
-    begins_at = min(starts_at for starts_at, _, _ in timed)
-    round_s, over_at = (
-        max(ends_at for _, ends_at, _ in timed) - begins_at,
-        begins_at + duration.total_seconds(),
-    )
-    rounds = math.ceil(duration.total_seconds() / round_s)
-    if rounds * len(timed) > _MOST_REPEATS:
-        raise ValueError(f"it repeats to over {_MOST_REPEATS} intervals")
-    shifted = (
-        (start + turn * round_s, end + turn * round_s, each)
-        for turn in range(rounds)
-        for start, end, each in timed
-    )
-    return [(start, min(end, over_at), each) for start, end, each in shifted if start < over_at]
-
-
-def _cap_kw(payload: _Payload, usual_cap_kw: float | None) -> float | None:
-    if payload.type in _ONLY_INFORMING:
-        return None
-    if payload.type == _LIMIT:
-        return min(_NUMBERS.validate_python(payload.values), default=None)
-    if payload.type != _LEVEL:
-        raise ValueError(f"it asks for {payload.type}, and only {_LIMIT} and {_LEVEL} are understood")
-    if not any(_NUMBERS.validate_python(payload.values)):
-        return None
-    if usual_cap_kw is None:
-        raise ValueError(f"a {_LEVEL} event needs `cap_kw` under [http.ven]")
-    return usual_cap_kw

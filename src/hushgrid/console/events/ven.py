@@ -1,28 +1,41 @@
-"""The OpenADR 3 client, or VEN. It polls a supplier, and posts the orders that an operator would.
+"""The OpenADR 3 client, or VEN. It polls a supplier, and posts its whole list whenever that changes anything.
 
-It may run beside every coordinator, and keeps nothing of its own. The orders that VENs have posted say what
-has been asked already, and only a difference is posted. So a restart or a failover repeats nothing,
-and what an operator has since changed or cancelled stands until the supplier changes that event.
+It may run beside every coordinator, and keeps nothing of its own. The records say what has been followed, so
+a restart, a failover or a lost disk repeats nothing, and undoes nothing that an operator did.
 """
 
+import hashlib
 import threading
 import time
-from collections.abc import Sequence
-from datetime import UTC, datetime
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import httpx
 from fastapi import HTTPException
+from msgspec.structs import replace
 from pydantic import ValidationError
 
 from hushgrid.console.board import Board
-from hushgrid.console.controls import controls_to_come, post_of
-from hushgrid.console.events.supplier import Supplier, joined, requests_in
+from hushgrid.console.controls import controls_to_come, gate_to_come, post_of
+from hushgrid.console.events.reading import Units, Wish, read_event, units_in
+from hushgrid.console.events.supplier import Object, Supplier
 from hushgrid.console.settings import VenConfig
 from hushgrid.market.controls import Order, Posted
-from hushgrid.market.event_rules import Events
-from hushgrid.market.events import Call, to_come
+from hushgrid.market.event_rules import MOST_DAYS_AHEAD, Events
+from hushgrid.market.events import to_come
+from hushgrid.market.following import Gate, Refusal, follow
+from hushgrid.market.outlook import DAY
 from hushgrid.market.posts import Post
+from hushgrid.market.requests import (
+    LONGEST_REQUEST,
+    MOST_REQUESTS,
+    Followed,
+    Listing,
+    Request,
+    in_order,
+    since,
+)
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.errors import BadInput
 
@@ -33,6 +46,13 @@ _LONGEST_REASON = 200
 
 class _Overtaken(Exception):
     """Another VEN has posted since this one asked the supplier, and may have had a newer answer."""
+
+
+class _Fetched(NamedTuple):
+    listing: Listing
+    names: dict[str, str]
+    """The supplier's id for each source."""
+    failures: list[str]
 
 
 class Ven:
@@ -53,52 +73,64 @@ class Ven:
             self._board.ven_failures = [f"its events can't be fetched: {_reason(error)}"]
         except (Unavailable, OverflowError) as error:
             self._board.ven_failures = [f"its events can't be posted: {_reason(error)}"]
+        except HTTPException as refusal:
+            self._board.ven_failures = [f"its events can't be posted: {refusal.detail.removesuffix('.')}"]
         except _Overtaken:
             pass
 
     def _keep_in_step(self) -> list[str]:
-        """Returns why some events have not been called."""
+        """Returns why some events are not as the supplier asks."""
         board = self._board
+        seen = _own(board.posts.read())
+        listed, units = self._supplier.events(), self._units()
         posted, head = board.posts.read(), board.reader.head()
-        wanted, failures = self._wanted()
+        gate = gate_to_come(board, posted, head, board.next_gate(head))
+        listing, names, failures = self._read(listed, units, gate)
         controls = controls_to_come(board, posted, head)
-        events, seen = controls.events if controls else (), _own(posted)
-        asked = [order for order in seen if order not in board.orders.lost]
-        orders = orders_for(wanted, asked, events, board.next_gate(head), board.records.clock.now())
-        withdrawals = [order for order in orders if order.call is None]
-        # An event also seems withdrawn if it was not understood, or moved to an earlier page in mid-reading.
-        if withdrawals and (failures or self._wanted()[0] != wanted):
-            orders = [order for order in orders if order.call]
-        for order in orders:
-            try:
-                seen = self._post(order, seen)
-            except HTTPException as refusal:
-                failures.append(f"its event of {self._when(order)} was {refusal.detail.removesuffix('.')}")
-        return failures
+        events, followed = (controls.events, controls.supplier) if controls else ((), None)
+        calls = [order for order in seen if order not in board.orders.lost and not gate.base.followed]
+        to_post = replace(listing, inherited=_inherited(calls, gate.base.events).since(gate.interval))
+        step = follow(to_post, gate)
+        if (step.events, step.followed) != (events, (followed or Followed()).since(gate.interval)):
+            # An event also seems withdrawn if it moves to an earlier page in mid-reading.
+            if self._read(self._supplier.events(), units, gate).listing != listing:
+                return [*failures, "its events changed while they were being read"]
+            self._post(Order(BY, board.records.clock.now(), listing=to_post), seen)
+        return [*dict.fromkeys(_refused(each, names) for each in step.refusals), *failures]
 
-    def _wanted(self) -> tuple[list[Call], list[str]]:
-        """Returns the supplier's events that are not over, and why any could not be understood."""
-        rules, now = self._board.event_rules, self._board.records.clock.now()
+    def _units(self) -> Units | None:
+        """Returns the units that the program gives, or None if it can't be read now."""
+        try:
+            return units_in(self._supplier.program())
+        except (httpx.HTTPError, ValueError):
+            return None
+
+    def _read(self, listed: list[Object], units: Units | None, gate: Gate) -> _Fetched:
+        rules, interval = gate.rules, gate.interval
         limit_kw = self._board.grid.limit_kw if self._board.grid else 0.0
-        requests, failures = [], []
-        for event in self._supplier.events():
+        window = rules.time_of(interval - 1), rules.time_of(interval + MOST_DAYS_AHEAD * DAY)
+        requests: list[Request] = []
+        names, unread, failures = {}, set(), []
+        for event in listed:
+            source = _source(str(event.get("id")))
+            names[source] = name = str(event.get("id"))[:64]
             try:
-                requests += requests_in(event, self._config.cap_kw, now)
-            except ValueError as error:
-                failures.append(f"its event {str(event.get('id'))[:64]} is not understood: {_reason(error)}")
-        calls = [
-            Call(
-                rules.interval_from(starts_at),
-                rules.interval_from(ends_at),
-                cap_kw,
-                max(cap_kw, self._config.guard_kw),
-            )
-            for starts_at, ends_at, cap_kw in joined(each for each in requests if each.cap_kw < limit_kw)
-            if ends_at > now
-        ]
-        return calls, failures
+                wishes, ignored = read_event(event, units, self._config.cap_kw, window)
+                requests += since(_requests(wishes, source, limit_kw, gate), interval - 1)
+                failures += [
+                    f"its event {name} also asks for {kind}, which is not understood" for kind in ignored
+                ]
+            except (ValueError, OverflowError) as error:
+                unread.add(source)
+                failures.append(f"its event {name} is not understood: {_reason(error)}")
+        needed = _needed(requests)
+        if excess := {each.source for each in needed[MOST_REQUESTS:]}:
+            unread |= excess
+            failures.append(f"it asks for over {MOST_REQUESTS} caps, so its latest events are not read")
+        kept = tuple(each for each in needed if each.source not in unread)
+        return _Fetched(Listing(kept, float(self._config.guard_kw), tuple(sorted(unread))), names, failures)
 
-    def _post(self, order: Order, seen: list[Order]) -> list[Order]:
+    def _post(self, order: Order, seen: list[Order]) -> None:
         board = self._board
         head = board.reader.head()
 
@@ -109,11 +141,6 @@ class Ven:
 
         board.posted = posted = board.posts.add(make, board.records.clock.now)
         board.orders.accept(posted.orders[-1])
-        return _own(posted)
-
-    def _when(self, order: Order) -> str:
-        starts_at = self._board.event_rules.time_of(order.event or 0)
-        return f"{datetime.fromtimestamp(starts_at, UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def start_ven(board: Board | None, config: VenConfig, path: Path) -> None:
@@ -127,25 +154,52 @@ def start_ven(board: Board | None, config: VenConfig, path: Path) -> None:
     threading.Thread(target=ven.follow, daemon=True).start()
 
 
-def orders_for(
-    wanted: Sequence[Call], asked: Sequence[Order], events: Events, interval: int, now: float
-) -> list[Order]:
-    """Returns what to post. `asked` has the VENs' earlier orders, and `events` are that interval's."""
-    last_asked = {order.event: order.call for order in asked}
-    standing = {event.first: event for event in to_come(events, interval)}
-    withdrawn = standing.keys() - {call.first for call in wanted}
-    orders = [Order(BY, now, cancel=first) for first in sorted(withdrawn) if last_asked.get(first)]
-    cancelled = {event[:2] for event in events if event.cancelled_in is not None}
-    for call in wanted:
-        last = last_asked.get(call.first)
-        if last and last == call._replace(guard_kw=last.guard_kw):  # two configs may differ on the guard
-            continue
-        if call[:2] in cancelled and call.first not in {*last_asked, *standing}:  # its orders are forgotten
-            continue
-        is_own = last is not None and call.first in standing
-        has_new_end = is_own and standing[call.first].end != call.end
-        orders.append(Order(BY, now, call=call, cancel=call.first if has_new_end else None))
-    return orders
+def _source(name: str) -> str:
+    """Every home gets the records, so they carry a short digest in place of the supplier's id."""
+    return hashlib.sha256(name.encode()).hexdigest()[:12]
+
+
+def _requests(wishes: list[Wish], source: str, limit_kw: float, gate: Gate) -> Iterator[Request]:
+    """An interval takes the wish that covers its gate. One with no end is cut after a month."""
+    for wish in wishes:
+        first, end = gate.rules.interval_from(wish.starts_at), gate.rules.interval_from(wish.ends_at)
+        cap_kw = wish.cap_kw if wish.cap_kw < limit_kw else None
+        if cap_kw is not None and first == end:
+            raise ValueError("it asks for a cap that begins and ends between two gates")
+        latest = max(first, gate.interval) // DAY * DAY + LONGEST_REQUEST  # it moves only once a day
+        yield Request(first, min(end, latest), source, cap_kw, wish.priority, wish.is_level)
+
+
+def _needed(requests: list[Request]) -> tuple[Request, ...]:
+    """A request for no cap matters only where it lifts another's."""
+    caps = [each for each in requests if each.cap_kw is not None]
+    lifts = (
+        each._replace(first=max(each.first, cap.first), end=min(each.end, cap.end))
+        for each in requests
+        if each.cap_kw is None
+        for cap in filter(each.outranks, caps)
+    )
+    return in_order([*caps, *lifts])
+
+
+def _inherited(orders: list[Order], events: Events) -> Followed:
+    """Returns what the calls that release 0.3.0 posted come to. Any difference is an operator's doing."""
+    calls = [call for call in {order.event: order.call for order in orders}.values() if call]
+    followed = Followed(
+        in_order(Request(call.first, call.end, str(call.first), call.cap_kw) for call in calls)
+    )
+    standing = {event[:2]: event.cap_kw for event in to_come(events, 0)}
+    for call in calls:
+        if (cap_kw := standing.get(call[:2])) != call.cap_kw:
+            followed = followed.with_override(range(call.first, call.end), cap_kw)
+    return followed
+
+
+def _refused(refusal: Refusal, names: dict[str, str]) -> str:
+    name = names.get(refusal.source)
+    subject = f"its event {name}" if name else "what a withdrawn event leaves"
+    outcome = ", so its earlier version stands" if refusal.keeps_earlier else ""
+    return f"{subject} was refused, as {refusal.reason}{outcome}"
 
 
 def _own(posted: Posted) -> list[Order]:

@@ -9,6 +9,7 @@ ProblemCode = Literal[
     "ledger_replica",
     "ledger_key_shared",
     "overdue",
+    "no_price_yet",
     "stale",
     "over_limit",
     "meter_stale",
@@ -81,6 +82,11 @@ ADVICE: dict[ProblemCode, Advice] = {
         "Record overdue",
         "Devices hold their last setpoints, marked stale, and this console reissues the last schedule.",
         "Mend any other alarm first. Then check that a coordinator is running, and leads.",
+    ),
+    "no_price_yet": Advice(
+        "No price yet",
+        "Devices are still on the last schedule. With no price by the deadline, this interval is stale.",
+        "Bring the missing hosts back: look under Hosts and Services.",
     ),
     "stale": Advice(
         "Stale interval",

@@ -7,7 +7,7 @@ from hushgrid.console.health_views import CoordinatorState
 from hushgrid.console.problems.advice import CURES_FOR_STALE
 from hushgrid.console.problems.hosts import complaint_text, hosts_that_are
 from hushgrid.console.problems.market import cure_for_an_outage
-from hushgrid.console.problems.problem import MOST_NAMED, Problem, problem, some
+from hushgrid.console.problems.problem import MOST_NAMED, Problem, duration, problem, some
 from hushgrid.console.report import Report
 from hushgrid.console.views import explain, power_text
 from hushgrid.protocol.messages import PriceChecks
@@ -42,6 +42,19 @@ def staleness(head: Record, report: Report | None, state: CoordinatorState | Non
         cost=cost,
         action=action,
     )
+
+
+def waiting_for_homes(
+    head: Record, waited_s: float, report: Report, state: CoordinatorState
+) -> Iterator[Problem]:
+    """The leader can tell well before the next interval's deadline that too few homes are connected."""
+    needed, enrolled = report.homes_needed_at(head.interval + 1) or 0, head.homes_enrolled
+    if state.leading and round(_connected_share(report, state) * enrolled) < needed:
+        message = (
+            f"Interval {head.interval + 1} has no price yet, {duration(waited_s)} after its gate. "
+            f"Too few homes are connected: it needs {needed:,} of the {enrolled:,} enrolled."
+        )
+        yield problem(code="no_price_yet", severity="critical", message=message)
 
 
 def _why_too_few(head: Record, report: Report, state: CoordinatorState) -> Iterator[str]:

@@ -50,6 +50,8 @@ def _can_be_changed_again(controls: Controls | None, last: Controls | None, now:
     """The next change needs a higher number and a later time. So their limits move on with the last."""
     if controls is None or controls == last:
         return True
+    if controls.supplier and not controls.supplier.is_bounded:
+        return False
     highest = (last.number if last else 0) + MOST_CHANGES
     latest = max(now + timeouts.CHANGES_DATED_WITHIN_S, last.changes[-1].at + 1 if last else 0)
     are_agents = all(0 <= agent < MAX_AGENTS for agent in controls.generators_out)

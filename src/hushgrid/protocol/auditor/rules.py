@@ -282,5 +282,6 @@ def next_outlook(log: IntervalLog, day_ahead: DayAhead, events: Events = ()) -> 
 def check_events(record: Record, last: Record | None, fleet: Fleet, timetable: Timetable) -> None:
     """Rule 6. An event changes the forecast, so the operator may call only what the board has allowed."""
     before = last.events if last else ()
-    if not EventRules(fleet.programme, timetable).allows(before, record.events, record.interval):
+    rules = EventRules(fleet.programme, timetable, fleet.calendar)
+    if not rules.allows(before, record.events, record.interval):
         raise Refused("outside_the_programme")

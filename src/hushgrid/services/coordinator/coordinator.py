@@ -105,7 +105,8 @@ class Coordinator(CellsDriver):
     def _read_controls(self, previous: Record | None) -> AtGate:
         posted = Posted.for_chain(self._notices.notice("grid"), self._timetable)
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
-        rules = EventRules(self._membership.fleet.programme, self._timetable)
+        fleet = self._membership.fleet
+        rules = EventRules(fleet.programme, self._timetable, fleet.calendar)
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules)
         last = AtGate(previous.grid, previous.controls)
