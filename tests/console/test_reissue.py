@@ -103,3 +103,13 @@ def test_the_feed_lists_only_the_newest_day_but_gives_any_event_by_its_id(site):
     pages = [feed.get("/openadr3/events", params={"skip": skip}).json() for skip in range(0, 400, 50)]
     assert [each["id"] for page in pages for each in page] == [f"interval-{n}" for n in range(399, 111, -1)]
     assert feed.get("/openadr3/events/interval-3").is_success
+
+
+@pytest.mark.parametrize(("after_s", "state"), [(10, "fresh"), (120, "late"), (245, "stale")])
+def test_the_health_calls_no_schedule_fresh_that_is_late_or_reissued(tmp_path, after_s, state):
+    site, _ = site_at(tmp_path, 0)
+    board = site.board()
+    client = site.client(board)
+    with mock.patch.object(board.records.clock, "now", return_value=site.timetable.gate_at(1) + after_s):
+        assert client.get("/api/health").json()["standing"]["state"] == state
+        assert (client.get("/api/schedule").json()["status"] == "stale") == (state == "stale")

@@ -77,6 +77,8 @@ def _ask(url: str, token: str | None, ca_file: str | None) -> ClusterHealth:
 
 def _lines(health: ClusterHealth) -> Iterator[str]:
     rows = list(_interval_rows(health.newest, health.deadline_s)) if health.newest else []
+    if health.newest and (now := health.standing) and now.state != health.newest.status:
+        rows.append(("now", f"interval {now.interval} is {now.state.upper()}"))
     rows += _coordinator_rows(health.coordinator) if health.coordinator else []
     for problem in health.problems:
         rows += [(problem.severity.upper(), problem.message), ("", f"{problem.cost} {problem.action}")]

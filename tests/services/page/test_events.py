@@ -89,7 +89,7 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
         assert phone.fits()
         await_record(homes=10)
         eventually(lambda: charger.limit_amps(time.time()) is None)
-        await_at_the_desk("cap kept")
+        await_at_the_desk("kW scheduled, with no reading")
         market.stop(HOME)
         market.run(HOME, "home", "home.toml")
         phone.await_text("Sign in")

@@ -1,12 +1,13 @@
 """How an event went, from the records around it. No I/O.
 
 A record does not hold the meter's reading. But the next record's residual is that reading less this one's
-schedule, so the two give it back.
+schedule, so the two give it back. A stale interval has no schedule, so its import is not known.
 """
 
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from statistics import fmean
+from typing import Literal
 
 from hushgrid.console.views import View
 from hushgrid.market.events import Event
@@ -14,6 +15,9 @@ from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.protocol.record import Record
 
 _QUARTER = HOUR // 4
+_TOLERANCE = 0.01  # of the cap
+
+Verdict = Literal["kept", "over", "unknown"]
 
 
 class EventHour(View):
@@ -25,10 +29,14 @@ class EventHour(View):
     """The import. None if every interval was stale."""
     metered_kw: float | None
     """The import in the fresh intervals that have a reading. None if none has."""
+    verdict: Verdict
+    """Whether the cap was kept. It is unknown unless every interval that has ended is metered."""
+    ended_intervals: int
+    metered_intervals: int
     day_before_kw: float | None
-    """The same, a day earlier."""
-    homes: int
-    """How many took part, on average."""
+    """The metered import a day earlier."""
+    homes: int | None
+    """How many took part in the fresh intervals, on average. None if there is none."""
     stale_intervals: int
 
 
@@ -50,8 +58,8 @@ def outcome_of(event: Event, records: Sequence[Record]) -> EventOutcome:
     }
     hours = []
     for first in event.intervals[::HOUR]:
-        if own := [each for each in records if each.event and first <= each.interval < first + HOUR]:
-            hours.append(_hour(own, metered_kw))
+        if own := [each for each in records if each.event and each.interval in event.left_at(first)[:HOUR]]:
+            hours.append(_hour(own, metered_kw, records[-1].interval))
     return EventOutcome(
         id=event.first,
         hours=hours,
@@ -61,17 +69,28 @@ def outcome_of(event: Event, records: Sequence[Record]) -> EventOutcome:
     )
 
 
-def _hour(records: list[Record], metered_kw: dict[int, float]) -> EventHour:
+def _hour(records: list[Record], metered_kw: dict[int, float], newest: int) -> EventHour:
     fresh = [record for record in records if record.status == "fresh"]
+    cap_kw = fmean(record.event.cap_kw for record in records if record.event)
+    readings_kw = [metered_kw.get(record.interval) for record in records if record.interval < newest]
     return EventHour(
         starts_at=records[0].gate_closed_at,
-        cap_kw=fmean(record.event.cap_kw for record in records if record.event),
+        cap_kw=cap_kw,
         scheduled_kw=_mean(record.import_kw for record in fresh),
-        metered_kw=_mean(metered_kw.get(record.interval) for record in records),
+        metered_kw=_mean(readings_kw),
+        verdict=_verdict(readings_kw, cap_kw),
+        ended_intervals=len(readings_kw),
+        metered_intervals=len(readings_kw) - readings_kw.count(None),
         day_before_kw=_mean(metered_kw.get(record.interval - DAY) for record in records),
-        homes=round(sum(record.homes for record in fresh) / len(records)),
+        homes=round(fmean(record.homes for record in fresh)) if fresh else None,
         stale_intervals=len(records) - len(fresh),
     )
+
+
+def _verdict(readings_kw: list[float | None], cap_kw: float) -> Verdict:
+    if None in readings_kw or (import_kw := _mean(readings_kw)) is None:
+        return "unknown"
+    return "over" if import_kw > (1 + _TOLERANCE) * cap_kw else "kept"
 
 
 def _peak_kw(intervals: range, metered_kw: dict[int, float]) -> float | None:

@@ -22,11 +22,16 @@ def lost_generators(
     """
     if (head := recent.head) is None:
         return
-    in_service = {*enrolled} - {*(head.controls.generators_out if head.controls else ())}
-    left_out = in_service - head.generators.keys() if head.price is not None else set()
+    fresh = [record for record in reversed(recent.records) if record.status == "fresh"]
+    in_service = _in_service(enrolled, head)
+    cleared = fresh[0] if fresh else recent.records[0]  # a stale record only repeats that one's generators
+    left_out = (
+        in_service & _in_service(enrolled, cleared) - head.generators.keys()
+        if head.price is not None
+        else set()
+    )
     if not (lost := sorted(left_out | {agent for agent in in_service if hosts.get(agent) in gone})):
         return
-    fresh = [record for record in reversed(recent.records) if record.status == "fresh"]
     last_in = {agent: next((each for each in fresh if agent in each.generators), None) for agent in lost}
     gave_kw = {agent: -record.generators[agent] for agent, record in last_in.items() if record}
     lost.sort(key=lambda agent: -gave_kw.get(agent, 0.0))
@@ -45,6 +50,10 @@ def lost_generators(
         cost=_cost_of_losing(lost_kw, before, head) if before and lost_kw > 0 else "",
         action=action if their_hosts else "",
     )
+
+
+def _in_service(enrolled: list[int], record: Record) -> set[int]:
+    return {*enrolled} - {*(record.controls.generators_out if record.controls else ())}
 
 
 def _cost_of_losing(lost_kw: float, before: Record, head: Record) -> str:

@@ -2,7 +2,7 @@
 // is a red band, and nothing is drawn across it as though it had been cleared.
 
 import { nameOf } from "./api.js";
-import { byId, localTime, number, powerUnit } from "./text.js";
+import { byId, localTime, number, offsetS, powerUnit } from "./text.js";
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 const isFresh = (row) => row.status === "fresh";
@@ -61,7 +61,7 @@ function draw(id, traces, layout) {
 }
 
 // Runs of neighbouring intervals that are stale.
-function staleBands(rows, halfS) {
+function staleBands(rows, stepS, onAxis) {
   const runs = [];
   for (const row of rows.filter((row) => !isFresh(row))) {
     if (runs.at(-1)?.last.interval === row.interval - 1) runs.at(-1).last = row;
@@ -69,19 +69,21 @@ function staleBands(rows, halfS) {
   }
   const band = { type: "rect", yref: "paper", y0: 0, y1: 1, layer: "below", line: { color: colour("bad"), width: 1 } };
   return runs.map(({ first, last }) => ({
-    ...band, x0: localTime(first.gate_closed_at - halfS), x1: localTime(last.gate_closed_at + halfS), fillcolor: colour("bad"), opacity: 0.45,
+    ...band, x0: onAxis(first.gate_closed_at), x1: onAxis(last.gate_closed_at + stepS), fillcolor: colour("bad"), opacity: 0.45,
   }));
 }
 
-// Returns a function that draws one chart over these rows.
+// Returns a function that draws one chart over these rows. Each is drawn from its gate to the next. The axis keeps
+// the last row's offset from UTC throughout, so that no hour is drawn over another when the clocks go back.
 function overTime(rows, periodS, zoom) {
   const [from, to] = [rows[0].gate_closed_at, rows.at(-1).gate_closed_at];
-  const halfS = (periodS ?? ((to - from) / rows.length || 1)) / 2;
-  const x = rows.map((row) => localTime(row.gate_closed_at));
-  const shapes = staleBands(rows, halfS);
-  const seconds = (text) => new Date(text.length > 10 ? text.replace(" ", "T") : `${text}T00:00`) / 1000;
+  const stepS = periodS ?? ((to - from) / rows.length || 1);
+  const onAxis = (at) => localTime(at, offsetS(to));
+  const x = rows.map((row) => onAxis(row.gate_closed_at + stepS / 2));
+  const shapes = staleBands(rows, stepS, onAxis);
+  const seconds = (text) => new Date(`${text.length > 10 ? text.replace(" ", "T") : `${text}T00:00`}Z`) / 1000 - offsetS(to);
   return (id, traces, layout) => {
-    const xaxis = timeAxis({ fixedrange: !canDrag(), range: [localTime(from - halfS), localTime(to + halfS)] });
+    const xaxis = timeAxis({ fixedrange: !canDrag(), range: [onAxis(from), onAxis(to + stepS)] });
     draw(id, traces.map((trace) => ({ x, ...trace })), { xaxis, shapes, ...layout });
     const chart = byId(id);
     chart.removeAllListeners("plotly_relayout").removeAllListeners("plotly_doubleclick");
@@ -242,7 +244,7 @@ export function drawForecast(hours) {
   const [low, high] = usualRange(prices);
   const bars = {
     type: "bar",
-    x: hours.map((hour) => localTime(hour.starts_at)),
+    x: hours.map((hour) => localTime(hour.starts_at, offsetS(hours[0].starts_at))),
     y: prices,
     width: hours.map((hour) => 900 * (hour.ends_at - hour.starts_at)),
     offset: 0,

@@ -12,7 +12,6 @@ import { showServices } from "./services.js";
 import { byId, clock, dated, number, power, seconds, showFailure } from "./text.js";
 
 const POLL_MS = 1000;
-const DOUBTS = ["ledger_unreachable", "ledger_diverged", "overdue", "record_refused"];
 let latest, schedule, forecast, charted, heardAt;
 
 function tile(id, value, note) {
@@ -20,22 +19,24 @@ function tile(id, value, note) {
   byId(id).querySelector("small").textContent = note;
 }
 
-function showState({ newest, problems, finished }) {
-  const doubtful = problems.some((problem) => DOUBTS.includes(problem.code));
-  document.body.dataset.state = doubtful ? "doubtful" : (newest?.status ?? "empty");
+function showState({ standing: { state, interval, reason }, newest, problems, finished }) {
+  document.body.dataset.state = state;
   const critical = problems.some((problem) => problem.severity === "critical");
   byId("state").dataset.level = critical ? "warning" : "";
   document.body.classList.toggle("no-ledger", problems.some((problem) => problem.code === "ledger_unreachable"));
-  byId("state").querySelector("h2").textContent = newest ? `Interval ${number(newest.interval)}` : "Interval";
-  if (!newest) return tile("state", doubtful ? "Unknown" : "Waiting", "no record has been seen yet");
+  byId("state").querySelector("h2").textContent = interval === null ? "Interval" : `Interval ${number(interval)}`;
+  if (state === "stale") return tile("state", "STALE", reason);
+  if (!newest) return tile("state", state === "empty" ? "Waiting" : "Unknown", "no record has been seen yet");
   const when = `${finished ? "the last," : "committed"} at ${clock(newest.committed_at)}`;
-  if (doubtful) tile("state", "In doubt", when);
-  else if (newest.status === "fresh") tile("state", "Fresh", critical ? "but see the alarms" : when);
-  else tile("state", "STALE", newest.reason);
+  if (state === "doubtful") tile("state", "In doubt", when);
+  else if (state === "late") tile("state", "No price yet", `the figures are of interval ${number(newest.interval)}`);
+  else tile("state", "Fresh", critical ? "but see the alarms" : when);
 }
 
-function showTiles({ newest: row, deadline_s, currency }) {
-  const fresh = row.status === "fresh";
+const isHeld = ({ state }) => state === "late" || state === "stale";
+
+function showTiles({ newest: row, standing, deadline_s, currency }) {
+  const fresh = row.status === "fresh" && !isHeld(standing);
   const priced = row.price !== null;
   const held = priced ? "held, not cleared" : "none yet";
   if (currency) byId("price").querySelector("h2").textContent = `Price, ${currency}/MWh`;
@@ -54,9 +55,9 @@ function showTiles({ newest: row, deadline_s, currency }) {
   tile("clearing", seconds(row.clearing_s ?? row.commit_s), `${upTo}deadline ${number(deadline_s)} s`);
 }
 
-function showSupply({ newest, problems }) {
+function showSupply({ newest, standing, problems }) {
   const lost = problems.find((problem) => problem.code === "generator_lost");
-  const usual = newest.status === "fresh" ? "as scheduled" : "held, not cleared";
+  const usual = newest.status === "fresh" && !isHeld(standing) ? "as scheduled" : "held, not cleared";
   byId("supply").dataset.level = lost?.severity ?? "";
   tile("supply", newest.price === null ? null : power(-newest.generators_kw), lost ? `${number(lost.about.length)} lost` : usual);
 }
@@ -80,7 +81,7 @@ function showChecks(checks, leading) {
   tile("checks", `${number(share, 1)}%`, checks.unknown ? `with the price; ${number(checks.unknown)} can't tell` : "with the price");
 }
 
-function showImport({ import_kw, over_limit_kw, target_kw, limit_kw, export_limit_kw }) {
+function showImport({ import_kw, over_limit_kw, target_kw, limit_kw, export_limit_kw }, standing) {
   byId("import").hidden = import_kw === null;
   if (import_kw === null) return;
   const isIsland = !limit_kw && !export_limit_kw;
@@ -88,7 +89,7 @@ function showImport({ import_kw, over_limit_kw, target_kw, limit_kw, export_limi
   byId("import").dataset.level = over_limit_kw ? "critical" : import_kw > 1.001 * target_kw ? "warning" : "";
   const aim = import_kw < 0 ? `limit ${power(export_limit_kw)}` : `target ${power(target_kw)}`;
   const note = over_limit_kw ? `${power(Math.abs(over_limit_kw))} over the limit` : aim;
-  tile("import", power(Math.abs(import_kw)), isIsland ? "an island" : note);
+  tile("import", power(Math.abs(import_kw)), isIsland ? "an island" : isHeld(standing) && !over_limit_kw ? `held, not cleared; ${aim}` : note);
 }
 
 function generatorsNote() {
@@ -122,7 +123,7 @@ function showTop(health) {
   if (!health.newest) return;
   showTiles(health);
   showSupply(health);
-  showImport(health.newest);
+  showImport(health.newest, health.standing);
 }
 
 function showNoContact(error) {

@@ -25,7 +25,7 @@ async function order(change, path, body, method) {
 function generatorRow(agent, isOut) {
   const name = nameOf("generator", agent);
   const kw = schedule?.generators[agent];
-  const absent = schedule?.generators_out.includes(agent) ? "out" : "left out";
+  const absent = schedule?.generators_out.includes(agent) ? "out" : schedule?.status === "stale" ? "waits for a fresh schedule" : "left out";
   const isLost = lostGenerators().includes(agent);
   const output = !schedule ? "" : isLost ? "lost" : kw === undefined ? absent : power(-kw);
   const waiting = schedule && isOut !== schedule.generators_out.includes(agent);
@@ -55,6 +55,9 @@ function changeRow({ at, by, what, recorded, lost, interval }) {
   return row(dated(at), by, named, recorded ? (interval === null ? "earlier" : `interval ${number(interval)}`) : unrecorded);
 }
 
+const underAnEvent = (held) =>
+  held ? `, but a peak event's ${held.kind} makes the target ${power(held.target_kw)} until ${dated(held.until)}` : "";
+
 function showTerms(state) {
   byId("terms-panel").hidden = !state.terms;
   if (!state.terms) return;
@@ -65,7 +68,7 @@ function showTerms(state) {
     input.disabled = !isOperator;
   }
   byId("restore").hidden = !state.terms_changed;
-  byId("terms-note").textContent = state.terms_changed ? "as an operator set them" : "as in the config";
+  byId("terms-note").textContent = (state.terms_changed ? "as an operator set them" : "as in the config") + underAnEvent(state.event_target);
   const source = state.wholesale_posted ? "as posted" : "from the config, as none is posted";
   const meter = state.metered_kw === null ? "No reading since the last record." : `The meter reads ${power(state.metered_kw)}.`;
   byId("next-gate").textContent = `Interval ${number(state.next_interval)} buys at ${number(state.wholesale_price, 2)}, ${source}. ${meter}`;

@@ -1,14 +1,20 @@
 // Downloads: the intervals that are shown, for a spreadsheet, and the whole ledger.
 
-import { byId, element, localTime, showFailure } from "./text.js";
+import { byId, element, localTime, offsetS, offsetText, showFailure } from "./text.js";
 
 const TIMES = ["gate_closed_at", "committed_at"];
 
 // A spreadsheet would take text that begins with one of these signs for a formula.
 const quoted = (text) => `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
 
+// A spreadsheet reads a time with an offset as text, so only those near a change of the clocks have one.
+function timeCell(at) {
+  const mayRepeat = offsetS(at - 3600) !== offsetS(at + 3600);
+  return localTime(at).slice(0, 19).replace("T", " ") + (mayRepeat ? offsetText(at) : "");
+}
+
 function cell(name, value) {
-  if (TIMES.includes(name)) return localTime(value).slice(0, 19).replace("T", " ");
+  if (TIMES.includes(name)) return timeCell(value);
   return typeof value === "string" ? quoted(value) : (value ?? "");
 }
 

@@ -44,19 +44,22 @@ function eventRow(event) {
   return made;
 }
 
-function hourRow(hour) {
-  const importKw = hour.metered_kw ?? hour.scheduled_kw;
-  const overKw = importKw - hour.cap_kw;
-  const isOver = overKw > 0.01 * hour.cap_kw;
+function importIn({ metered_kw, scheduled_kw, metered_intervals: metered, ended_intervals: ended }) {
+  if (metered_kw !== null) return `${kw(metered_kw)} kW metered${metered < ended ? `, in only ${metered} of ${ended} intervals` : ""}`;
+  return scheduled_kw === null ? "no schedule, and no reading" : `${kw(scheduled_kw)} kW scheduled, with no reading`;
+}
+
+function hourRow(hour, isRunning) {
+  const verdicts = { kept: "cap kept", over: `${kw(hour.metered_kw - hour.cap_kw)} kW over the cap`, unknown: "unknown" };
   const made = row(
     TIME.format(1000 * hour.starts_at),
-    `${kw(importKw)} kW ${hour.metered_kw === null ? "scheduled, with no reading" : "metered"}`,
-    importKw === null ? "" : isOver ? `${kw(overKw)} kW over the cap` : "cap kept",
+    importIn(hour),
+    verdicts[hour.verdict] + (isRunning ? " so far" : ""),
     hour.day_before_kw === null ? "" : `${kw(hour.day_before_kw)} kW the day before`,
-    `${number(hour.homes)} homes`,
+    hour.homes === null ? "" : `${number(hour.homes)} homes`,
     hour.stale_intervals ? `${hour.stale_intervals} stale` : "",
   );
-  made.className = isOver || hour.stale_intervals ? "warning" : "";
+  made.className = hour.verdict === "kept" ? "" : "warning";
   return made;
 }
 
@@ -70,9 +73,9 @@ async function showOutcome() {
   const { hours, guard_kw, peak_before_kw, peak_after_kw } = await get(`events/${event.id}`);
   outcomeOf = key;
   box.querySelector("b").textContent = `How it went: ${when(event)}`;
-  box.querySelector("tbody").replaceChildren(...hours.map(hourRow));
+  box.querySelector("tbody").replaceChildren(...hours.map((hour) => hourRow(hour, event.state === "running" && hour === hours.at(-1))));
   box.querySelector("small").textContent =
-    `Highest quarter hour before it: ${kw(peak_before_kw)} kW. After it: ${kw(peak_after_kw)} kW. The guard is ${kw(guard_kw)} kW.`;
+    `Highest metered quarter hour before it: ${kw(peak_before_kw)} kW. After it: ${kw(peak_after_kw)} kW. The guard is ${kw(guard_kw)} kW.`;
 }
 
 function showNext(events) {
@@ -83,7 +86,8 @@ function showNext(events) {
 export async function showEvents(health) {
   const month = byId("events-month");
   newest = health.newest;
-  listed = await get(/^2\d{3}-(0[1-9]|1[0-2])$/.test(month.value) ? `events?month=${month.value}` : "events");
+  const current = await get("events");
+  listed = /^2\d{3}-(0[1-9]|1[0-2])$/.test(month.value) ? await get(`events?month=${month.value}`) : current;
   const { programme, events, left_this_month } = listed;
   byId("events").hidden = !programme && !events.length && !month.value;
   byId("events-note").textContent = programme
@@ -92,7 +96,7 @@ export async function showEvents(health) {
   form.hidden = !programme;
   form.hours.max = programme?.most_hours;
   fill(byId("event-list"), events, () => (events.length ? events.map(eventRow) : [row("No events")]));
-  showNext(events);
+  showNext(current.events);
   await showOutcome();
 }
 

@@ -3,10 +3,11 @@
 import { get } from "./api.js";
 import { drawHistory } from "./charts.js";
 import { downloadRows } from "./downloads.js";
-import { byId, dated, element, fill, localTime, number, row } from "./text.js";
+import { byId, dated, element, fill, localTime, number, offsetS, offsetText, row } from "./text.js";
 
 const PAGE = 288;
 const USUAL_PERIOD_S = 300; // the buttons are named for it
+const SAME_TIME_S = 0.001;
 const PAGES_KEPT = 40;
 const LONGEST = 7 * PAGE;
 const pages = new Map();
@@ -33,6 +34,8 @@ async function between(first, end) {
   return found.filter(({ interval }) => first <= interval && interval < end);
 }
 
+const chosenRows = () => between(Math.max(0, shownEnd() - view.length), shownEnd());
+
 function showStale() {
   const stale = rows.filter((each) => each.status === "stale").reverse();
   const line = (each) => row(`interval ${number(each.interval)}`, dated(each.gate_closed_at), element("b", "critical", each.reason), each.explanation);
@@ -44,7 +47,8 @@ function showStale() {
 function showView() {
   const [first, last] = [rows[0], rows.at(-1)];
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  const times = `${dated(first.gate_closed_at)} to ${dated(last.gate_closed_at)}, ${zone}`;
+  const axes = offsetS(first.gate_closed_at) === offsetS(last.gate_closed_at) ? "" : `, charted in UTC${offsetText(last.gate_closed_at)}`;
+  const times = `${dated(first.gate_closed_at)} to ${dated(last.gate_closed_at)}, ${zone}${axes}`;
   byId("shown").textContent = `${times} · intervals ${number(first.interval)} to ${number(last.interval)}`;
   byId("live").className = view.end === null ? "chosen" : "warning";
   byId("live").textContent = view.end === null ? "Live" : "Back to live";
@@ -63,8 +67,7 @@ const showError = (error) => (byId("shown").textContent = `That history can't be
 async function redraw() {
   const key = viewKey();
   if (key === drawn) return;
-  const end = shownEnd();
-  const found = await between(Math.max(0, end - view.length), end);
+  const found = await chosenRows();
   if (key !== viewKey() || !found.length) return;
   rows = found;
   drawHistory(rows, health, byId("whole-range").checked, zoom);
@@ -73,17 +76,19 @@ async function redraw() {
   drawn = key;
 }
 
-function show(length, end) {
+function show(length, end, day = "") {
   Object.assign(view, { length, end });
+  if (byId("day").value !== day) byId("day").value = day;
+  byId("shown").textContent = "Loading…";
   byId("no-day").textContent = "";
   drawn = null;
   redraw().catch(showError);
 }
 
-function look(length, end) {
+function look(length, end, day) {
   if (!health) return;
   beforeZoom = null;
-  show(Math.min(length, LONGEST), end === null || end >= newestEnd() ? null : Math.max(end, Math.min(length, newestEnd())));
+  show(Math.min(length, LONGEST), end === null || end >= newestEnd() ? null : Math.max(end, Math.min(length, newestEnd())), day);
 }
 
 // Shows the stretch that was dragged over, which then stays put. With none, it goes back to the view before.
@@ -97,11 +102,12 @@ function zoom(from, to) {
 
 function showDay() {
   const { interval, gate_closed_at: newestAt } = health.newest;
-  const midnight = new Date(`${byId("day").value}T00:00`) / 1000;
-  const first = interval + Math.round((midnight - newestAt) / health.period_s);
-  const end = first + Math.round(86400 / health.period_s);
+  const day = byId("day").value;
+  const firstFrom = (ms) => interval + Math.ceil((ms / 1000 - newestAt - SAME_TIME_S) / health.period_s);
+  const noon = new Date(`${day}T12:00`);
+  const [first, end] = [0, 24].map((hour) => firstFrom(new Date(noon).setHours(hour))); // a day has 23 to 25 hours
   const length = Math.min(LONGEST, end - Math.max(0, first));
-  if (end > 0 && first <= interval) look(Math.min(length, newestEnd() - Math.max(0, first)), Math.max(0, first) + length);
+  if (end > 0 && first <= interval) look(Math.min(length, newestEnd() - Math.max(0, first)), Math.max(0, first) + length, day);
   else if (!Number.isNaN(first)) {
     byId("no-day").textContent = `No record is from that day. The ledger begins on ${dated(newestAt - interval * health.period_s)}.`;
   }
@@ -119,6 +125,6 @@ for (const choice of document.querySelectorAll("[data-length]")) {
 byId("earlier").addEventListener("click", () => look(view.length, shownEnd() - view.length));
 byId("later").addEventListener("click", () => look(view.length, shownEnd() + view.length));
 byId("live").addEventListener("click", () => look(view.length, null));
-byId("whole-range").addEventListener("change", () => look(view.length, view.end));
-byId("csv").addEventListener("click", () => rows.length && downloadRows(rows));
+byId("whole-range").addEventListener("change", () => look(view.length, view.end, byId("day").value));
+byId("csv").addEventListener("click", () => health?.newest && chosenRows().then(downloadRows).catch(showError));
 byId("day").addEventListener("change", showDay);

@@ -48,5 +48,10 @@ export const clock = (at) => new Date(at * 1000).toLocaleTimeString("en-GB");
 const DATED = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
 export const dated = (at) => DATED.format(at * 1000);
 
+// How far the browser's time zone is ahead of UTC at that moment.
+export const offsetS = (at) => -60 * new Date(at * 1000).getTimezoneOffset();
+
+export const offsetText = (at) => (offsetS(at) < 0 ? "-" : "+") + new Date(1000 * Math.abs(offsetS(at))).toISOString().slice(11, 16);
+
 // In the browser's time zone, but without naming it, as the charts want their dates.
-export const localTime = (at) => new Date(at * 1000 - new Date(at * 1000).getTimezoneOffset() * 60_000).toISOString().slice(0, -1);
+export const localTime = (at, aheadS = offsetS(at)) => new Date(1000 * (at + aheadS)).toISOString().slice(0, -1);
