@@ -11,6 +11,7 @@ from typing import Protocol, TypeVar
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Message
+from hushgrid.protocol.route import Route
 from hushgrid.protocol.step import Senses
 
 T = TypeVar("T")
@@ -28,6 +29,9 @@ class World(Senses, Protocol):
 
         While it `is_calm`, there is time to change brokers before the next gate.
         """
+
+    def route_to(self, cell: int) -> Route:
+        """Returns what is known of the way to the hosts of a cell that this node serves."""
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         """Run blocking work off the node's thread, one piece at a time, in order. Polls the node after."""

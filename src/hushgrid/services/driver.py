@@ -87,6 +87,12 @@ class CellsDriver(Driver):
     concentrator: Concentrator
     _served: tuple[tuple[int, ...], bool] | None = None
 
+    def __init__(
+        self, world: World, membership: Membership, machine: Machine, run: Callable[[Job[Any]], Any]
+    ) -> None:
+        super().__init__(world, membership, machine, run)
+        self.concentrator.route_to = world.route_to
+
     def poll(self) -> float:
         wake_in_s = super().poll()
         if self._served != (served := (tuple(self.concentrator.served), self.concentrator.is_calm())):

@@ -41,6 +41,9 @@ _GO_BACK_SHARE = 0.2  # at each beacon
 _GO_BACK_AFTER_S = 15.0  # of a try, and twice as long after each that did not last
 _GO_BACK_WITHIN_S = 900.0
 
+LEAVES_WITHIN_S = _SPREAD * _FIRST_WAIT_S + _LOOK_AGAIN_S
+"""A host leaves a broker so long after the last beacon, at most. It leaves a dead or frozen one sooner."""
+
 NewFeed = Callable[[NatsClient], GuardFeed]
 BrokerState = Literal["up", "down", "cut_off"]
 """Cut off: it takes connections, but the leader's beacon does not come through it."""

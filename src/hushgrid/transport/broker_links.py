@@ -32,6 +32,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import possible_neighbours
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.protocol.messages import Begin, Gossip
+from hushgrid.protocol.timeouts import PREPARE_AHEAD_S
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial, WayBack
 from hushgrid.transport.byte_limit import ByteLimit
@@ -44,13 +45,13 @@ from hushgrid.transport.nats import NatsClient, NewClient, trusting
 from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S, REVIEW_EVERY_S, Events, may_be_enrolled, objection
 from hushgrid.transport.queue_group import QueueGroup
+from hushgrid.transport.route_check import MOST_REDIAL_S
 from hushgrid.transport.session import Session
 from hushgrid.transport.sizes import SMALL_FIELDS_BYTES
 
 CONNECTED = "connected to a broker"
 
 _REDIAL_WITHIN_S_A_HOST = 0.001  # of a home's cell. Half the homes of five cells dial, at 1 ms of work each
-_MOST_REDIAL_S = 5.0
 _STRANGERS = 50  # hosts that are not neighbours are heeded, together, like so many and one for each agent
 _SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
 _FEW_HOSTS = 100  # about as many as one home may have for neighbours
@@ -188,6 +189,12 @@ class BrokerLinks:
     def announced(self, message: Begin | Gossip) -> None:
         self._byte_limit.announced(message)
 
+    def expect_a_pass(self) -> None:
+        """The whole market would wait for a generator, so its host watches its broker until the gate."""
+        if self._has_a_generator:
+            self.outbox.watch(PREPARE_AHEAD_S)
+            self._tick_soon()
+
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Keep sessions with the hosts that this one sends to, and hears from. Replaces the last call's."""
         self._prepared = set(peers)
@@ -224,7 +231,7 @@ class BrokerLinks:
         if leads and now >= self._beacon_at:
             self._send_beacon()
         due_in_s = min(due_in_s, self.trial.tick(leads=leads))
-        is_busy = self._tended or self._shut_out or self.outbox.speaks_for_many
+        is_busy = self._tended or self._shut_out or self.outbox.speaks_for_many or self.outbox.is_watching
         self._tick_in(TICK_S if is_busy else max(TICK_S, due_in_s))
 
     def close(self) -> None:
@@ -438,9 +445,13 @@ class BrokerLinks:
             contact.follow_directory()
             if not may_be_enrolled(directory, contact.peer):
                 self._forget(contact)
+        own = None if me.runs_cells else fleet.own_host.get(me.number)
+        self._has_a_generator = own is not None and bool(fleet.host_sizes[own] > fleet.host_homes[own])
         self.outbox.speaks_for_many = me.runs_cells or fleet.size_of(me.number) > 1
-        redial_s = min(_REDIAL_WITHIN_S_A_HOST * len(fleet.host_numbers), _MOST_REDIAL_S)
-        self._client.redial_within_s = 0.0 if self.outbox.speaks_for_many else redial_s
+        redial_s = min(_REDIAL_WITHIN_S_A_HOST * len(fleet.host_numbers), MOST_REDIAL_S)
+        self._client.redial_within_s = (
+            0.0 if self.outbox.speaks_for_many or self._has_a_generator else redial_s
+        )
         self._coordinators_run_it = not (fleet.cell_number and self.membership.concentrators)
         if me.runs_cells:
             peers = [
@@ -451,7 +462,8 @@ class BrokerLinks:
             peers = [Peer("coordinator", number) for number in range(len(directory.coordinators))]
         for peer in peers:
             self._contact(peer)
-        self._client.use(*self._brokers())
+        self.brokers, first = self._brokers()
+        self._client.use(self.brokers, first)
 
     def _brokers(self) -> tuple[tuple[str, ...], int]:
         """Returns its pair, and the place of the one to dial first."""

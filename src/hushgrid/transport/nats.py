@@ -27,6 +27,9 @@ from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport.link_clock import TICK_S, LinkClock
 
+ANSWER_S = 3.0
+"""A server has so long to answer a ping or a dial."""
+
 _LARGEST_MESSAGE_BYTES = 1 << 20  # a server's default
 _LONGEST_LINE_BYTES = 1 << 16
 _CHUNK_BYTES = 1 << 18
@@ -34,7 +37,6 @@ _GATHER_BYTES = 1 << 14  # one TLS record
 _TURN_S = 0.01
 _PING_AFTER_S = 1.0  # of quiet, once the owner has asked for a check
 _IDLE_PING_AFTER_S = 45.0  # a home's router may forget a connection after 60 s
-_ANSWER_S = 3.0
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 2.0
 _BRIEF_CONNECTION_S = 1.0  # it waits longer after one, or a line that drops each at once would alarm a guard
@@ -251,7 +253,7 @@ class NatsClient:
             return math.inf
         self.clock.run_for(TICK_S)
         due_in_s = self._ping_at - self.clock.now()
-        if due_in_s < -_ANSWER_S:
+        if due_in_s < -ANSWER_S:
             self._lose(self._connection, "it does not answer")
         elif due_in_s < 0 and not self._pinged:
             self._pinged = True
@@ -264,7 +266,7 @@ class NatsClient:
         self._hang_up()
 
     async def _dial(self, wait_s: float) -> None:
-        allowed_s = _ANSWER_S
+        allowed_s = ANSWER_S
         while True:
             await asyncio.sleep(random.uniform(0, wait_s))
             try:

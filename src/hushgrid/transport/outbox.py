@@ -17,19 +17,28 @@ class Outbox:
         self.speaks_for_many = False
         """Such a node keeps making sure that its broker is still there, for a while after it has spoken."""
         self._client = client
-        self._spoke_at = -math.inf
+        self._watches_until = -math.inf
         self._taking_turns: dict[Session, bytes] = {}
         """Those with something to send, and their subjects."""
 
     def publish(self, subject: bytes, packet: bytes) -> None:
         self._client.publish(subject, packet)
         if self.speaks_for_many:
-            self._spoke_at = self._client.clock.now()
-            self._client.check()
+            self.watch()
+
+    def watch(self, for_s: float = 0.0) -> None:
+        """Keeps making sure that the broker is there, for so long and then while an answer may come."""
+        until = self._client.clock.now() + for_s + _AWAITS_AN_ANSWER_S
+        self._watches_until = max(self._watches_until, until)
+        self._client.check()
+
+    @property
+    def is_watching(self) -> bool:
+        return self._client.clock.now() < self._watches_until
 
     def tick(self) -> None:
         """Whatever is heard puts off a check, and the broker may die just after that."""
-        if self._client.clock.now() < self._spoke_at + _AWAITS_AN_ANSWER_S:
+        if self.is_watching:
             self._client.check()
 
     def send(self, subject: bytes, session: Session, frame: bytes) -> None:

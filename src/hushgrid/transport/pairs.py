@@ -7,12 +7,14 @@ from functools import partial
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Begin, Gossip
+from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.transport.beacon import BrokerState, BrokerWatch
 from hushgrid.transport.broker_links import BrokerLinks, brokers_of, check_credentials, credentials
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import Events
 from hushgrid.transport.revocations import GuardFeed, OfferedPages
+from hushgrid.transport.route_check import RouteCheck
 
 _WATCH_EVERY_S_A_PAIR = 0.04  # so that a coordinator's work does not grow with the brokers
 
@@ -29,6 +31,8 @@ class Pairs:
         self.leads: Callable[[], bool] = lambda: False
         """While this is so, it sends its cells' beacons."""
         self._links: dict[int, BrokerLinks] = {}
+        self._checks: dict[int, RouteCheck] = {}
+        """Both are by pair."""
         self._pair_of: dict[Peer, int] = {}
         """By which each host last connected. One that has been moved may be on either of two."""
         self._watches: dict[tuple[tuple[str, ...], int], BrokerWatch] = {}
@@ -43,6 +47,7 @@ class Pairs:
         for pair in self._links.keys() - by_pair.keys():
             self._links[pair].serve([])
             self._links.pop(pair).close()
+            self._checks.pop(pair).close()
         for pair, own in by_pair.items():
             if pair not in self._links:
                 events = _PairEvents(self._events, self._pair_of, pair)
@@ -50,6 +55,11 @@ class Pairs:
                 self._links[pair].leads = lambda: self.leads()
             self._links[pair].serve(own)
             self._links[pair].is_calm = is_calm
+            self._check(pair)
+
+    def route_to(self, cell: int) -> Route:
+        check = self._checks.get(self._pair(cell))
+        return check.route() if check else DIRECT
 
     def brokers(self) -> dict[str, BrokerState]:
         """By address. Only a coordinator knows."""
@@ -79,6 +89,8 @@ class Pairs:
             self._watch_every_pair()
         for links in [*self._links.values()]:
             links.tick()
+        for pair in self._links:
+            self._check(pair).tick()
         for watch in self._watches.values():
             watch.tick(_WATCH_EVERY_S_A_PAIR * len(self._watches))
 
@@ -87,6 +99,18 @@ class Pairs:
             links.close()
         for watch in self._watches.values():
             watch.close()
+        for check in self._checks.values():
+            check.close()
+
+    def _check(self, pair: int) -> RouteCheck:
+        """Returns the check of a pair that it serves. That is a new one if its brokers have changed."""
+        links = self._links[pair]
+        if pair in self._checks and self._checks[pair].brokers != links.brokers:
+            self._checks.pop(pair).close()
+        if pair not in self._checks:
+            keys = partial(credentials, self._config.keys)
+            self._checks[pair] = RouteCheck(self._loop, links.me, links.brokers, keys, links.outbox.publish)
+        return self._checks[pair]
 
     def _pair(self, cell: int) -> int:
         pairs = self._membership.directory.cell_pairs

@@ -28,7 +28,17 @@ import uvloop
 
 from hushgrid.fleet.identity import date_problem
 from hushgrid.fleet.names import Peer, Role, peer_name
-from hushgrid.protocol.messages import Begin, Gossip, Malformed, Message, OtherVersion, decode, encode
+from hushgrid.protocol.messages import (
+    Begin,
+    Gossip,
+    Malformed,
+    Message,
+    OtherVersion,
+    Prepare,
+    decode,
+    encode,
+)
+from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.world import Node
 from hushgrid.system import memory, tcp
 from hushgrid.system.addresses import parse_address
@@ -164,6 +174,10 @@ class NodeRuntime(abc.ABC):
         if isinstance(links := self._links["host"], Pairs):
             links.serve(cells, is_calm)
 
+    def route_to(self, cell: int) -> Route:
+        links = self._links["host"]
+        return links.route_to(cell) if isinstance(links, Pairs) else DIRECT
+
     def _send_frame(self, peer: Peer, frame: bytes) -> None:
         self._links[peer.role].send(peer, frame)
 
@@ -245,10 +259,11 @@ class NodeRuntime(abc.ABC):
         )
 
     def _note_pass(self, message: Message) -> None:
-        if isinstance(message, Begin | Gossip) and isinstance(
-            links := self._links["host"], BrokerLinks | Pairs
-        ):
+        links = self._links["host"]
+        if isinstance(message, Begin | Gossip) and isinstance(links, BrokerLinks | Pairs):
             links.announced(message)
+        elif isinstance(message, Prepare) and isinstance(links, BrokerLinks):
+            links.expect_a_pass()
 
     def _charge(self, peer: Peer, cpu_s: float, offence: Offence) -> None:
         if peer.role != "host" or peer == self._me:  # a host can't do without its coordinators

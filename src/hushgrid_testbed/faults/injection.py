@@ -120,6 +120,7 @@ class Relay:
     def __init__(self, world: World) -> None:
         self.world, self.now, self.wall = world, world.now, world.wall
         self.entropy, self.prepare, self.serve = world.entropy, world.prepare, world.serve
+        self.route_to = world.route_to
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self.world.submit(work)

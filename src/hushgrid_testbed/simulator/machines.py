@@ -7,6 +7,7 @@ Messages really are encoded and decoded, so no node can share memory with anothe
 
 import heapq
 import itertools
+import math
 import random
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -17,6 +18,7 @@ from typing import Any, TypeVar
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol.messages import Malformed, Message, OtherVersion, decode, encode
+from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.world import Node, World
 from hushgrid.system.errors import Rejected
 
@@ -57,6 +59,8 @@ class Network:
         self.extra_delay_s: dict[Peer, float] = {}
         """Of a far node's line, each way."""
         self.uplink_bytes_a_s: dict[Peer, float] = {}
+        self.rerouted_at: dict[Peer, float] = {}
+        """By node that runs cells: until when its probes would show a broker's fault. None is simulated."""
         self._uplink_free_at: dict[Peer, float] = {}
         self._served: dict[Peer, set[int]] = {}
 
@@ -227,6 +231,10 @@ class Process:
 
     def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         self._network.serve(self, set(cells))
+
+    def route_to(self, cell: int) -> Route:
+        is_sound = self._network.now >= self._network.rerouted_at.get(self.peer, 0.0)
+        return DIRECT if is_sound else DIRECT._replace(sound_at=-math.inf)
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future: Future[T] = Future()

@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any
 
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol.route import DIRECT
 from hushgrid_testbed.faults.damage import damaged
 from hushgrid_testbed.simulator.cluster import LEDGER, Cluster
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -35,6 +36,10 @@ _STOP_A_HOST = ("killed", "power_loss", "disk_wipe", "disk_rollback", "disk_dama
 def at_once() -> bool:
     """The evidence of a fault that strikes by being dealt."""
     return True
+
+
+def _between(peer: Peer, others: list[Peer]) -> list[tuple[Peer, Peer]]:
+    return [path for other in others if other != peer for path in ((peer, other), (other, peer))]
 
 
 @dataclass(frozen=True, eq=False)
@@ -187,6 +192,21 @@ class Nemesis:
         self._excuse([peer], "disk_full", seconds)
         self._cluster.disks[peer].full_until = self._cluster.network.now + seconds
         return self._watch(lambda at, name: at == peer and name.startswith("before saving"), seconds)
+
+    # The brokers.
+
+    def freeze_broker(self, host: Peer, seconds: float) -> Evidence:
+        """The host is alone on a broker that freezes. It is cut off until it has moved, and has no excuse."""
+        cluster = self._cluster
+        self._excuse([], "broker_frozen", seconds)
+        for runner in cluster.coordinators + cluster.concentrators:
+            cluster.network.rerouted_at[runner] = cluster.network.now + DIRECT.way_back_s
+        return self._cut(_between(host, cluster.nodes), min(seconds, DIRECT.way_back_s - 1))
+
+    def cut_from_brokers(self, runner: Peer, seconds: float) -> Evidence:
+        self._excuse([], "cut_from_brokers", seconds)
+        self._cluster.network.rerouted_at[runner] = self._cluster.network.now + seconds + DIRECT.way_back_s
+        return self._cut(_between(runner, self._cluster.hosts), seconds)
 
     # The auditor's log.
 

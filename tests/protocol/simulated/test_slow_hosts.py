@@ -8,7 +8,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import CloseGate, NotePass
-from hushgrid.protocol.timeouts import MOST_FOR_TRIPS_S, SILENCE_S
+from hushgrid.protocol.timeouts import MOST_FOR_TRIPS_S, REDIAL_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -109,7 +109,9 @@ def test_generators_that_stall_once_cause_no_shortage(moment):
 
 
 @pytest.mark.parametrize(("delay_ms", "is_waited_for"), [(2000, True), (8000, False)])
-def test_a_host_with_a_generator_that_always_stalls_is_waited_for_five_seconds(delay_ms, is_waited_for):
+def test_a_host_with_a_generator_that_always_stalls_has_its_grace_once_and_then_five_seconds(
+    delay_ms, is_waited_for
+):
     market = steady(200, INTERVALS)
     generators = np.array(market.roles) == "generator"
     cluster = cluster_for(market, 8, faults=Faults(slow_hosts=1, slow_delay_ms=delay_ms))
@@ -119,7 +121,9 @@ def test_a_host_with_a_generator_that_always_stalls_is_waited_for_five_seconds(d
     cluster = cluster_for(market, 8, faults=cluster.setup.faults, host=host)
     cluster.run()
     assert [out for _, out in outcomes(cluster)] == [set() if is_waited_for else {stalled}] * INTERVALS
-    assert max(clearing_s(cluster)) < (2.5 if is_waited_for else 5.5) * SILENCE_S
+    first_s, *later_s = clearing_s(cluster)
+    assert first_s < (2.5 * SILENCE_S if is_waited_for else REDIAL_S + 0.5)
+    assert max(later_s) < (2.5 if is_waited_for else 5.5) * SILENCE_S
 
 
 @pytest.mark.slow

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import NotePass
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import misbehaving
@@ -81,7 +82,7 @@ def test_a_home_that_withholds_its_keys_wins_no_time_from_a_pass_that_has_been_s
     street.slow_job(0, NotePass, 30.0)
     street.silence(0, lambda _: street.cluster.network.now > 3.0 + 6.0)
     assert street.outcomes[0][1] == {0, A_HOME}
-    assert street.clearing_s[0] < 6.0 + 5.0 + 5.0
+    assert street.clearing_s[0] < 6.0 + timeouts.REDIAL_S + 5.0
 
 
 def test_homes_that_die_once_they_have_paid_are_timed_together():

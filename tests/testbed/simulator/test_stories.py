@@ -53,6 +53,9 @@ def outcomes(played):
         *((seed, "") for seed in range(30)),
         *((seed, "--cells") for seed in range(30, 45)),
         *((seed, "--grid") for seed in range(45, 60)),
+        (219107, "--grid"),
+        (301307, "--cells"),
+        (302404, "--grid"),
     ],
 )
 def test_every_promise_is_kept(seed, flags):
@@ -84,9 +87,6 @@ def known_issue(seed, flags, symptom):
     [
         known_issue(300684, "", "a generator that has lost its bid holds up to a watt from its line"),
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
-        known_issue(219107, "--grid", "gossip takes over 20 s when 30% of the homes crash"),
-        known_issue(301307, "--cells", "heavy crashes and loss outlast a deadline of 15 s"),
-        known_issue(302404, "--grid", "the one home that has stayed up is left out"),
     ],
 )
 def test_stories_that_still_fail(seed, flags):

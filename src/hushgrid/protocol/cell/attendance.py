@@ -4,7 +4,7 @@ A cell that begins *summons* every host, and then each that connects, until it a
 """
 
 import math
-from collections.abc import Iterable, Set
+from collections.abc import Callable, Iterable, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.copies import Copies
 from hushgrid.protocol.resend import Resend
+from hushgrid.protocol.route import Route
 from hushgrid.protocol.step import Context
 
 _NEARLY_ALL = 0.95  # of the hosts of a cell that has moved. The fleet does not wait for the rest to dial
@@ -32,9 +33,12 @@ class Attendance:
     _orders: m.Orders
     """From the first `begin` on."""
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, route: Callable[[], Route]) -> None:
         self._context = context
+        self.route = route
         self.connected: set[int] = set()
+        self.given_up: set[int] = set()
+        """The hosts that the last plan went without, and that have not said hello since."""
         self.copies = Copies()
         self._unanswered: dict[int, _Summons] = {}
         self._answered: set[int] = set()
@@ -101,6 +105,7 @@ class Attendance:
         """Takes note of its answer."""
         if self._context.now() - self._unanswered.pop(host).first_sent_at > timeouts.PROMPT_HELLO_S:
             return False
+        self.given_up.discard(host)
         if host not in self._answered:  # only the first time, or one host could put a leader off for ever
             self._answered.add(host)
             self._newcomer_at = self._context.now()
@@ -114,6 +119,19 @@ class Attendance:
 
     def left_since(self, host: int, at: float) -> bool:
         return self._left_at.get(host, -math.inf) >= at
+
+    def gone_since(self, host: int, if_connected: float) -> float:
+        if host in self.connected:
+            return if_connected
+        return max(self._left_at.get(host, -math.inf), self.listening_since)
+
+    def is_expected(self, host: int) -> bool:
+        """Returns whether a missing host is worth a wait: it has been here, or has had no time to come."""
+        if host in self.given_up:
+            return False
+        if host in self.connected or self.left_since(host, self.listening_since):
+            return True
+        return self._context.now() < self.listening_since + self.route().way_back_s
 
     def is_enough(self, heard: Set[int], hosts: Set[int]) -> bool:
         """Whether a new leader may begin, having heard from these of those."""

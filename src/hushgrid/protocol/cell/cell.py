@@ -197,6 +197,7 @@ class Cell:
             fleets_offset_s=self.delivery.fleets_offset_s(),
             latest_offset_s=self.delivery.latest_offset_s(),
             unheard_s=self._attendance.unheard_s(),
+            is_held_up=bool(self._work and self._summing and self._summing.is_held_up),
         )
 
     def health(self) -> m.HostsHealth:
@@ -245,6 +246,10 @@ class Cell:
     def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:
         if self._summing:
             self._summing.hear_auditor(replica, seals)
+
+    def note_auditors_link(self, replica: Peer) -> None:
+        if self._summing and self._summing.current:
+            self._summing.current.book.note_link(replica)
 
     def receive(self, host: int, message: HostMessage) -> None:
         if isinstance(message, m.Hello):
@@ -438,7 +443,13 @@ class Cell:
 
         if not (self._summing and self._summing.interval == interval and self._summing.fleet is cell):
             self._summing = CellSumming(
-                self._context, self._membership, cell, interval, self._settings, is_up_to_date
+                self._context,
+                self._membership,
+                cell,
+                interval,
+                self._settings,
+                self._attendance,
+                is_up_to_date,
             )
         return self._summing
 
@@ -455,7 +466,7 @@ class Cell:
         yield from until(lambda: not self._is_settling() and returning.is_over())
         summing = self._summing_of(request.announce.interval, cell)
         self._attendance.expect_an_answer()
-        return (yield from summing.sum(request, request.hurry_at - self.delivery.orders.offset_s))
+        return (yield from summing.sum(request, self.delivery.orders.offset_s))
 
     def _is_expected_back(self, host: int) -> bool:
         """With intervals back to back, the gate would have waited for one that went just after it."""

@@ -24,6 +24,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd, share_of_supply
 from hushgrid.protocol.cell.far_watch import FarWatch
+from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.last_calls import LastCalls
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
@@ -68,7 +69,9 @@ class Setting:
 
 
 class CellPass:
-    def __init__(self, context: Context, membership: Membership, roster: Roster, setting: Setting) -> None:
+    def __init__(
+        self, context: Context, membership: Membership, roster: Roster, setting: Setting, grace: Grace
+    ) -> None:
         self.setting = setting
         self.present = set(setting.hosts)
         self.lost: set[int] = set()
@@ -82,6 +85,7 @@ class CellPass:
         self._context = context
         self._membership = membership
         self._roster = roster
+        self._grace = grace
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
@@ -99,6 +103,8 @@ class CellPass:
         """Those that owed anything at the last review, and have paid nothing since."""
         self._gone: dict[int, m.Complaint] = {}
         """Those that will pay no more. Each is left out as soon as it owes anything."""
+        self._is_away: dict[int, bool] = {}
+        """By host whose silence has had grace: whether it has yet to be heard again."""
 
     def run(self, hurry_at: float, due_at: float) -> Work[m.CellTotal | NoTotal]:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
@@ -142,6 +148,7 @@ class CellPass:
             due_in_s = self._due_at - self._context.now() if hold_up_the_rest else math.inf
             to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
             silent += owing & self.setting.far_watch.dead(self.book.context.probes)
+            silent = self._without_grace(silent)
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
                 silent = []
             self._ask(to_ask)
@@ -156,6 +163,12 @@ class CellPass:
                 if self.book.has_a_batch:
                     self._check_proofs()
         return False
+
+    def _without_grace(self, absent: list[int]) -> list[int]:
+        silent_since = {host: self._debtors.silent_since(host, self._context.now()) for host in absent}
+        covered = self._grace.covers(silent_since)
+        self._is_away = {host: True for host in covered if silent_since[host] is not None} | self._is_away
+        return [host for host in absent if host not in covered]
 
     def _are_too_many(self, lost: set[int], hurry_at: float) -> bool:
         """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
@@ -273,6 +286,9 @@ class CellPass:
         self._awaited.discard(host)
 
     def hear(self, host: int, message: m.HandIn | m.Refusal | m.Echo) -> None:
+        if self._is_away.get(host):  # it may only now learn of the pass, and needs its time to bid
+            self._is_away[host] = False
+            self._debtors.start_again(host)
         if isinstance(message, m.Echo):
             self._debtors.clock.hear(host, message)
         elif host in self.lost:

@@ -14,9 +14,11 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_gossip import CellGossip
 from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
 from hushgrid.protocol.cell.debtors import VITAL_SUPPLY, Pace, is_a_crowd, share_of_supply
+from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.planner import Planner
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.resend import Resend
@@ -36,6 +38,7 @@ class CellSumming:
         fleet: Fleet,
         interval: int,
         settings: m.CellSettings,
+        attendance: Attendance,
         is_up_to_date: Callable[[int], bool],
     ) -> None:
         self.fleet = fleet
@@ -45,6 +48,8 @@ class CellSumming:
         self._context = context
         self._membership = membership
         self._settings = settings
+        self._attendance = attendance
+        self._grace = Grace(context, fleet, attendance)
         pace = Pace(settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s))
         self.planner = Planner(context, self.roster, pace, is_up_to_date)
         self._gossip: CellGossip | None = None
@@ -53,6 +58,10 @@ class CellSumming:
         self._again = Resend()
         self._best: tuple[CellPass, m.CellTotal] | None = None
         """The plan of this pass that has had the most agents."""
+
+    @property
+    def is_held_up(self) -> bool:
+        return self._grace.is_being_given or (self.current is not None and self.current.book.is_auditor_away)
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
         if watch := self.planner.far_watch:
@@ -74,13 +83,17 @@ class CellSumming:
         if self._announce:
             self.planner.faltered.add(host)
 
-    def sum(self, request: m.Sum, hurry_at: float) -> Work[m.Summed]:
-        began_at = self._context.now()
+    def sum(self, request: m.Sum, offset_s: float) -> Work[m.Summed]:
+        """`offset_s` is that of the market's time, in which the request is dated."""
+        began_at, hurry_at = self._context.now(), request.hurry_at - offset_s
         self.roster.obey(request)
         yield from self.planner.prepare()
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
             self.current = self._result = self._best = None
+            self._grace.begin_a_pass(request.announce.gate_closed_at - offset_s + self._settings.deadline_s)
+        self._grace.given_s = 0.0
+        yield from self._await_the_missing()
         if self._is_worth_a_run(request):
             if is_asked_again:  # after an outage hosts come back one by one
                 yield from self._await(self.roster.hosts() - self.planner.ready(), 0, hurry_at)
@@ -104,6 +117,21 @@ class CellSumming:
 
     # Running a pass.
 
+    def _await_the_missing(self) -> Work[None]:
+        def missing() -> set[int]:
+            return self._missing() - self.planner.ready()
+
+        yield from self._grace.await_the_missing(missing)
+        self._attendance.given_up |= self._numbers(missing())
+
+    def _put_off(self, hurry_at: float, due_at: float) -> float:
+        """Returns when to hurry, if the grace that has been given since the last call is not to count."""
+        given_s, self._grace.given_s = self._grace.given_s, 0.0
+        return min(due_at, hurry_at + given_s)
+
+    def _numbers(self, hosts: set[int]) -> set[int]:
+        return {self.fleet.host_numbers[host] for host in hosts}
+
     def _is_worth_a_run(self, request: m.Sum) -> bool:
         ready = self.planner.ready()
         if self._homes_on(ready) < request.homes_needed:
@@ -115,12 +143,15 @@ class CellSumming:
 
     def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
         due_at = math.inf if request.due_after_s is None else hurry_at + request.due_after_s
+        hurry_at = self._put_off(hurry_at, due_at)
         hurry_s = hurry_at - self._context.now()
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
             setting = yield from self.planner.plan(request)
             self.roster.welcome({*setting.plan.roles})
-            self.current = played = CellPass(self._context, self._membership, self.roster, setting)
+            self.current = played = CellPass(
+                self._context, self._membership, self.roster, setting, self._grace
+            )
             self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
             if isinstance(self._result, m.CellTotal) and not (
                 self._best and self._best[1].agents > self._result.agents
@@ -138,6 +169,8 @@ class CellSumming:
                     self.planner.preparation.doubt(host)
             self._do_without_small_generators(played)
             yield from self.planner.prepare(self.roster.hosts_with_generators())
+            self._attendance.given_up = self._numbers(self.roster.hosts() - played.present | played.lost)
+            hurry_at = self._put_off(hurry_at, due_at)
             if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
                 hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again
             if self._context.now() >= hurry_at or not self._could_be_better(played, request):

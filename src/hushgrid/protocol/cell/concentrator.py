@@ -5,6 +5,7 @@ It keeps nothing that matters: its cells' hosts and the next orders tell it all 
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from hushgrid.protocol.cell.reports import COPIES, Reports
 from hushgrid.protocol.cell.shelf import Shelf
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.receipts import bundle
+from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -31,7 +33,9 @@ class Concentrator:
         self._fleet = membership.fleet
         self.life = context.nonce()
         self.connected: set[int] = set()
-        self._attendance: defaultdict[int, Attendance] = defaultdict(lambda: Attendance(context))
+        self.route_to: Callable[[int], Route] = lambda cell: DIRECT
+        """Its driver sets this to the world's."""
+        self._attendances: dict[int, Attendance] = {}
         """By cell."""
         self._strays: set[int] = set()
         """Connected, but of a cell that is not served here. They may not know it."""
@@ -50,9 +54,14 @@ class Concentrator:
         """How many hellos its cells have taken."""
         self._greetings = iter(self._count_a_hello, None)
 
+    def _attendance(self, cell: int) -> Attendance:
+        if cell not in self._attendances:
+            self._attendances[cell] = Attendance(self._context, lambda: self.route_to(cell))
+        return self._attendances[cell]
+
     def serve(self, cells: list[int]) -> None:
         for cell in {*cells} - {*self.served}:
-            self._attendance[cell].listening_since = self._context.now()
+            self._attendance(cell).listening_since = self._context.now()
         self.served = cells
 
     def obey(self, orders: m.Orders) -> None:
@@ -158,7 +167,7 @@ class Concentrator:
         number = self._fleet.cell_of(host)
         cell = self.cells.get(number)
         if isinstance(event, Received):
-            self._attendance[number].hear_a_host()
+            self._attendance(number).hear_a_host()
         if isinstance(event, Connected):
             self.connected.add(host)
             self._arrive(host)
@@ -176,6 +185,10 @@ class Concentrator:
         if seals.cell in self.cells:
             self.cells[seals.cell].hear_auditor(replica, seals)
 
+    def note_auditors_link(self, replica: Peer) -> None:
+        for cell in self.cells.values():
+            cell.note_auditors_link(replica)
+
     def follow_directory(self) -> None:
         old, new = self._fleet, self._membership.fleet
         if new is old:
@@ -183,7 +196,7 @@ class Concentrator:
         self._fleet = new
         for number in self.served:
             if new.cell(number).version != old.cell(number).version:
-                self._attendance[number].new_directory_at = self._context.now()
+                self._attendance(number).new_directory_at = self._context.now()
         for cell in self.cells.values():
             cell.follow_directory()
         for host in [host for host in self.connected if old.cell_of(host) != new.cell_of(host)]:
@@ -192,14 +205,14 @@ class Concentrator:
 
     def _arrive(self, host: int) -> None:
         number = self._fleet.cell_of(host)
-        self._attendance[number].connected.add(host)
+        self._attendance(number).connected.add(host)
         if number in self.cells:
             self.cells[number].connected(host)
         elif number not in self.served:
             self._strays.add(host)
 
     def _leave(self, host: int, number: int) -> None:
-        self._attendance[number].left(host)
+        self._attendance(number).left(host)
         self._strays.discard(host)
         if number in self.cells:
             self.cells[number].disconnected(host)
@@ -212,7 +225,7 @@ class Concentrator:
             self._context.send(peers, m.NewDirectory(self._membership.signed_for(number)))
 
     def _new_cell(self, number: int, orders: m.Orders) -> Cell:
-        attendance = self._attendance[number]
+        attendance = self._attendance(number)
         self._strays -= attendance.connected
         return Cell(self._context, self._membership, number, orders, attendance, self._greetings)
 
@@ -267,8 +280,9 @@ class ConcentratorMachine:
                     self.concentrator.follow_directory()
                 case Connected(Peer("host")) | Disconnected(Peer("host")):
                     self.concentrator.step(event)
-                case Connected(Peer("auditor", replica)):
+                case Connected(Peer("auditor", replica) as peer):
                     self._replicas.add(replica)
+                    self.concentrator.note_auditors_link(peer)
                 case Disconnected(Peer("auditor", replica)):
                     self._replicas.discard(replica)
                 case Disconnected(peer):

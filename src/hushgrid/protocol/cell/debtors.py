@@ -165,6 +165,15 @@ class Debtors:
             left_until = now + min((now - since) / 2, max(0.0, most_s - self._ask_every_s))
             self._debts[host] = Debt(since, left_until, left_until)
 
+    def silent_since(self, host: int, now: float) -> float | None:
+        """Returns when a debtor was last heard, by the clock that shows `now`. None if it is answering."""
+        silent_s = self.clock.now - self._debts[host].heard_at
+        return now - silent_s if silent_s > self._silence_s else None
+
+    def start_again(self, host: int) -> None:
+        """Whatever it still owes is a new debt, and is asked for at once."""
+        self._debts.pop(host, None)
+
     def ask_at_once(self, host: int) -> None:
         if debt := self._debts.get(host):
             debt.asked_at = -math.inf

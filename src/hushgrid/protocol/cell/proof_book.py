@@ -4,6 +4,7 @@ They go to every replica of the auditor, so any of them can open the pass. One t
 is asked for the seals, and is sent them again.
 """
 
+import math
 from collections.abc import Iterable
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -17,7 +18,7 @@ from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.proof import Commitment, Member, Row, verify
 from hushgrid.protocol import messages as m
-from hushgrid.protocol import pass_context
+from hushgrid.protocol import pass_context, timeouts
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work
@@ -64,6 +65,16 @@ class ProofBook:
         self._resend = Resend()
         self._sent_again_after: dict[Peer, int] = {}
         self._seals: SealsOfASet | None = None
+        self._unanswered_since = math.inf
+
+    @property
+    def is_auditor_away(self) -> bool:
+        return self._context.now() > self._unanswered_since + timeouts.AUDITOR_ANSWERS_WITHIN_S
+
+    def note_link(self, replica: Peer) -> None:
+        """A replica that has just connected may have started again, without the proofs or the last ask."""
+        self._sent_again_after.pop(replica, None)
+        self._resend = Resend()
 
     def will_be_long(self, host: int) -> bool:
         """Returns whether the proof of a host's homes has two roots for each probe."""
@@ -123,12 +134,14 @@ class ProofBook:
             if self._context.now() >= self._resend.due_at:
                 self._resend.sent(self._context.now())
                 self._asks += 1
+                self._unanswered_since = min(self._unanswered_since, self._context.now())
                 ask = m.AskSeals(*self._about, self._asks, participants, one_by_one)
                 self._context.send(self._replicas, ask)
             yield
         return self._seals
 
     def hear(self, replica: Peer, seals: m.Seals) -> None:
+        self._unanswered_since = math.inf
         if seals.lacking and seals.number > self._sent_again_after.get(replica, 0):
             if replica not in self._sent_again_after:  # only once, since it may never take them
                 self._resend = Resend()

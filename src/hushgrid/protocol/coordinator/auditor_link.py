@@ -65,6 +65,8 @@ class AuditorLink:
         """A request has long been, and none has been answered since."""
         self._outage: tuple[float, float, str | None] = math.inf, math.inf, None
         """When that last began and ended, and the `stale_reason` meanwhile."""
+        self.missed_at = -math.inf
+        """When no replica was last connected, or none answered."""
 
     @property
     def waiting(self) -> bool:
@@ -137,6 +139,8 @@ class AuditorLink:
         self._versions_sent.clear()
 
     def tick(self) -> None:
+        if self.stale_reason or not self.replicas:
+            self.missed_at = self._context.now()
         if self._request is None:
             return
         began_at = self._outage[0] if self._unanswered else self._asked_at

@@ -143,6 +143,8 @@ class CoordinatorMachine:
         elif role == "auditor":
             for link in (self._auditor, self._auditor_for_terms):
                 link.note_link(number, is_up=isinstance(event, Connected))
+            if isinstance(event, Connected):
+                self.concentrator.note_auditors_link(event.peer)
 
     def _receive(self, peer: Peer, message: m.Message) -> None:
         match peer.role, message:

@@ -2,7 +2,7 @@
 
 Each cell deals with its own hosts. The leader only asks again, and a cell then does better if it can. So a
 cell that moves, a crowd that comes back and an auditor that has lost its proofs all cost time, and no pass.
-A late cell is left out at a fixed time, unless the fleet needs its homes or it has a generator.
+A late cell is left out, unless the fleet needs its homes or it has a generator: see `lateness`.
 """
 
 import logging
@@ -25,6 +25,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.election import CLEARLY_MORE
+from hushgrid.protocol.coordinator.lateness import Lateness
 from hushgrid.protocol.coordinator.resources import Resources
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate
@@ -58,11 +59,9 @@ class Summing:
         self._summed: dict[int, m.Summed] = {}
         self._without_cover: dict[int, int] = {}
         """By cell, as it last said in this pass. That stands while it is asked again."""
-        self._paused_s = 0.0
-        """How long this process was paused while it waited in this pass. That makes no cell late."""
         self._counted: dict[tuple[int, bytes], tuple[int, int]] = {}
         """By cell and bitmap: how many agents it has, and how many homes."""
-        self._none_late_before = np.inf
+        self._lateness = Lateness(resources, cells, gate)
         self._own_passes = 0
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
@@ -81,28 +80,32 @@ class Summing:
             self.reason = "no_certificate"
             return None
         announce, began_at = self._begin_a_pass(standing), self._context.now()
-        late_at, were_all_proved = self._late_at(), True
-        self._ask(announce, late_at)
+        were_all_proved = True
+        self._lateness.begin_a_pass()
+        self._ask(announce)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
-        yield from self._await_cells(began_at, late_at)
+        yield from self._await_cells(began_at)
         while not self._is_given_up():
             if not self._shortfall():
                 proved = yield from self._borne_out(announce)
                 is_whole = len(proved) == len(self.totals)
                 if were_all_proved and not is_whole:  # so a cell has time to send its proofs again
-                    late_at, were_all_proved = self._late_at(), False
+                    were_all_proved = False
+                    self._lateness.start_again()
                 self.totals = {cell: total for cell, (total, _) in proved.items()}
-                is_good = not self._shortfall() and (is_whole or self._context.now() >= late_at)
+                is_good = not self._shortfall() and (
+                    is_whole or self._context.now() >= self._lateness.late_at()
+                )
                 if is_good and (yield from self._hold_if_thin()):
-                    late_at = self._late_at()  # or a cell that tries to do better would be lost whole
+                    self._lateness.start_again()  # or a cell that tries to do better would be lost whole
                 elif is_good:
                     self.reason = "deadline"
                     return SealedTotals.of(self._fleet, announce, self._search.window, proved)
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
-                self._ask(announce, late_at)
-            yield from self._await_cells(began_at, late_at)
+                self._ask(announce)
+            yield from self._await_cells(began_at)
         return None
 
     def end_pass(self, outcome: Outcome) -> None:
@@ -130,7 +133,6 @@ class Summing:
     def _begin_a_pass(self, standing: m.AuditStanding) -> m.Announce:
         fleet = self._fleet
         self._own_passes += 1
-        self._paused_s = 0.0
         self.rounds += SECRET_ROUNDS + DEPTH + 1
         newest_opened = max((each.pass_number for each in standing.openings), default=0)
         self.passes = 1 + max(self.passes, newest_opened)
@@ -159,10 +161,11 @@ class Summing:
             self.announce, self.passes = running, running.number
         return self.announce
 
-    def _ask(self, announce: m.Announce, late_at: float) -> None:
+    def _ask(self, announce: m.Announce) -> None:
         """It asks each cell that has an agent left to take part."""
         whole, requests = self._fleet, {}
         now, hurry_s = self._context.now(), self._hurry_s()
+        late_at = self._lateness.late_at()
         hurry_at = self._resources.time.read() + hurry_s
         most_s = timeouts.SUMMING_SHARE * max(0.0, self._gate.deadline_at - now)
         for cell in map(whole.cell, whole.cells):
@@ -184,46 +187,39 @@ class Summing:
 
     def _hurry_s(self) -> float:
         """Returns how long a cell may now spend on waiting for hosts that are not there."""
-        return self._at_most(timeouts.HURRY_AFTER_S, timeouts.SPARE_SHARE)
+        left_s = max(0.0, self._gate.deadline_at - self._context.now())
+        return min(timeouts.HURRY_AFTER_S * self._tuning.silence_s, timeouts.SPARE_SHARE * left_s)
 
-    def _at_most(self, seconds: float, share: float) -> float:
-        """Returns so many seconds, scaled by the tuning, or that share of the time left if it is less."""
-        return min(
-            seconds * self._tuning.silence_s, share * max(0.0, self._gate.deadline_at - self._context.now())
-        )
-
-    def _late_at(self) -> float:
-        """Returns when it will do without a cell that is asked now."""
-        now, share = self._context.now(), timeouts.LATE_CELL_SHARE
-        least_s = min(timeouts.LEAST_LATE_CELL_S, share * self._resources.timetable.deadline_s)
-        self._none_late_before = min(self._none_late_before, now + least_s)
-        return max(self._none_late_before, now + self._at_most(timeouts.LATE_CELL_S, share))
-
-    def _await_cells(self, began_at: float, late_at: float) -> Work[None]:
+    def _await_cells(self, began_at: float) -> Work[None]:
         """Returns once all have replied, or the rest are late, or it is time to ask again.
 
         If enough cells took long, the rest get as long again, since they probably share the cause.
         """
-        now, replies = self._context.now, -1
+        now, replies, has_enough = self._context.now, -1, False
         ask_again_at = over_at = now() + self._hurry_s()
         look_at = now()
         while True:
-            is_over, summed = self._cells.have_replied(), self._summed
+            is_over = self._cells.have_replied()
             if is_over or now() >= min(look_at, over_at):
                 summed, look_at = self._cells.replies(m.Summed), now() + timeouts.LEADER_TICK_S
-            if is_over or len(summed) != replies:
-                replies, self._summed = len(summed), summed
-                self.totals = {c: each.total for c, each in summed.items() if each.total and self._has_any(c)}
-                self._without_cover |= {cell: each.without_cover for cell, each in summed.items()}
-                rest_at = max(late_at + self._paused_s, now() + min(now() - began_at, self._hurry_s()))
-                over_at = ask_again_at if self._shortfall() else rest_at
-            if is_over or now() >= over_at:
-                return
-            slept_at = now()
+                if is_over or len(summed) != replies:
+                    replies = len(summed)
+                    self._take(summed)
+                    has_enough = not self._shortfall()
+                    over_at = now() + min(now() - began_at, self._hurry_s()) if has_enough else ask_again_at
+                self._lateness.tick()
+                if has_enough:
+                    over_at = max(over_at, self._lateness.late_at())
+                if is_over or now() >= over_at:
+                    return
             yield
-            if (gap_s := now() - slept_at) > timeouts.PAUSE_S:
-                self._paused_s += gap_s
-                over_at += gap_s
+
+    def _take(self, summed: dict[int, m.Summed]) -> None:
+        self._summed = summed
+        self.totals = {
+            cell: each.total for cell, each in summed.items() if each.total and self._has_any(cell)
+        }
+        self._without_cover |= {cell: each.without_cover for cell, each in summed.items()}
 
     def _unheard(self) -> list[Fleet]:
         return [self._fleet.cell(cell) for cell in self._cells.asked.keys() - self._summed.keys()]

@@ -227,6 +227,8 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     """Of the latest clock of any of its hosts."""
     unheard_s: float = 0.0
     """For how long it has waited for a word from any of its hosts."""
+    is_held_up: bool = False
+    """It waits for the auditor, or for hosts that may be changing brokers. That does not make it late."""
 
 
 class CellStates(BaseMessage, frozen=True, tag="CellStates"):

@@ -15,6 +15,7 @@ import msgspec
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.messages import Message, encode
+from hushgrid.protocol.route import Route
 from hushgrid.protocol.world import World
 
 T = TypeVar("T")
@@ -110,6 +111,9 @@ class CountingWorld:
 
     def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         self._world.serve(cells, is_calm)
+
+    def route_to(self, cell: int) -> Route:
+        return self._world.route_to(cell)
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         return self._world.submit(work)

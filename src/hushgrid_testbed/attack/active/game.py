@@ -28,6 +28,7 @@ from hushgrid.protocol.auditor.log import OUTLOOKS_KEPT, Begun
 from hushgrid.protocol.auditor.recall import Recall
 from hushgrid.protocol.device.device_pass import DevicePass
 from hushgrid.protocol.device.seeds import Prepared
+from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.world import Node
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.host.host import Host
@@ -250,6 +251,9 @@ class _World:
 
     def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
         """Nor to end."""
+
+    def route_to(self, cell: int) -> Route:
+        return DIRECT
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         """It waits its turn behind other nodes' work, so that replicas can race."""

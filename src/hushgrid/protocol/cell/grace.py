@@ -1,0 +1,83 @@
+"""Which missing hosts a cell still waits for, because their silence may not be their own fault.
+
+- Any host is waited for until the `Route` shows that the brokers were sound while it was silent, or that
+  their hosts have had the time to move.
+- A generator moves the price, and its own way to a broker may fail unseen. So it is waited for until it can
+  have found another. That is once: it gets no more grace until it has taken part, or has connected anew.
+
+No grace outlasts half of the time that a pass had, so a host that is really dead costs no interval.
+"""
+
+import math
+from collections.abc import Callable, Mapping
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.attendance import Attendance
+from hushgrid.protocol.route import Route
+from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work, sleep
+
+
+class Grace:
+    """Lasts for one interval. Hosts have the cell's own numbers."""
+
+    def __init__(self, context: Context, fleet: Fleet, attendance: Attendance) -> None:
+        self.given_s = 0.0
+        """For how long it has held up the cell."""
+        self._context = context
+        self._fleet = fleet
+        self._attendance = attendance
+        self._prepared_at = context.now()
+        self._ends_at = -math.inf
+        self._waited_at = -math.inf
+        self._missed_at: dict[int, float] = {}
+        """By host that is missing: when its patience ran out."""
+        self._silent_since: dict[int, float] = {}
+        """By host: when it first fell silent. So one that comes and goes gains nothing."""
+
+    def begin_a_pass(self, deadline_at: float) -> None:
+        now = self._context.now()
+        left_s = deadline_at - now
+        self._ends_at = now + min(timeouts.GRACE_SHARE * left_s, left_s - timeouts.A_HOMES_WORK_S)
+
+    @property
+    def is_being_given(self) -> bool:
+        return self._context.now() < self._waited_at + timeouts.LONGEST_TICK_S
+
+    def await_the_missing(self, missing: Callable[[], set[int]]) -> Work[None]:
+        """Before a plan, waits for those of the hosts that are not ready which may be on their way."""
+        attendance, numbers = self._attendance, self._fleet.host_numbers
+        while self.covers(
+            {
+                host: attendance.gone_since(numbers[host], self._prepared_at)
+                for host in missing()
+                if attendance.is_expected(numbers[host])
+            }
+        ):
+            yield from sleep(self._context, timeouts.REVIEW_EVERY_S)
+
+    def covers(self, silent_since: Mapping[int, float | None]) -> set[int]:
+        """Takes all the hosts whose patience has run out, and returns those that are waited for even so.
+
+        One that answers, but does not pay, has None.
+        """
+        now, route = self._context.now(), self._attendance.route()
+        self._missed_at = {host: self._missed_at.get(host, now) for host in silent_since}
+        for host, since in silent_since.items():
+            if since is not None:
+                self._silent_since.setdefault(host, since)
+        covered = {host for host in silent_since if now < self._ends_at and self._may_come(host, route)}
+        if covered:
+            self.given_s += now - self._waited_at if self.is_being_given else 0.0
+            self._waited_at = now
+        return covered
+
+    def _may_come(self, host: int, route: Route) -> bool:
+        if route.sound_at < self._missed_at[host] - timeouts.PROBE_LAG_S:
+            return True
+        fleet = self._fleet
+        if fleet.host_sizes[host] == fleet.host_homes[host]:
+            return False
+        back_by = self._silent_since.get(host, -math.inf) + route.way_back_s
+        return self._context.now() < back_by and fleet.host_numbers[host] not in self._attendance.given_up

@@ -1,0 +1,130 @@
+"""Tells a silent host from a silent broker.
+
+A node that runs cells sends itself *probes*, by the connection that its hosts' messages take, and listens for
+them at each broker of the pair. A broker that returns none is dead, frozen or cut off, and so are its hosts
+until they have moved. It is written off once they have had the time for that.
+"""
+
+import asyncio
+import math
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from hushgrid.fleet.broker_access import beacon_subject
+from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.route import Route
+from hushgrid.transport.beacon import LEAVES_WITHIN_S
+from hushgrid.transport.nats import ANSWER_S, Credentials, NatsClient
+
+MOST_REDIAL_S = 5.0
+"""The homes that have left a broker spread their dials over so long, at most."""
+WAY_BACK_S = LEAVES_WITHIN_S + MOST_REDIAL_S + ANSWER_S
+"""A host needs so long to give up a useless broker, wait for its turn, and log in at the other."""
+
+_IDLE_PROBE_EVERY_S = ANSWER_S / 3
+
+
+class Returns:
+    """Keeps track of the probes that each broker has returned, and judges the route by them."""
+
+    def __init__(self, brokers: Sequence[str], now: float) -> None:
+        self._sent_at = dict.fromkeys(brokers, now)
+        """By broker: when the newest probe that it has returned was sent."""
+        self._hung_up: set[str] = set()
+        self._settled_at = -math.inf
+
+    def note_hang_up(self, broker: str) -> None:
+        self._hung_up.add(broker)
+
+    def note_probe(self, broker: str, sent_at: float) -> None:
+        """A broker that is back may have been away for long enough that its hosts are still dialling."""
+        was_away = broker in self._hung_up or sent_at > self._sent_at[broker] + ANSWER_S
+        if was_away and broker in self._in_use():
+            self._settled_at = sent_at + WAY_BACK_S
+        self._hung_up.discard(broker)
+        self._sent_at[broker] = max(self._sent_at[broker], sent_at)
+
+    def route(self, now: float) -> Route:
+        return Route(min(self._in_use().values()) if now >= self._settled_at else -math.inf, WAY_BACK_S)
+
+    def _in_use(self) -> dict[str, float]:
+        """Returns the brokers that may still have hosts. None is written off while no other works."""
+        newest_at = max(self._sent_at.values())
+        return {broker: at for broker, at in self._sent_at.items() if at + WAY_BACK_S > newest_at}
+
+
+class RouteCheck:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        me: Peer,
+        brokers: Sequence[str],
+        credentials: Credentials,
+        publish: Callable[[bytes, bytes], None],
+    ) -> None:
+        self.brokers = brokers
+        self._publish = publish
+        self._subject = beacon_subject("probe", peer_name(me)).encode()
+        self._returns = Returns(brokers, time.monotonic())
+        self._probes: dict[bytes, float] = {}
+        """When each was sent, oldest first."""
+        self._probed_at = -math.inf
+        self._ears = [_Ear(loop, broker, credentials, self) for broker in dict.fromkeys(brokers)]
+        for ear in self._ears:
+            ear.client.subscribe_to({self._subject})
+
+    def route(self) -> Route:
+        """While somebody asks, it probes as often as a cell asks its hosts."""
+        self._probe(timeouts.ASK_EVERY_S)
+        return self._returns.route(time.monotonic())
+
+    def tick(self) -> None:
+        self._probe(_IDLE_PROBE_EVERY_S)
+        for ear in self._ears:
+            ear.client.check()
+            ear.client.tick()
+
+    def close(self) -> None:
+        for ear in self._ears:
+            ear.client.close()
+
+    def hear(self, broker: str, probe: bytes) -> None:
+        if probe in self._probes:
+            self._returns.note_probe(broker, self._probes[probe])
+
+    def note_hang_up(self, broker: str) -> None:
+        self._returns.note_hang_up(broker)
+
+    def _probe(self, every_s: float) -> None:
+        """Old probes are forgotten, so that a broker that thaws can't hide its absence by returning them."""
+        now = time.monotonic()
+        if now >= self._probed_at + every_s:
+            self._probes = {probe: at for probe, at in self._probes.items() if now < at + ANSWER_S}
+            probe = secrets.token_bytes(8)
+            self._probes[probe] = self._probed_at = now
+            self._publish(self._subject, probe)
+
+
+class _Ear:
+    """A connection to one broker, which only listens."""
+
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, broker: str, credentials: Credentials, check: RouteCheck
+    ) -> None:
+        self._broker = broker
+        self._check = check
+        self.client = NatsClient(loop, [broker], 0, credentials, self)
+
+    def broker_up(self, address: str) -> None:
+        """Only a probe shows that it is of use."""
+
+    def broker_down(self, address: str, why: str) -> None:
+        self._check.note_hang_up(self._broker)
+
+    def broker_message(self, subject: bytes, payload: bytes) -> None:
+        self._check.hear(self._broker, payload)
+
+    def broker_has_room(self) -> None:
+        """It publishes nothing."""

@@ -1,0 +1,127 @@
+"""A server's fault may cost time, but the price is that of the same run without the fault."""
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market.bids import Bids
+from hushgrid.protocol import timeouts
+from hushgrid_testbed.simulator.cluster import LEDGER
+from hushgrid_testbed.simulator.nemesis import Nemesis
+from tests.protocol.street import (
+    A_HOME,
+    ALL_IN,
+    AUDITOR,
+    GENERATORS,
+    LEADER,
+    PRICE,
+    Street,
+    sharing_a_host,
+    usual_rows,
+)
+from tests.protocol.support import once_at, play_until
+
+CONCENTRATOR, GENERATOR = Peer("concentrator", 0), Peer("host", 0)
+STEPS = ("Prepare", "Seed", "Begin", "HandIn", "AskSeals", "AskOpening", "Countersignature", "Commit")
+HOMES = 12
+DEADLINE_S = 120.0
+AWAY_S = 30.0
+"""It is longer than any cell or host is waited for."""
+SPARE_SUPPLY = {
+    "bids": Bids.from_rows([*usual_rows(2 * HOMES)[:GENERATORS], *usual_rows(HOMES)[GENERATORS:]]),
+    "fleet": {"rating_kw": np.full(GENERATORS + HOMES, 2.0 * HOMES)},
+}
+"""Either generator can supply all the homes."""
+
+
+def cut_off(cluster, peer, seconds, others=None):
+    others = [*cluster.nodes, LEDGER] if others is None else others
+    cluster.network.cut([path for other in others for path in ((peer, other), (other, peer))], seconds)
+
+
+FAULTS = {
+    "killed": lambda cluster, peer: cluster.kill(peer, AWAY_S),
+    "frozen": lambda cluster, peer: cluster.network.processes[peer].pause(AWAY_S),
+    "cut off": lambda cluster, peer: cut_off(cluster, peer, AWAY_S),
+}
+
+
+def struck_at(step, strike, form="cells", **terms) -> Street:
+    street, struck = Street(form, **{"homes": HOMES, "deadline_s": DEADLINE_S} | terms), []
+    once_at(
+        street.cluster, f"sending {step}", step == "Commit", lambda: struck.append(strike(street.cluster))
+    )
+    street.play()
+    assert struck
+    return street
+
+
+def assert_as_without_the_fault(street: Street) -> None:
+    assert street.outcomes == [ALL_IN]
+    assert street.record.price == pytest.approx(PRICE, rel=0.005)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("step", STEPS)
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("server", [LEADER, CONCENTRATOR, AUDITOR], ids=lambda peer: peer.role)
+def test_any_server_may_fail_at_any_step(server, fault, step):
+    assert_as_without_the_fault(struck_at(step, lambda cluster: FAULTS[fault](cluster, server)))
+
+
+@pytest.mark.parametrize("step", STEPS[:5])
+@pytest.mark.parametrize("host", [GENERATOR, Peer("host", A_HOME)], ids=["a generator's", "a home's"])
+@pytest.mark.parametrize("form", ["tree", "cells"])
+def test_so_may_a_broker(form, host, step):
+    street = struck_at(step, lambda cluster: Nemesis(cluster).freeze_broker(host, AWAY_S), form)
+    assert_as_without_the_fault(street)
+
+
+@pytest.mark.parametrize("step", STEPS[:4])
+def test_a_generator_whose_own_way_fails_is_waited_for_until_it_can_be_back(step):
+    assert_as_without_the_fault(struck_at(step, lambda cluster: cut_off(cluster, GENERATOR, 8.5)))
+
+
+@pytest.mark.parametrize("step", STEPS[:4])
+def test_so_is_one_that_restarts(step):
+    assert_as_without_the_fault(struck_at(step, lambda cluster: cluster.kill(GENERATOR, 8.0)))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("deadline_s", [5.0, 29.0])
+@pytest.mark.parametrize("fault", ["killed", "frozen"])
+def test_a_dead_generator_costs_no_interval_and_is_waited_for_once(fault, deadline_s):
+    def strike(cluster):
+        cluster.kill(GENERATOR, 1e6) if fault == "killed" else cluster.network.processes[GENERATOR].pause(1e6)
+
+    street = struck_at("Begin", strike, "tree", intervals=3, deadline_s=deadline_s, **SPARE_SUPPLY)
+    assert street.outcomes == [("fresh", {GENERATOR.number})] * 3
+    first_s, *later_s = street.clearing_s
+    assert first_s < min(timeouts.REDIAL_S, deadline_s / 2) + 1 and max(later_s) < 1
+
+
+def test_a_concentrator_that_loses_its_brokers_hands_its_cell_on_within_the_interval():
+    street = struck_at("Begin", lambda cluster: Nemesis(cluster).cut_from_brokers(CONCENTRATOR, 1000))
+    assert_as_without_the_fault(street)
+
+
+@pytest.mark.parametrize("back_at_s", [12.0, 14.3, 17.0, 20.0])
+def test_an_auditor_that_is_back_just_before_the_deadline_costs_no_cell(back_at_s):
+    """One cell asks for its seals a second after the others, since one of its hosts stalls."""
+
+    def strike(cluster):
+        cluster.network.processes[Peer("host", A_HOME)].pause(1.2)
+        cluster.kill(AUDITOR, back_at_s)
+
+    street = struck_at("HandIn", strike, deadline_s=22.0, homes=30, host=sharing_a_host(2))
+    assert_as_without_the_fault(street)
+    assert street.clearing_s[0] < back_at_s + 1.5
+
+
+def test_nor_do_two_restarts_of_the_auditor_that_lose_a_finished_cells_proofs():
+    street = Street("cells", HOMES, deadline_s=DEADLINE_S)
+    once_at(street.cluster, "sending Seals", 0, lambda: street.cluster.kill(AUDITOR, 1.0))
+    play_until(street.cluster, 4.0)
+    once_at(street.cluster, "sending CellSums", 0, lambda: street.cluster.kill(AUDITOR, AWAY_S))
+    assert_as_without_the_fault(street)
+    assert street.clearing_s[0] > AWAY_S

@@ -1,0 +1,79 @@
+"""Probes tell a cell when a broker may be the cause of a silence, so that no healthy host is left out."""
+
+import math
+import time
+from pathlib import Path
+
+import pytest
+
+from hushgrid.transport.route_check import WAY_BACK_S, Returns
+from hushgrid_testbed.cluster.launcher import Launcher
+from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.scenario.scenario import load_scenario
+
+FAILS_AT = 100
+GENERATORS, HOMES, PRICE = 3, 4, 65.0
+INTERVALS, PERIOD_S = 100, 4.0
+
+
+def seconds_in_doubt(away: dict[str, float], hangs_up: bool = False) -> list[int]:
+    """Each broker returns a probe a second, except while it is away. Times count from the failure."""
+    returns, in_doubt = Returns(["a", "b"], 0.0), []
+    for now in range(300):
+        for broker in ("a", "b"):
+            if not FAILS_AT <= now < FAILS_AT + away.get(broker, 0):
+                returns.note_probe(broker, now)
+            elif hangs_up:
+                returns.note_hang_up(broker)
+        in_doubt += [now - FAILS_AT] * (returns.route(now).sound_at < now)
+    return in_doubt
+
+
+@pytest.mark.parametrize(
+    ("away", "hangs_up", "doubt_s"),
+    [
+        pytest.param({}, False, 0, id="sound"),
+        pytest.param({"a": 2}, False, 2, id="a stall that no host leaves for"),
+        pytest.param({"a": 1}, True, 1 + WAY_BACK_S, id="a quick restart"),
+        pytest.param({"a": 8}, False, 8 + WAY_BACK_S, id="a thaw while hosts are leaving"),
+        pytest.param({"a": math.inf}, True, WAY_BACK_S - 1, id="dead for good"),
+        pytest.param({"a": 90}, True, WAY_BACK_S - 1, id="back long after its hosts have left"),
+        pytest.param({"a": 90, "b": 90}, True, 90 + WAY_BACK_S, id="both away"),
+        pytest.param({"a": 90, "b": math.inf}, False, 90 + WAY_BACK_S, id="both away, and one back"),
+    ],
+)
+def test_the_route_is_in_doubt_until_the_hosts_can_have_moved(away, hangs_up, doubt_s):
+    assert seconds_in_doubt(away, hangs_up) == [*range(round(doubt_s))]
+
+
+def street(folder: Path) -> Path:
+    """Writes a scenario in which each agent has a host of its own."""
+    agents = range(GENERATORS + HOMES)
+    roles = ["generator"] * GENERATORS + ["home"] * HOMES
+    curves = [f"unit,0,{-1.6 * HOMES / GENERATORS},40,80"] * GENERATORS + ["base,1,1,0,0"] * HOMES
+    files = {
+        "scenario.toml": [f"intervals = {INTERVALS}", "price_floor = 50", "price_cap = 80"],
+        "agents.csv": ["agent,role,host", *(f"{agent},{roles[agent]},{agent}" for agent in agents)],
+        "bids.csv": [
+            "interval,agent,device,p_max_kw,p_min_kw,price_lo,price_hi",
+            *(f"{interval},{agent},{curves[agent]}" for interval in range(INTERVALS) for agent in agents),
+        ],
+    }
+    folder.mkdir()
+    for name, lines in files.items():
+        (folder / name).write_text("\n".join(lines) + "\n")
+    return folder
+
+
+@pytest.mark.processes(minutes=1)
+@pytest.mark.parametrize("broker", ["broker-0", "broker-1"], ids=["the leader's", "another"])
+def test_a_frozen_broker_costs_no_host_its_place(tmp_path: Path, broker: str) -> None:
+    options = Options(brokers=3, period_s=PERIOD_S)
+    with Launcher(load_scenario(street(tmp_path / "scenario")), tmp_path / "run", options) as launcher:
+        launcher.start()
+        records = map(launcher.wait_for, range(INTERVALS // 2))
+        next(record for record in records if record.status == "fresh" and not len(record.left_out))
+        launcher.nodes.pause(broker)
+        record = launcher.wait_for(math.ceil((time.time() - launcher.first_gate_at) / PERIOD_S))
+    assert (record.status, record.left_out.tolist()) == ("fresh", [])
+    assert record.price == pytest.approx(PRICE, rel=0.005)
