@@ -47,17 +47,25 @@ class Archivist:
         self._writing = threading.Lock()
         self._done: set[tuple[str, int]] = set()
         self._problems: dict[tuple[str, int], str] = {}
-        """Both are by a ledger's prefix and a day's first interval."""
+        self._lacking: dict[tuple[str, int], Day] = {}
+        """All three are by a ledger's prefix and a day's first interval."""
 
     def start(self, is_serving: Callable[[], bool]) -> None:
         threading.Thread(target=self._run, args=(is_serving,), name="ledger-archive", daemon=True).start()
 
     def catch_up(self, archived: set[tuple[str, int]]) -> None:
         """Copies those of these days that it has no file of, as far as the other members can give them."""
+        lacking = {}
         for prefix, first in sorted(archived):
             (last,) = self._reader(prefix).read_headers(first + DAY_RECORDS - 1, 1) or (None,)
-            if last and not self.files.has(Day(first, last.hash)):
+            if last and not self.files.has(day := Day(first, last.hash)):
+                lacking[prefix, first] = day
                 self._tend(prefix, first)
+        self._lacking = lacking
+
+    def days_to_copy(self) -> list[tuple[str, int]]:
+        """Returns those that `catch_up` could not get, and that it has not got since."""
+        return [name for name, day in self._lacking.items() if not self.files.has(day)]
 
     def problems(self) -> list[str]:
         """Returns what an operator should see, each as the rest of a sentence about this member."""
@@ -73,6 +81,9 @@ class Archivist:
             time.sleep(_LOOK_EVERY_S)
             with suppress(Unavailable, BrokenChain):  # the supervisor sees to its own replica
                 old_days = list(self._old_days()) if is_serving() else []
+                for day in self.days_to_copy() if old_days else ():
+                    if not self._tend(*day) or day in self._problems:
+                        break
                 for day in old_days:
                     if day not in self._done and not self._tend(*day):
                         break

@@ -40,6 +40,9 @@ _TURN_S = 15.0
 """The longest that each member is waited for, when they restart one at a time."""
 _FAILURES_UNREMARKED = 2
 _WARN_AT_SHARE_OF_QUOTA = 0.75
+_LACKS_DAYS = (
+    "serving, but it could not copy all of the archive: replace no other disk until it has caught up"
+)
 
 log = logging.getLogger("hushgrid.etcd")  # not `__name__`: outside "hushgrid", only warnings are written
 
@@ -245,6 +248,8 @@ class Supervisor:
 
     def _serve(self, folder: Path, scrub: Scrub) -> None:
         if self._status.state == "serving":
+            if self._said == _LACKS_DAYS:
+                self._say_whether_caught_up()
             scrub.step()
             return
         if not self._verified:
@@ -254,7 +259,11 @@ class Supervisor:
             self._verified = True
         self._status = replace(self._status, state="serving", failures=0)
         self._timeout_s = _PATIENCE_S
-        self._say("caught up, and serving")
+        self._say_whether_caught_up()
+
+    def _say_whether_caught_up(self) -> None:
+        """It serves either way, since the market needs no old lists. But the operator waits for this line."""
+        self._say(_LACKS_DAYS if self._archivist.days_to_copy() else "caught up, and serving")
 
     def _walk_own_replica(self, folder: Path) -> Iterator[Record]:
         """Earlier lives are deleted only here, once this one is known to hold all that they did."""

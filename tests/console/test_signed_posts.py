@@ -1,6 +1,5 @@
 """Whoever can write to the ledger's store, but has no key in good standing, sets no price and no control."""
 
-import time
 from contextlib import closing
 from pathlib import Path
 
@@ -145,21 +144,6 @@ def test_a_console_that_knows_its_key_is_revoked_confirms_nothing(sites):
     give_directory(folder(stolen), serial(stolen))
     answer = stolen.client(stolen.board()).post("/api/prices", json={"first_interval": 1, "prices": [60]})
     assert answer.status_code == 424 and "revoked" in answer.text
-
-
-def test_a_routine_change_of_key_loses_no_post_and_takes_over_none_of_a_thiefs(sites):
-    leader, other = sites
-    post_price(other, 60)
-    by_a_thief = Post(prices=(Span(50, 60, 900.0),))
-    false = Signer.from_files(other.config).sign("grid", time.time(), msgspec.msgpack.encode(by_a_thief))
-    leader.ledger.post(Stored((*stored(leader).posts, false)).to_bytes(), "grid")
-    other.store().posts.keep()
-    old = serial(other)
-    give_keys(folder(other), 1)
-    other.store().posts.keep()
-    assert alarms(leader) == {}
-    give_directory(folder(leader), old)
-    assert [leader.posted().wholesale_price(interval) for interval in (1, 50)] == [60, None]
 
 
 @pytest.mark.parametrize("has_run_before", [True, False])

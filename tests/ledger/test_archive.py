@@ -81,6 +81,31 @@ def test_lists_leave_etcd_only_for_two_archives_and_outlive_the_loss_of_any_two(
         fill(cluster.ledger, chain(1, records[-1]))
 
 
+@pytest.mark.processes
+def test_a_member_says_that_it_has_caught_up_only_once_it_has_the_archive(tmp_path, records, capfd):
+    day, said = Day(0, records[DAY_RECORDS - 1].hash), []
+
+    def has_said(words):
+        said.append(capfd.readouterr().err)
+        return any('"ledger-2"' in line and words in line for line in "".join(said).splitlines())
+
+    with closing(Cluster(tmp_path / "etcd")) as cluster:
+        cluster.heal()
+        fill(cluster.ledger, records)
+        eventually(lambda: DAY_RECORDS - 1 in archived(cluster))
+        cluster.kill(2)
+        cluster.swap_disk(2, None)
+        (folder := cluster.disks[2] / "archive").parent.mkdir(exist_ok=True)
+        folder.write_text("a file is in the way")
+        capfd.readouterr()
+        cluster.heal()
+        eventually(lambda: has_said("serving"))
+        assert not has_said("caught up, and serving")
+        folder.unlink()
+        eventually(lambda: has_said("caught up, and serving"))
+        assert DayFiles(folder).is_intact(day)
+
+
 @pytest.mark.slow
 def test_a_days_file_is_intact_only_with_every_record_of_that_history(tmp_path, records):
     files, whole = DayFiles(tmp_path), records[:DAY_RECORDS]

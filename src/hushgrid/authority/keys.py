@@ -43,7 +43,13 @@ def revoke(deployment: Deployment, peer: Peer, spare_newest: bool, compromised_s
     keeps_its_key = spared_key in newly or all(each.key == spared_key for each in chosen)
     if keeps_its_key and compromised_since is not None:
         raise BadInput(f"nothing was revoked. {same_key_warning(peer)}")
+    stolen = register.servers.charter.stolen_keys
     register.revoke(chosen, _last_interval(deployment, compromised_since))
+    if compromised_since is not None or not spare_newest:
+        stolen |= {each.key for each in chosen}
+    if peer.role == "coordinator":
+        superseded = register.servers.charter.revoked_keys - stolen
+        register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
     return Revoked(len(chosen), len(certificates), keeps_its_key)
 
 

@@ -6,7 +6,6 @@ Exits 1 if a chain is broken or a ledger refuses or does not answer, and 2 on a 
 import argparse
 import signal
 import sys
-import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -14,21 +13,28 @@ from typing import Any
 
 import msgspec
 
-from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.directory import BadDirectory, Directory
+from hushgrid.fleet.directory.files import read_directory
+from hushgrid.fleet.identity import public_key, read_authority
 from hushgrid.ledger.backup import back_up, restore
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.genuine import check_signatures
 from hushgrid.ledger.location import open_ledger
-from hushgrid.ledger.notices import Notices, open_notices
+from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.signer import Signer
-from hushgrid.ledger.source import locate, posts_at, records_at
-from hushgrid.ledger.stored_posts import Stored, is_unsigned
+from hushgrid.ledger.source import locate, records_at
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.override import give_override
+from hushgrid.services.coordinator.backed_up_posts import (
+    coordinator_at,
+    posts_to_back_up,
+    posts_to_restore,
+    vouch_for,
+)
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
@@ -144,8 +150,9 @@ def _export(arguments: argparse.Namespace) -> None:
 def _backup(arguments: argparse.Namespace) -> None:
     if arguments.out.suffix in (".toml", ".jsonl"):
         raise BadInput(f"--out {arguments.out}: a backup is a SQLite file; name it .db")
-    head = back_up(records_at(arguments.source), arguments.out, posts_at(arguments.source))
-    print(f"Backed up to {arguments.out}: {_summary(head)}")
+    posts, remarks = posts_to_back_up(arguments.source)
+    head = back_up(records_at(arguments.source), arguments.out, posts)
+    print(*remarks, f"Backed up to {arguments.out}: {_summary(head)}", sep="\n")
 
 
 def _restore(arguments: argparse.Namespace) -> None:
@@ -154,28 +161,14 @@ def _restore(arguments: argparse.Namespace) -> None:
     timetable = load_table(arguments.into, _TimetableFile).timetable if is_config else None
     with closing(open_ledger(into, _NOT_A_COORDINATOR)) as ledger, closing(open_notices(into)) as notices:
         try:
-            posts = _posts_to_restore(source, arguments.into, notices)
+            posts, remarks = posts_to_restore(source, arguments.into, notices)
             added = restore(
                 lambda: _signed_records(source, arguments.into), posts, ledger, notices, timetable
             )
+            remarks += vouch_for(posts, arguments.into)
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
-        print(f"Added {added} records. The ledger now holds {_summary(ledger.head())}")
-
-
-def _posts_to_restore(source: Path, into: Path, notices: Notices) -> Stored:
-    """Those of a release that signed none are signed now, by the coordinator whose config is `into`."""
-    if not is_unsigned(posts := posts_at(source)):
-        return Stored.from_bytes(posts)
-    if is_unsigned(notices.notice("grid")):
-        print("The ledger keeps its own prices and controls, which the first coordinator to start will sign.")
-        return Stored()
-    try:
-        config = load_config(into, CoordinatorConfig)
-        return Stored.adopted(posts, Signer.from_files(config), config.timetable, time.time())
-    except (BadInput, Unavailable):
-        print("Its prices and controls are unsigned. To add them, restore it --into a coordinator's config.")
-        return Stored()
+        print(*remarks, f"Added {added} records. The ledger now holds {_summary(ledger.head())}", sep="\n")
 
 
 def _override(arguments: argparse.Namespace) -> None:
@@ -207,16 +200,25 @@ def _signed_records(source: Path, config: Path) -> Iterator[Record]:
         yield newest
     if directory and newest:
         try:
-            check_signatures(newest, directory)
+            check_signatures(newest, _of_its_chain(newest, directory, config))
         except Damaged as error:
             raise BrokenChain(str(error)) from error
 
 
+def _of_its_chain(record: Record, newest: Directory, path: Path) -> Directory:
+    """Returns the directory that the config names, if that is of an ended chain and this record is too."""
+    config = load_config(path, CoordinatorConfig)
+    with suppress(OSError, BadDirectory):
+        named = read_directory(config.directory, public_key(read_authority(config.keys)))
+        chain = named.chain if named.charter.chain_number < newest.charter.chain_number else None
+        if chain and chain.timetable.has_gate(record.interval, record.gate_closed_at):
+            return named
+    return newest
+
+
 def _directory_of(config: Path) -> Directory | None:
-    if config.suffix == ".toml":
-        with suppress(BadInput):
-            return Signer.from_files(load_config(config, CoordinatorConfig)).directory()
-    return None
+    coordinator = coordinator_at(config)
+    return Signer.from_files(coordinator).directory() if coordinator else None
 
 
 def _summary(head: Record | None) -> str:

@@ -14,7 +14,7 @@ from pathlib import Path
 from hushgrid.ledger.chain import BrokenChain, last, linked, walk
 from hushgrid.ledger.notices import Notices
 from hushgrid.ledger.sqlite import SqliteReader, write_database
-from hushgrid.ledger.stored_posts import Stored
+from hushgrid.ledger.stored_posts import Stored, is_unsigned
 from hushgrid.market.controls import Restored
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Ledger
@@ -71,7 +71,7 @@ def restore(
             _take_lead(ledger)  # reading past what is there already may have outlasted the lease
         ledger.append(record)
         added += 1
-    if posts != Stored():
+    if posts != Stored() and not is_unsigned(notices.notice("grid")):
         restored = Restored(time.time(), end)
         notices.change("grid", lambda data: Stored.from_bytes(data).with_backup(posts, restored).to_bytes())
     return added

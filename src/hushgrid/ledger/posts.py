@@ -1,18 +1,18 @@
 """The prices, orders and readings that coordinators have posted, as one of them sees them.
 
-The store is trusted no more than a disk that may fail. Each post is signed by the coordinator that took it,
-and each coordinator keeps a copy of the posts in its `data_dir`. It goes by the store and its copy together,
-and puts back what the store has lost. So whoever else can write there can delay a post on its way from one
-coordinator to another, but can't make one up, or take back one that the leader has seen.
+The store is trusted no more than a disk that may fail. Each post is signed by the coordinator that took it.
+Each coordinator keeps a copy of the posts in its `data_dir`, and leaves one with the auditor. It goes by all
+three together, and puts back what any has lost. So whoever else can write to the store can't make a post up,
+or take one back.
 
-A coordinator with a new certificate signs its own posts again, so a routine change of key loses none.
+A superseded key may have ended up anywhere. So its posts count only from those copies, which had them while
+it was good, and never from the store alone. The posts of a stolen key count nowhere.
 """
 
 import logging
-import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import lru_cache
 from typing import NamedTuple
@@ -21,13 +21,14 @@ import msgspec
 from msgspec.structs import replace
 
 from hushgrid.ledger.notices import FileNotices, Notices
-from hushgrid.ledger.signer import Signed, Signer
-from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, post_in
-from hushgrid.market.controls import BETWEEN_POSTS_S, Kind, Posted
-from hushgrid.market.posts import Post, in_force
+from hushgrid.ledger.signer import Signed, Signer, Verdict
+from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, missed, standing
+from hushgrid.market.controls import BETWEEN_POSTS_S, Posted
+from hushgrid.market.posts import Post
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.process import locked
 from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.deposits import Deposits
 from hushgrid.transport.membership import KEPT_FILE
 
 _COPY = "posts"
@@ -41,8 +42,6 @@ class _View(NamedTuple):
     stored: Stored
     """What the store should hold: the genuine posts that are in force, oldest first."""
     posted: Posted
-    own: frozenset[bytes]
-    """The signatures of those that this coordinator took."""
 
 
 def note_an_upgrade(config: NodeConfig) -> None:
@@ -50,9 +49,29 @@ def note_an_upgrade(config: NodeConfig) -> None:
 
     Only that lets it adopt unsigned posts, so nothing that is done to the store can make it do so again.
     """
-    has_run = (config.data_dir / KEPT_FILE).exists()
     with locked(config.data_dir), suppress(Unavailable):
-        _copy_of(config).change("grid", lambda data: data or Stored(adopts=has_run).to_bytes())
+        add_to_copy(config, ())
+
+
+def has_yet_to_adopt(config: NodeConfig) -> bool:
+    """Returns whether that coordinator will sign any unsigned posts that it finds as it starts."""
+    return _copy_from(config, copy_in(config).notice("grid")).adopts
+
+
+def add_to_copy(config: NodeConfig, posts: Iterable[Signed]) -> None:
+    def change(kept: bytes) -> bytes:
+        copy = _copy_from(config, kept)
+        return replace(copy, posts=tuple(dict.fromkeys((*copy.posts, *posts)))).to_bytes()
+
+    copy_in(config).change("grid", change)
+
+
+def copy_in(config: NodeConfig) -> FileNotices:
+    return FileNotices(config.data_dir / _COPY)
+
+
+def _copy_from(config: NodeConfig, kept: bytes) -> Stored:
+    return _decoded(kept) if kept else Stored(adopts=(config.data_dir / KEPT_FILE).exists())
 
 
 class Posts:
@@ -61,11 +80,13 @@ class Posts:
     def __init__(self, config: NodeConfig, store: Notices, signer: Signer) -> None:
         self._store = store
         self._signer = signer
-        self._copy = _copy_of(config)
+        self._copy = copy_in(config)
+        self._auditor = Deposits(config, signer.identity, signer.directory)
+        self._has_heard = False
         self._timetable = config.timetable
         self._lock = threading.Lock()
         self._seen: tuple[Signed, ...] = ()
-        """In force at the last look. The copy may be behind that, or its disk full."""
+        """In force at the last look, or since given by the auditor. The copy's disk may be full."""
         self._last: tuple[object, _View] | None = None
 
     def read(self) -> Posted:
@@ -76,31 +97,61 @@ class Posts:
         """What is in force if the store holds `data`."""
         return self._view(data, self._kept()).posted
 
+    def sifted(self, data: bytes) -> Stored:
+        """Returns what the store should hold, if it holds `data`."""
+        return self._view(data, self._kept()).stored
+
     def add(self, make: Callable[[Posted], Post | None], now: Callable[[], float] = time.time) -> Posted:
         """Posts what `make` gives for what is in force, durably. It may be called several times."""
-        made: list[Signed] = []
 
         def change(data: bytes) -> bytes:
-            stored, posted, _ = self._view(data, self._kept())
+            stored, posted = self._view(data, self._kept())
             if (post := make(posted)) is None:
                 return stored.to_bytes()
             at = max([now(), *(each.at + BETWEEN_POSTS_S for each in stored.posts)])
-            made.append(self._signer.sign("grid", at, msgspec.msgpack.encode(post)))
-            return self._with(stored, post, made[-1]).to_bytes()
+            signed = self._signer.sign("grid", at, msgspec.msgpack.encode(post))
+            return self._with(stored, post, signed).to_bytes()
 
-        return self._remember(self._store.change("grid", change), frozenset(each.signature for each in made))
+        return self._remember(self._store.change("grid", change))
 
     def keep(self) -> None:
         """Brings the store and the copy up to each other."""
         data, kept = self._store.notice("grid"), self._kept()
-        found, (due, _, own) = _decoded(data), self._view(data, kept)
+        found, due = _decoded(data), self._view(data, kept).stored
         if set(due.posts) - set(found.posts) or due.revoked != found.revoked:
             data = self._store.change("grid", lambda data: self._view(data, kept).stored.to_bytes())
-        self._remember(data, own, has_adopted=True)
+        self._remember(data, has_adopted=True)
+
+    @property
+    def seen(self) -> tuple[Signed, ...]:
+        return self._seen
+
+    @property
+    def may_lack_some(self) -> bool:
+        """Returns whether the auditor has yet to answer. Until then, this disk may be old or empty."""
+        return not self._has_heard and bool(self._auditor.replicas())
+
+    def deposit(self, within_s: float, with_every_replica: bool = False) -> bool:
+        """Gives the auditor the posts of the last look, and takes its own. Returns whether it has kept them.
+
+        It does not touch the store, and raises nothing.
+        """
+        offered, is_kept, has_answered = self._seen, not self._auditor.replicas(), False
+        for answer in self._auditor.answers_to(Stored(offered).to_bytes(), within_s):
+            held, has_answered = _decoded(answer).posts, True
+            with self._lock:
+                if news := set(held) - set(self._seen):
+                    self._seen = (*self._seen, *news)
+                    self._last = self._last and (None, self._last[1])
+            is_kept = is_kept or held == offered or standing({*held, *offered})[1] == held
+            if is_kept and not with_every_replica:
+                break
+        self._has_heard = self._has_heard or has_answered
+        return is_kept
 
     def _with(self, stored: Stored, post: Post, signed: Signed) -> Stored:
         """The operator's next prices or order end an alarm that asked for them."""
-        posts = _in_force((*stored.posts, signed))[1]
+        posts = standing((*stored.posts, signed))[1]
         if post.prices and sum(len(each.body) + len(each.certificate) for each in posts) > MOST_POST_BYTES:
             raise OverflowError("Too many posts of prices are waiting for their gates")
         return Stored(
@@ -115,12 +166,10 @@ class Posts:
             return self._copy.notice("grid")
         return b""
 
-    def _remember(self, data: bytes, own: frozenset[bytes], has_adopted: bool = False) -> Posted:
+    def _remember(self, data: bytes, has_adopted: bool = False) -> Posted:
         def change(kept: bytes) -> bytes:
-            stored, _, known = self._view(data, kept)
-            standing = (own | known) & {each.signature for each in stored.posts}
             adopts = _decoded(kept).adopts and not has_adopted
-            return Stored(stored.posts, own=frozenset(standing), adopts=adopts).to_bytes()
+            return Stored(self._view(data, kept).stored.posts, adopts=adopts).to_bytes()
 
         kept = self._kept()
         if _decoded(change(kept)) != _decoded(kept):
@@ -130,63 +179,30 @@ class Posts:
 
     def _view(self, data: bytes, kept: bytes) -> _View:
         with self._lock:
-            copy = _decoded(kept)
-            sources = data, kept, self._signer.directory(), self._certificate(copy)
+            sources = data, kept, self._signer.directory()
             if self._last is None or self._last[0] != sources:
-                self._last = sources, self._merge(data, copy)
+                self._last = sources, self._merge(data, _decoded(kept))
                 self._seen = self._last[1].stored.posts
             return self._last[1]
 
     def _merge(self, data: bytes, copy: Stored) -> _View:
-        found = replace(_decoded(data), own=frozenset(), adopts=False)
+        found = _decoded(data)
         if copy.adopts and is_unsigned(data):
             found = Stored.adopted(data, self._signer, self._timetable, time.time())
-        renewed = self._signed_again(copy)
-        every = {*found.posts, *copy.posts, *self._seen, *renewed}
-        directory = self._signer.directory()
-        verdicts = {each: self._signer.judge("grid", each, directory) for each in every}
-        posted, posts = _in_force(tuple(each for each in every if verdicts[each] == "genuine"))
-        revoked = found.revoked | self._missed(posts, [each for each in every if verdicts[each] == "revoked"])
-        was_damaged = found.was_damaged or any(verdicts[each] == "forged" for each in found.posts)
+        held, directory = {*copy.posts, *self._seen}, self._signer.directory()
+        verdicts = {each: self._signer.judge("grid", each, directory) for each in {*found.posts, *held}}
+
+        def judged(verdict: Verdict) -> set[Signed]:
+            return {each for each in verdicts if verdicts[each] == verdict}
+
+        posted, posts = standing(judged("genuine") | (judged("superseded") & held))
+        revoked = found.revoked | missed(posts, judged("revoked"), self._timetable, time.time())
+        # The auditor may yet vouch for these, so their alarm is not stored.
+        doubted = missed(posts, judged("superseded") - held, self._timetable, time.time())
+        was_damaged = found.was_damaged or not judged("forged").isdisjoint(found.posts)
         if was_damaged and not (self._last and self._last[1].stored.was_damaged):
             log.warning("something that was posted beside the ledger is damaged or forged, and is not used")
-        own = found.own | copy.own | {each.signature for each in renewed}
         return _View(
             Stored(posts, was_damaged, revoked, found.restored),
-            replace(posted, was_damaged=was_damaged, revoked=revoked, restored=found.restored),
-            own,
+            replace(posted, was_damaged=was_damaged, revoked=doubted | revoked, restored=found.restored),
         )
-
-    def _missed(self, genuine: tuple[Signed, ...], revoked: list[Signed]) -> dict[Kind, int]:
-        """By kind, a coordinator whose revoked posts would still have had an effect."""
-        would_stand = set(revoked) & set(_in_force((*genuine, *revoked))[1]) if revoked else ()
-        next_gate = (self._timetable.interval_at(time.time()) or 0) + 1
-        posts = ((post_in(each), each.coordinator) for each in sorted(would_stand, key=lambda each: each.at))
-        return {post.kind: coordinator for post, coordinator in posts if post.reaches(next_gate)}
-
-    def _certificate(self, copy: Stored) -> bytes | None:
-        """The one that the copy's own posts should be signed under, if it has any."""
-        return self._signer.certificate() if copy.own else None
-
-    def _signed_again(self, copy: Stored) -> list[Signed]:
-        """Each comes just after its original, and so takes its place."""
-        certificate = self._certificate(copy)
-        own = (each for each in copy.posts if each.signature in copy.own)
-        older = (each for each in own if each.certificate != certificate)
-        of_this_chain = (each for each in older if self._signer.judge("grid", each) in ("genuine", "revoked"))
-        with suppress(Unavailable):
-            return [
-                self._signer.sign("grid", math.nextafter(each.at, math.inf), each.body)
-                for each in of_this_chain
-            ]
-        return []
-
-
-def _in_force(posts: tuple[Signed, ...]) -> tuple[Posted, tuple[Signed, ...]]:
-    series = sorted(posts, key=lambda each: (each.at, each.signature))
-    posted, places = in_force([post_in(each) for each in series])
-    return posted, tuple(series[place] for place in sorted(places))
-
-
-def _copy_of(config: NodeConfig) -> FileNotices:
-    return FileNotices(config.data_dir / _COPY)

@@ -16,7 +16,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from hushgrid.fleet.directory import BadDirectory, Directory
+from hushgrid.fleet.directory import BadDirectory, Directory, RecordKey
 from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.identity import (
     CERTIFICATE_FILE,
@@ -34,7 +34,7 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import KEPT_FILE, KEPT_KEY_FILE, FileMembership
 
 T = TypeVar("T")
-Verdict = Literal["genuine", "revoked", "other_chain", "forged"]
+Verdict = Literal["genuine", "superseded", "revoked", "other_chain", "forged"]
 
 _CONTEXT = b"hushgrid post 1\0"
 _SMALL_BYTES = 1 << 15
@@ -61,7 +61,7 @@ class Signer:
     def __init__(
         self, config: NodeConfig, identity: Callable[[], Identity], directory: Callable[[], Directory]
     ) -> None:
-        self._identity = identity
+        self.identity = identity
         self.directory = directory
         self._number = config.number
         self._chain = config.timetable.gate_at(0), config.timetable.period_s
@@ -79,16 +79,10 @@ class Signer:
         identity = _Followed(keys, lambda _: _read_identity(config))
         return cls(config, identity, _Followed(directories, partial(_newest_directory, config, directories)))
 
-    def certificate(self) -> bytes | None:
-        """The one that it signs under. None if it can't read its key."""
-        with suppress(BadInput):
-            return self._identity().certificate
-        return None
-
     def sign(self, topic: Topic, at: float, body: bytes) -> Signed:
         """Raises `Unavailable` if nobody would believe the post."""
         try:
-            identity = self._identity()
+            identity = self.identity()
         except BadInput as error:
             raise Unavailable(f"this coordinator can't sign: {error}") from error
         if _is_revoked(self.directory(), identity.credential, identity.key.public_key().public_bytes_raw()):
@@ -104,7 +98,11 @@ class Signer:
             return "forged"
         if signed.chain != self._chain:
             return "other_chain"
-        return "revoked" if _is_revoked(directory or self.directory(), *signer) else "genuine"
+        directory, (credential, key) = directory or self.directory(), signer
+        is_renewed = any(RecordKey(key) in own for own in directory.charter.record_keys)
+        if is_renewed or not _is_revoked(directory, credential, key):
+            return "genuine"
+        return "superseded" if key in directory.charter.superseded_keys else "revoked"
 
 
 class _Followed(Generic[T]):
@@ -141,11 +139,11 @@ def _signer_of(authority: bytes, topic: Topic, signed: Signed) -> tuple[Credenti
 def _read_identity(config: NodeConfig) -> Identity:
     """A new key and its certificate may arrive apart, and the coordinator then goes on with its copy."""
     try:
-        return Identity(config.keys, config.peer, direct=False)
+        return Identity(config.keys, config.peer)
     except BadInput:
         if not (copy := config.data_dir / KEPT_KEY_FILE).exists():
             raise
-        return Identity(config.keys, config.peer, copy, direct=False)
+        return Identity(config.keys, config.peer, copy)
 
 
 def _newest_directory(config: NodeConfig, paths: tuple[Path, ...], held: Directory | None) -> Directory:

@@ -9,7 +9,7 @@ from hushgrid.ledger.export import from_jsonl
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.sqlite import SqliteReader
-from hushgrid.ledger.stored_posts import Stored, is_unsigned
+from hushgrid.ledger.stored_posts import Stored
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.system.config import load_table
@@ -24,16 +24,11 @@ def locate(path: Path) -> LedgerConfig:
 
 
 def posts_at(path: Path) -> bytes:
-    """What is posted beside a ledger, or was when a backup was made. An export holds none of it.
-
-    Unsigned posts in etcd may be a thief's. They are left out, since a restore would sign them.
-    """
+    """What is posted beside a ledger, or was when a backup was made. An export holds none of it."""
     if path.suffix == ".jsonl":
         return b""
-    with closing(open_notices(config := locate(path))) as notices:
+    with closing(open_notices(locate(path))) as notices:
         posts = notices.notice("grid")
-    if config.kind == "etcd" and is_unsigned(posts):
-        return Stored(was_damaged=True).to_bytes()
     if posts or path.suffix == ".toml":
         return posts
     try:

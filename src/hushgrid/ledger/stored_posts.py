@@ -4,13 +4,14 @@ Two of these are merged by taking the posts of both, which needs no key. Readers
 """
 
 import zlib
+from collections.abc import Collection, Iterable
 from typing import Annotated, Self
 
 import msgspec
 
 from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.market.controls import Kind, Posted, Restored, checked, with_checksum
-from hushgrid.market.posts import Post, posts_in
+from hushgrid.market.posts import Post, in_force, posts_in
 from hushgrid.market.timetable import Timetable
 
 MOST_POST_BYTES = 1 << 21
@@ -29,10 +30,10 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     revoked: dict[Kind, int] = {}
     restored: Restored | None = None
     """These three are as in `Posted`."""
-    own: frozenset[bytes] = frozenset()
-    """In a coordinator's copy: the signatures of the posts that it took itself."""
     adopts: bool = False
-    """Likewise: it has just been upgraded, and has yet to look for what the earlier release posted."""
+    """In a coordinator's copy: it has just been upgraded, and has yet to look for unsigned posts."""
+    is_sifted: bool = False
+    """In a backup: a coordinator believed all these posts as it was made."""
 
     def to_bytes(self) -> bytes:
         return with_checksum(_MARK + zlib.compress(msgspec.msgpack.encode(self), 1))
@@ -54,8 +55,7 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
         posted = Posted.for_chain(unsigned, timetable)
         at = min(now, posted.priced_at) - _BEFORE_ANY_SIGNED_S
         posts = tuple(signer.sign("grid", at, msgspec.msgpack.encode(post)) for post in posts_in(posted))
-        own = frozenset(each.signature for each in posts)
-        return cls(posts, posted.was_damaged, restored=posted.restored, own=own)
+        return cls(posts, posted.was_damaged, restored=posted.restored)
 
     def with_backup(self, backup: Self, restored: Restored) -> Self:
         has_newer_prices = backup._priced_at() > self._priced_at()
@@ -69,6 +69,23 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def _priced_at(self) -> float:
         return max((each.at for each in self.posts if post_in(each).prices), default=float("-inf"))
+
+
+def standing(posts: Iterable[Signed]) -> tuple[Posted, tuple[Signed, ...]]:
+    """Returns what the posts come to, and those that it rests on, oldest first."""
+    series = sorted(posts, key=lambda each: (each.at, each.signature))
+    posted, places = in_force([post_in(each) for each in series])
+    return posted, tuple(series[place] for place in sorted(places))
+
+
+def missed(
+    believed: Iterable[Signed], others: Collection[Signed], timetable: Timetable, now: float
+) -> dict[Kind, int]:
+    """Returns, by kind, a coordinator whose posts among the `others` would still have had an effect."""
+    would_stand = (each for each in standing((*believed, *others))[1] if each in others) if others else ()
+    next_gate = (timetable.interval_at(now) or 0) + 1
+    posts = ((post_in(each), each.coordinator) for each in would_stand)
+    return {post.kind: coordinator for post, coordinator in posts if post.reaches(next_gate)}
 
 
 def is_unsigned(data: bytes) -> bool:

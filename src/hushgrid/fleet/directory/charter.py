@@ -115,6 +115,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """ISO 4217. It only labels the prices that members are shown."""
     zone: str = ""
     """The cooperative's time zone, such as Europe/Berlin. It is empty if the board has signed none."""
+    superseded_keys: tuple[PublicKey, ...] = ()
+    """The coordinators' ended keys that were merely replaced, ascending. Their posts stand."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap
@@ -151,6 +153,11 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
             key.public for own in self.record_keys for key in own if key.last_interval is not None
         )
 
+    @property
+    def stolen_keys(self) -> frozenset[bytes]:
+        """Returns those of the revoked keys whose posts are void."""
+        return self.revoked_keys.difference(self.superseded_keys)
+
     def with_key_ends_of(self, other: "Charter") -> Self:
         """Returns a charter in which no key signs later than it may in `other`, if that is of this chain."""
         if other.format == 1 or other.chain_number != self.chain_number:  # format 1 gave no ends
@@ -163,7 +170,11 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
 
         record_keys = tuple(tuple(map(ended, own)) for own in self.record_keys)
         auditor = self.auditor._replace(record_keys=tuple(map(ended, self.auditor.record_keys)))
-        return msgspec.structs.replace(self, record_keys=record_keys, auditor=auditor)
+        stolen = self.stolen_keys | other.stolen_keys
+        superseded = tuple(sorted({*self.superseded_keys, *other.superseded_keys} - stolen))
+        return msgspec.structs.replace(
+            self, record_keys=record_keys, auditor=auditor, superseded_keys=superseded
+        )
 
 
 def sign_charter(charter: Charter, authority: Ed25519PrivateKey) -> bytes:

@@ -4,12 +4,14 @@ A worker that is lost or silent is *down*, and the others have its cells until i
 then send their proofs again, as they do to a replica that has restarted.
 """
 
+import asyncio
 import logging
 import os
 import socket
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from functools import partial
@@ -19,11 +21,13 @@ import msgspec
 
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.names import Peer, Role
+from hushgrid.ledger.signer import Signer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import workers as w
 from hushgrid.protocol.auditor.auditor import newest_few
 from hushgrid.protocol.auditor.proofs import Proofs, SetOfACell
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.kept_posts import KeptPosts
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.broker_links import BrokerLinks
@@ -137,7 +141,13 @@ class ReplicaRuntime(Runtime):
         self, listener: socket.socket | None, stack: ExitStack
     ) -> dict[Role, Links | BrokerLinks | Pairs]:
         assert listener
-        links = ReplicaLinks(self._loop, self._config, self.membership, listener, self, self._doors)
+        posts = KeptPosts(self._config, Signer.of_node(self._config, self.membership))
+        keeper = stack.enter_context(ThreadPoolExecutor(1, "posts"))  # so that they never hold up the log
+
+        def keep(frame: bytes) -> asyncio.Future[bytes]:
+            return self._loop.run_in_executor(keeper, posts.take, frame)
+
+        links = ReplicaLinks(self._loop, self._config, self.membership, listener, self, self._doors, keep)
         return dict.fromkeys(get_args(Role), stack.enter_context(closing(links)))
 
     # Keeping the workers going.
