@@ -12,6 +12,8 @@ import pytest
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.protocol.auditor.log import Stale
+from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.review import Review
 from hushgrid.transport.config import load_config, write_config
@@ -87,6 +89,20 @@ def test_a_range_has_the_warnings_that_earlier_intervals_led_to(shown):
     assert "WARNING dropped_often" in shown("--first", 39, "--last", 39)
     assert intervals(shown("--warnings", "--json")) == list(range(29, 40, 2))
     assert "no warnings" in shown("--warnings", "--agent", 8)
+
+
+def test_it_speaks_only_for_the_intervals_that_it_holds(auditor, shown):
+    auditor.add(log_of(45))
+    for asked in ("--agent", 5), ("--warnings", "--agent", 5):
+        assert shown("--first", 42, "--last", 43, *asked) == "The log here holds none of these intervals.\n"
+        said = shown("--first", 40, "--last", 46, *asked)
+        assert all(part in said for part in ("the 2 intervals", "lacks intervals 41 to 44", "46 to 46"))
+
+
+def test_a_stale_record_is_shown_as_countersigned(auditor, shown):
+    stale = Record(interval=40, status="stale", prev_hash=None, gate_closed_at=0.0, committed_at=0.0)
+    auditor.log.append(auditor.log.newest(), [Stale(0.0, stale.body)])
+    assert "UTC: a record countersigned" in shown("--first", 40)
 
 
 def test_a_log_that_is_not_there_is_an_error_and_is_not_made(tmp_path, capsys):

@@ -96,3 +96,18 @@ def test_a_row_for_the_hour_that_clocks_skip_costs_no_price(tmp_path, zone, day,
     header = f"starts_at ({zone});price"
     without = {hour: each.expected for hour, each in forecast(tmp_path, header, rows[:2] + rows[3:]).items()}
     assert len(without) >= 4 and forecast(tmp_path, header, rows) == without
+
+
+def test_the_last_good_file_outlasts_a_restart_but_not_its_timetable(tmp_path):
+    def at_a_start(first_gate_at=0.0):
+        return DayAheadFile(path, Timetable(first_gate_at=first_gate_at), tmp_path).prices()
+
+    (path := tmp_path / "prices.csv").write_text(f"starts_at,price\n{at(0)},50\n")
+    assert at_a_start() == {0: 50}
+    path.write_text("<html>503 Service Unavailable</html>\n")
+    assert at_a_start() == {0: 50} and at_a_start(first_gate_at=900.0) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prices with no unit are taken as per MWh")
+def test_cents_per_kwh_with_no_unit_are_not_taken_for_a_tenth(tmp_path):
+    assert forecast(tmp_path, "starts_at,price", [f"{at(n)},5.{n}" for n in range(4)]) in ({}, PLAIN)

@@ -36,9 +36,12 @@ def main(arguments: argparse.Namespace) -> int:
     selection = Selection(arguments.first, arguments.last, arguments.agent, arguments.warnings)
     config = load_config(arguments.config, AuditorConfig)
     with closing(open_audit_reader(config.log, config.timetable)) as reader:
-        audited = selected(_reviewed(reader, selection), selection)
+        reviewed = _reviewed(reader, selection)
+        lines = (
+            map(as_json, selected(reviewed, selection)) if arguments.json else text_of(reviewed, selection)
+        )
         try:
-            sys.stdout.writelines(map(as_json, audited) if arguments.json else text_of(audited, selection))
+            sys.stdout.writelines(lines)
             for report in reader.reports():
                 print(f"Note: {report}", file=sys.stderr)
         except Unavailable as error:

@@ -32,9 +32,8 @@ def zones_of(network: Any) -> list[Zone]:
     zone_of = {bus: zone for zone, buses in enumerate(parts) for bus in buses}
     grids, plants = network.ext_grid, network.gen
     supplies = {*grids.bus[grids.in_service], *plants.bus[plants.in_service & plants.slack]} & zone_of.keys()
-    if not supplies:
-        raise BadInput("the network has no supply: give it an ext_grid that is in service")
-    graph = networkx.MultiGraph([(_SUPPLY, zone_of[bus]) for bus in supplies])
+    supplied = {zone_of[bus] for bus in supplies} or _uppermost(network, zone_of)
+    graph = networkx.MultiGraph([(_SUPPLY, zone) for zone in supplied])
     for one, other, (table, index) in create_nxgraph(network).edges:
         if table in TABLES:
             graph.add_edge(zone_of[one], zone_of[other], (table, int(index)))
@@ -46,3 +45,11 @@ def zones_of(network: Any) -> list[Zone]:
         feeding = {key for _, other, key in graph.edges(zone, keys=True) if other not in {*behind, _SUPPLY}}
         zones.append(Zone([*parts[zone]], sorted(feeding), [bus for each in behind for bus in parts[each]]))
     return zones
+
+
+def _uppermost(network: Any, zone_of: dict[int, int]) -> set[int]:
+    """Returns the zones that supply a network which names no supply: those that nothing steps down to."""
+    high, low = ({zone_of.get(bus) for bus in network.trafo[side]} for side in ("hv_bus", "lv_bus"))
+    if len(network.ext_grid) or not (uppermost := {zone for zone in high - low if zone is not None}):
+        raise BadInput("the network has no supply: give it an ext_grid that is in service")
+    return uppermost

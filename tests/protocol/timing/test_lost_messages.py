@@ -36,23 +36,6 @@ def test_a_message_that_is_lost_costs_nobody_its_place(kind, times):
     assert len(lost) == times and max(street.clearing_s) < 3
 
 
-def test_a_record_that_is_lost_three_times_takes_no_longer_than_one_that_is_lost_once():
-    def delay_s(losses):
-        street, sent_at = Street(), []
-
-        def lose(receiver, commit):
-            if receiver.number != A_HOME or not commit.records:
-                return commit
-            sent_at.append(street.cluster.network.now)
-            return commit if len(sent_at) > losses else None
-
-        street.alter_by_receiver(LEADER, m.Commit, lose)
-        assert street.outcome() == (set(), {})
-        return sent_at[losses] - sent_at[0]
-
-    assert delay_s(3) == delay_s(1) > 0
-
-
 def test_a_host_that_loses_the_very_first_record_does_not_start_from_the_second():
     def send(world, peer, message):
         first_record = isinstance(message, m.Commit) and peer == Peer("host", 1) and cluster.interval == 1

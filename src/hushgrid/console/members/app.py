@@ -70,7 +70,7 @@ def build_members_app(
 
     @app.get("/")
     async def text(selection: Annotated[Selection, Depends()]) -> Response:
-        return stream(text_of(selected(copy.intervals(), selection), selection), "text/plain")
+        return stream(text_of(copy.intervals(), selection), "text/plain")
 
     @app.get("/api/log")
     async def json_lines(selection: Annotated[Selection, Depends()]) -> Response:

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 
 import msgspec
 
@@ -20,6 +21,9 @@ class Selection:
     """Only intervals in which it was left out, or that warn of it."""
     warnings: bool = False
     """Only intervals with warnings."""
+
+    def spans(self, interval: int) -> bool:
+        return (self.first or 0) <= interval and (self.last is None or interval <= self.last)
 
 
 class OpenedSet(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
@@ -51,11 +55,11 @@ def selected(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[Aud
             warnings = [
                 msgspec.structs.replace(each, agents=[agent]) for each in warnings if agent in each.agents
             ]
-        if log.interval < (selection.first or 0) or (selection.warnings and not warnings):
+        if not selection.spans(log.interval) or (selection.warnings and not warnings):
             continue
         sets = list(_sets(log, agent))
         if agent is None or warnings or any(each.left_out for each in sets):
-            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.record), warnings)
+            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.committed), warnings)
 
 
 def _sets(log: IntervalLog, agent: int | None) -> Iterator[OpenedSet]:
@@ -75,12 +79,30 @@ def as_json(audited: AuditedInterval) -> str:
     return msgspec.json.encode(audited).decode() + "\n"
 
 
-def text_of(intervals: Iterable[AuditedInterval], selection: Selection) -> Iterator[str]:
+def text_of(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[str]:
+    """It speaks only for the intervals that it has read, and names any others that were asked for."""
+    read: list[int] = []
+
+    def noted() -> Iterator[Reviewed]:
+        for each in reviewed:
+            if selection.spans(each.log.interval):
+                read.append(each.log.interval)
+            yield each
+
     audited = None
-    for audited in intervals:
+    for audited in selected(noted(), selection):
         yield _as_text(audited, selection.agent)
+    if not read:
+        yield "The log here holds none of these intervals.\n"
+        return
     if audited is None:
-        yield _nothing_found(selection)
+        what = "There are no warnings" if selection.warnings else f"Agent {selection.agent} was not left out"
+        yield f"{what} in the {len(read):,} intervals that the log here holds, {read[0]} to {read[-1]}.\n"
+    first = read[0] if selection.first is None else max(selection.first, 0)
+    last = read[-1] if selection.last is None else selection.last
+    for before, after in pairwise([first - 1, *read, last + 1]):
+        if after - before > 1:
+            yield f"The log here lacks intervals {before + 1} to {after - 1}.\n"
 
 
 def _as_text(audited: AuditedInterval, agent: int | None) -> str:
@@ -90,14 +112,6 @@ def _as_text(audited: AuditedInterval, agent: int | None) -> str:
     lines += [f"  pass {each.pass_number}: {_describe(each, agent)}" for each in audited.sets]
     lines += [f"  WARNING {warning.code}: {warning.message}" for warning in audited.warnings]
     return "\n".join(lines) + "\n"
-
-
-def _nothing_found(selection: Selection) -> str:
-    if selection.warnings:
-        return "There are no warnings in these intervals.\n"
-    if selection.agent is not None:
-        return f"Agent {selection.agent} was not left out in these intervals.\n"
-    return "The log holds none of these intervals.\n"
 
 
 def _describe(opened: OpenedSet, agent: int | None) -> str:

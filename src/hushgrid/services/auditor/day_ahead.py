@@ -12,24 +12,39 @@ from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 
+import msgspec
+
 from hushgrid.market.outlook import HOUR, DayAhead
 from hushgrid.market.price_lists import first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
+from hushgrid.system.files import replace_file
 from hushgrid.system.timestamps import timestamps
 from hushgrid.system.unit_names import factor_to_mwh
 
 log = logging.getLogger(__name__)
 
 _HOUR_S = 3600
+_KEPT_FILE = "day-ahead.json"
+
+
+class _Kept(msgspec.Struct, frozen=True):
+    timetable: Timetable
+    prices: dict[int, float]
 
 
 class DayAheadFile:
-    def __init__(self, path: Path | None, timetable: Timetable) -> None:
+    def __init__(self, path: Path | None, timetable: Timetable, data_dir: Path | None = None) -> None:
+        """The last good file's prices are kept in `data_dir`, for a start at which the file is unusable."""
         self._path, self._timetable = path, timetable
+        self._kept = data_dir / _KEPT_FILE if data_dir else None
         self._prices: DayAhead = {}
+        with contextlib.suppress(OSError, ValueError):
+            if self._kept:
+                kept = msgspec.json.decode(self._kept.read_bytes(), type=_Kept)
+                self._prices = kept.prices if kept.timetable == timetable else {}
         self._seen: object = None
 
     def prices(self) -> DayAhead:
@@ -44,9 +59,17 @@ class DayAheadFile:
             self._seen = seen
             try:
                 self._prices = self._read(self._path)
+                self._keep()
             except BadInput as error:
                 log.error("the day-ahead file is ignored until it is mended: %s", error)
         return self._prices
+
+    def _keep(self) -> None:
+        try:
+            if self._kept:
+                replace_file(self._kept, msgspec.json.encode(_Kept(self._timetable, dict(self._prices))))
+        except OSError as error:
+            log.warning("the day-ahead prices can't be kept for a restart: %s", error)
 
     def _read(self, path: Path) -> DayAhead:
         table = read_csv(path, ["price"], ["starts_at", "interval", "unit"], converts="price")
