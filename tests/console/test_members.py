@@ -101,7 +101,7 @@ def test_it_speaks_only_for_the_intervals_that_it_holds(auditor, shown):
 
 def test_a_stale_record_is_shown_as_countersigned(auditor, shown):
     stale = Record(interval=40, status="stale", prev_hash=None, gate_closed_at=0.0, committed_at=0.0)
-    auditor.log.append(auditor.log.newest(), [Stale(0.0, stale.body)])
+    auditor.log.append(auditor.log.newest(), [Stale(40, stale.body)])
     assert "UTC: a record countersigned" in shown("--first", 40)
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.controls import MOST_CHANGES, Controls
+from hushgrid.market.units import MAX_FLEET_KW
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor.rules import Refused
 from hushgrid.protocol.merkle import MAX_LEAVES
@@ -19,6 +20,8 @@ from hushgrid.protocol.record import Record
 _BYTES_A_GENERATOR = 3 * 14  # its line, its offer and its step
 _LARGEST_FIGURE = 1e11
 """As a time, that is still a date with a year of four digits."""
+_LARGEST_KW = 2 * MAX_FLEET_KW
+"""A total has the whole fleet's bids, and the grid connection's."""
 _LARGEST_COUNT = 2**31 - 1
 
 
@@ -32,11 +35,12 @@ def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) 
         or record.homes_enrolled > fleet.agents - generators
     ):
         raise Refused("other_directory")
-    figures = [each for each in msgspec.structs.astuple(record) if isinstance(each, float)]
+    figures = {name: each for name, each in msgspec.structs.asdict(record).items() if isinstance(each, float)}
     counts = [record.passes, record.rounds, record.homes, record.homes_enrolled, *named]
     if not (
         len(record.body) <= HELLO_RECORDS_BYTES + fleet.agents + _BYTES_A_GENERATOR * generators
-        and all(abs(each) <= _LARGEST_FIGURE for each in (*figures, *record.generators.values()))
+        and all(abs(each) <= _largest(name) for name, each in figures.items())
+        and all(abs(each) <= _LARGEST_FIGURE for each in record.generators.values())
         and all(0 <= each <= _LARGEST_COUNT for each in counts)
         and (record.imbalance_kw is not None or not (record.offers or record.steps))
         and (record.imbalance_kw is None or record.status == "stale")
@@ -44,6 +48,10 @@ def check_limits(record: Record, last: Record | None, fleet: Fleet, now: float) 
         and _can_be_changed_again(record.controls, last.controls if last else None, now)
     ):
         raise Refused("malformed")
+
+
+def _largest(field: str) -> float:
+    return _LARGEST_KW if field.endswith("_kw") else _LARGEST_FIGURE
 
 
 def _can_be_changed_again(controls: Controls | None, last: Controls | None, now: float) -> bool:
