@@ -138,7 +138,7 @@ def main(count=5000):
     allow_open_files()
     ports, each = Ports(), np.arange(count)
     with tempfile.TemporaryDirectory() as folder:
-        server = Server.at(f"127.0.0.1:{ports.reserve()}")
+        server = Server.at(f"127.0.0.1:{ports.reserve_in_a_row(2)}")
         nodes = [("", HostConfig(number=number, broker=(server.address,))) for number in range(count)]
         provision(Path(folder), make_fleet(each < 1, each, 0, 100), nodes, [server], cell_hosts=count)
         for kind in (bare, with_sessions):

@@ -78,8 +78,11 @@ def crashing(is_the_moment: Callable[[Path], bool]):
         yield
 
 
-def answer(grid: Path, invitation: Invitation, key: Ed25519PrivateKey):
+def answer(grid: Path, invitation: Invitation, key: Ed25519PrivateKey, is_renewal: bool = False):
     """From a service that has just started."""
-    name, request = invited_name(invitation.grant.number), Request.make(key, invitation)
+    name, request = (
+        invited_name(invitation.grant.number),
+        Request.make(key, None if is_renewal else invitation),
+    )
     signed = Answerer(grid, 365).answer({name: request})[name]
     return open_answer(invitation.authority_key, request, signed, key)

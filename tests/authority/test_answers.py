@@ -33,6 +33,15 @@ def recover(backup, *more):
     assert code == 0, printed
 
 
+def test_a_revoked_replica_confirms_no_join_no_command_and_no_clock(board):
+    invitation = Invitation.parse(board.invite()[0])
+    board.enroll("revoke auditor-0")
+    assert "can't enrol anyone just now" in answer(board.grid, invitation, new_key()).reason
+    assert "no node answered" in board.enroll("rate 0 --rating-kw 50")
+    with opened(board.grid) as deployment:
+        assert deployment.clock_problem()
+
+
 def test_a_broker_that_repeats_a_request_in_another_name_gets_no_refusal_to_show_the_home(board):
     invitation, key = Invitation.parse(board.invite()[0]), new_key()
     request = Request.make(key, invitation)

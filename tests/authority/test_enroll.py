@@ -22,7 +22,7 @@ from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
 from tests.authority.enrolled import CONFIGS
-from tests.support import eventually
+from tests.support import eventually, free_broker
 from tests.transport.support import free_addresses
 
 
@@ -403,7 +403,7 @@ def start(tmp_path):
 def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, tmp_path, direct):
     addresses, nodes = free_addresses(9), tmp_path / "grid/nodes"
     servers = f"--coordinator {addresses.pop()} --auditor {addresses.pop()}"
-    servers += " --direct" if direct else f" --broker {addresses.pop()}"
+    servers += " --direct" if direct else f" --broker {free_broker()}"
     hushgrid(f"init grid --island {servers} --min-homes 5 --period-s 4")
 
     def enrol(number, generators):

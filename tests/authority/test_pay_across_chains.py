@@ -40,6 +40,16 @@ def test_an_earlier_chain_is_refused_wherever_a_cut_would_change_the_pay(board, 
     assert credits == {"A": 50} and "12 event intervals" in printed and "2 gates before" in printed
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only `chain-end` says where a chain ended, to the interval"
+)
+def test_a_cut_in_a_chains_last_hour_is_noticed_though_the_board_has_not_said_where_it_ended(board):
+    old = export(board, "old", 28, range(24, 36))
+    with at_gate(28):
+        board.enroll(f"new-chain --first-gate-at {moment('2026-01-31T23:50', 'UTC')}")
+    assert settled(board.grid, MONTH, [cut(old, 20), export(board, "new", 5)])[0] is None
+
+
 def test_after_a_long_stop_the_board_says_where_the_chain_ended_and_no_record_may_then_be_missing(board):
     old, new = two_chains(board, given_up_in=100)
     credits, printed = settled(board.grid, MONTH, [old, new])

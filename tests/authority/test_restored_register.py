@@ -1,11 +1,15 @@
 """After a restore the register is as the board confirmed it, or `settle` refuses and says what is missing."""
 
 import random
+import shutil
 from dataclasses import dataclass, field
 
 import pytest
+from cryptography import x509
 
+from hushgrid.authority.certificates import Issued
 from hushgrid.fleet.directory import ConflictingDirectory
+from hushgrid.fleet.names import Credential, parse_peer
 from tests.authority.accounts import PretendAuditor, invite, restore, table, use
 from tests.authority.enrolled import COORDINATOR, hushgrid
 from tests.authority.joining import Board
@@ -204,6 +208,38 @@ def test_moving_out_ends_an_invitation_that_was_made_since_the_backup(board, is_
     board.enroll("recover")
     board.enroll("member A --move-out")
     assert "withdrawn" in use(board.grid, invitation).reason
+
+
+@pytest.mark.parametrize("has_certificate", [True, False])
+def test_a_home_that_only_a_lost_auditor_knew_of_cannot_pass_for_the_next_to_join(
+    board, tmp_path, has_certificate
+):
+    first, second = ({"invitation": each} for each in board.invite("--count 2"))
+    held, empty = shutil.copy(board.grid / "directory.signed", tmp_path), PretendAuditor(board)
+    forgotten = use(board.grid, first)
+    (path := tmp_path / "node.crt").write_bytes(forgotten.certificate)
+    restore(board.grid, board.backup)
+    board.auditor.is_up = False
+    printed = board.enroll(f"recover --directory {held}" + f" --certificate {path}" * has_certificate)
+    with empty.answering():
+        joined = use(board.grid, second)
+    issued = (Issued.of(x509.load_pem_x509_certificate(each.certificate)) for each in (forgotten, joined))
+    shown = (
+        Credential(parse_peer(each.node), each.serial, each.expires_at, each.signed_at) for each in issued
+    )
+    assert [*map(board.register.directory.has_revoked, shown)] == [True, False]
+    assert (joined.host != forgotten.host) == ("No directory has host-2" in printed) == has_certificate
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no coordinator hears of a join before the next hand-over"
+)
+def test_a_join_outlives_the_loss_of_the_authority_and_its_only_auditor(board):
+    joined = use(board.grid, {"invitation": board.invite()[0]})
+    restore(board.grid, board.backup)
+    board.auditor.is_up = False
+    board.enroll(f"recover --directory {board.machine(COORDINATOR) / 'directory.signed'}")
+    assert joined.host < board.register.hosts.count
 
 
 def test_a_node_refuses_a_higher_version_that_has_forgotten_a_change(board):

@@ -77,6 +77,23 @@ def test_the_first_concentrators_come_together(enroll):
     enroll("retire concentrator-0 concentrator-1")
 
 
+def test_a_revoked_server_stands_in_for_nobody_and_holds_up_no_other_change(enroll):
+    enroll(sites())
+    enroll("concentrator --address a:9 --site a --address b:9 --site b --address c:9 --site c")
+    enroll("coordinator --address c:3 --site c")
+    for name in ("concentrator-1", "coordinator-1", "auditor-1"):
+        enroll(f"revoke {name}")
+    assert "without a, 0 of the concentrators" in enroll("retire concentrator-2", code=2)
+    assert "without a, 0 of the coordinators" in enroll("move coordinator-2 --address a:30 --site a", code=2)
+    enroll("retire concentrator-1")
+
+
+def test_a_broker_that_stays_keeps_its_site_in_either_order(enroll):
+    enroll(sites())
+    enroll("brokers --pair 0 b:5 a:20")
+    assert re.search(r"broker-0 +b:5 +b .*\nbroker-1 +a:20 +a ", enroll("list"))
+
+
 @pytest.mark.parametrize(
     ("given", "said"),
     [

@@ -44,7 +44,9 @@ def calling(net, folder):
     authority = net.made.authority
     (folder / "authority.key").write_bytes(key_pem(authority.key))
     (folder / "authority.crt").write_bytes(certificate_pem(authority.certificate))
-    enquiry = Enquiry(folder, authority.key.public_key(), {AUDITOR: net.made.directory.address(AUDITOR)})
+    enquiry = Enquiry(
+        folder, authority.key.public_key(), {AUDITOR: net.made.directory.address(AUDITOR)}, lambda _: False
+    )
 
     def call(method, *arguments):
         with ThreadPoolExecutor(1) as thread:

@@ -185,7 +185,7 @@ class Answerer:
         register, authority, peer = deployment.register, self._authority, parse_peer(issued.node)
         days = (issued.expires_at + 0.5 - time.time()) / _DAY_S
         key = Ed25519PublicKey.from_public_bytes(issued.key)
-        revoked_keys = register.servers.charter.auditor.revoked_keys
+        revoked_keys = register.revoked_auditor_keys
         certificate = authority.issue(
             peer, key, days, issued.serial, revoked_keys, issued.signed_at, issued.counter
         )

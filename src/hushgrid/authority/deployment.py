@@ -24,6 +24,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.authority.enquiry import Enquiry, Held
 from hushgrid.authority.node_folders import NODES_FOLDER, NodeFolders
+from hushgrid.authority.notes import Hold
 from hushgrid.authority.older_formats import OLD_REGISTER_FILE, read_register
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import Settings
@@ -128,7 +129,8 @@ class Deployment:
 
     def enquiry(self, servers: list[Peer]) -> Enquiry:
         addresses = {peer: self.register.servers.addresses(peer.role)[peer.number] for peer in servers}
-        return Enquiry(self.authority_folder, self.register.authority.key.public_key(), addresses)
+        authority = self.register.authority.key.public_key()
+        return Enquiry(self.authority_folder, authority, addresses, self.register.servers.refuses)
 
     @property
     def listening(self) -> list[Peer]:
@@ -176,9 +178,26 @@ class Deployment:
         return None
 
     def tell_auditor(self, replicas: list[Peer] | None = None) -> dict[Peer, int]:
-        """Offers the directory that was saved last. Returns the version in use at each that has taken it."""
+        """Offers the directory that was saved last. Returns the version in use at each that has taken it.
+
+        A hold ends once one uses the version that waited, since the board has then copied that by hand.
+        """
         enquiry = self.enquiry(replicas or self.nodes("auditor"))
-        return enquiry.offer(self.register.signed_index, self.register.store.part)
+        in_use = enquiry.offer(self.register.signed_index, self.register.store.part)
+        if 0 < self.held_back <= max(in_use.values(), default=0):
+            self.release()
+            self.register.store.commit(self.authority_folder)
+        return in_use
+
+    def note_service(self) -> None:
+        if not self.register.store.fact("was_served"):
+            self.register.store.note("was_served", True)
+            self.register.store.commit(self.authority_folder)
+
+    @property
+    def has_a_service(self) -> bool:
+        """Whether the enrolment service has ever run. If it is stopped, it may start at any moment."""
+        return bool(self.register.store.fact("was_served")) or self.is_served
 
     @property
     def is_served(self) -> bool:
@@ -196,8 +215,10 @@ class Deployment:
 
     def hold_back(self) -> None:
         """Call it before `save`, for a change that the nodes can take only after other steps."""
-        if self.register.changed and self.is_served:
-            self.register.store.note("held_back", self.register.version + 1)
+        register = self.register
+        if register.changed and self.has_a_service:
+            register.servers.change_notes(last_hold=Hold(register.version + 1, register.revoked_auditor_keys))
+            register.store.note("held_back", register.version + 1)
 
     def release(self) -> None:
         self.register.store.note("held_back", None)
@@ -217,7 +238,7 @@ class Deployment:
         if len(set(taken)) < len(taken):
             raise BadInput("a broker takes its own port and the next, and two of these would share one")
         is_unused = pair == len(pairs) or pair in self.register.servers.notes.waiting_pairs
-        self.register.place_pair(pair, addresses, is_waiting=is_unused and self.is_served)
+        self.register.place_pair(pair, addresses, is_waiting=is_unused and self.has_a_service)
         self.touch(*self.nodes("concentrator"))
         self._writes.placed_pair = pair
         self._writes.first_tokens |= not pairs

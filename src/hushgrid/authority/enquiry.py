@@ -29,7 +29,7 @@ from hushgrid.fleet.directory.bundle import Bundle, Find
 from hushgrid.fleet.directory.held import open_bundle
 from hushgrid.fleet.directory.index import DirectoryIndex, open_index
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.names import Credential, Peer
 from hushgrid.protocol.releases import Software
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
@@ -78,9 +78,15 @@ class Held:
 
 
 class Enquiry:
-    """Each method calls all the servers at once, and leaves out those that fail to answer."""
+    """Each method calls all the servers at once, and leaves out those that fail to answer or are revoked."""
 
-    def __init__(self, folder: Path, authority: Ed25519PublicKey, addresses: Mapping[Peer, str]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        authority: Ed25519PublicKey,
+        addresses: Mapping[Peer, str],
+        has_revoked: Callable[[Credential], bool],
+    ) -> None:
         """`folder` is the authority's."""
         certificate = folder / AUTHORITY_FILE
         self._context = tls_context(
@@ -88,6 +94,7 @@ class Enquiry:
         )
         self._authority = authority
         self._addresses = addresses
+        self._has_revoked = has_revoked
 
     def ask(self) -> dict[Peer, Held]:
         """Returns the newest index that each knows of. A server on an older release's directory has none."""
@@ -160,7 +167,7 @@ class Enquiry:
 
         async def with_one(peer: Peer) -> T | None:
             try:
-                async with _call(self._context, self._addresses[peer], peer) as call:
+                async with self._call(peer) as call:
                     return await talk(call)
             except ssl.SSLCertVerificationError as error:
                 return if_far_behind if error.verify_code == _NOT_YET_VALID else None
@@ -175,6 +182,19 @@ class Enquiry:
 
         return asyncio.run(with_all())
 
+    @contextlib.asynccontextmanager
+    async def _call(self, peer: Peer) -> AsyncIterator[_Call]:
+        async with asyncio.timeout(_ANSWER_WITHIN_S) as timeout:
+            address = parse_address(self._addresses[peer])
+            reader, writer = await asyncio.open_connection(*address, ssl=self._context)
+            try:
+                credential = read_credential(writer.get_extra_info("peercert"))
+                if credential.peer != peer or self._has_revoked(credential):
+                    raise ValueError("another node is at that address, or a revoked one")
+                yield _Call(reader, writer, timeout)
+            finally:
+                writer.transport.abort()
+
 
 async def _answer_questions(call: _Call, hashes: list[bytes], find: Find) -> None:
     """Answers until the server acknowledges, or has asked more than any honest one could."""
@@ -184,15 +204,3 @@ async def _answer_questions(call: _Call, hashes: list[bytes], find: Find) -> Non
             return
         answerer.hear(None, frame, call.send)
     raise Rejected("too_many_questions")
-
-
-@contextlib.asynccontextmanager
-async def _call(context: ssl.SSLContext, address: str, peer: Peer) -> AsyncIterator[_Call]:
-    async with asyncio.timeout(_ANSWER_WITHIN_S) as timeout:
-        reader, writer = await asyncio.open_connection(*parse_address(address), ssl=context)
-        try:
-            if read_credential(writer.get_extra_info("peercert")).peer != peer:
-                raise ValueError("another node is at that address")
-            yield _Call(reader, writer, timeout)
-        finally:
-            writer.transport.abort()

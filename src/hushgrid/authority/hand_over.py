@@ -38,22 +38,22 @@ def read_layout(folder: Path) -> Layout:
 def next_index(folder: Path, reached: Collection[str]) -> bytes | None:
     """Returns the signed index for the coordinators, or None while the board holds a change back.
 
-    That ends by itself once the auditor has adopted the change, since the board has then copied it by hand.
     A waiting pair gets its cells if the service has `reached` all its brokers. The auditor is offered the
     index too, as after any command, so that the operator can't keep it back.
     """
     with opened(folder) as deployment:
         register, store = deployment.register, deployment.register.store
+        deployment.note_service()  # the register may have been restored under it
         pairs = register.servers.index.brokers
         ready = [pair for pair in register.servers.notes.waiting_pairs if set(pairs[pair]) <= set(reached)]
         if ready and deployment.check_against_nodes():
             for pair in ready:
                 register.place_pair(pair, pairs[pair], is_waiting=False)
             register.save(deployment.authority_folder)
-        if max(deployment.tell_auditor().values(), default=0) < deployment.held_back:
+        deployment.tell_auditor()
+        if deployment.held_back:
             return None
         if store.fact("handed_over") != register.signed_index:
-            deployment.release()
             store.note("handed_over", register.signed_index)
             register.save(deployment.authority_folder)
             deployment.folders.write_whole_directory(folder)

@@ -41,6 +41,14 @@ class AccountsChange(msgspec.Struct, frozen=True, array_like=True):
     """It is empty if the change was too large."""
 
 
+class Hold(msgspec.Struct, frozen=True, array_like=True):
+    """A change that the enrolment service must not pass on before the board has taken other steps."""
+
+    version: int
+    revoked_auditor_keys: int
+    """So many were revoked in the last directory that was free to go to the nodes."""
+
+
 class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     cell_hosts: int
     """How many hosts a new cell gets."""
@@ -55,6 +63,8 @@ class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     ended_chains: tuple[EndedChain, ...] = ()
     accounts_changes: tuple[AccountsChange, ...] = ()
     """The newest ones, oldest first."""
+    last_hold: Hold | None = None
+    """Only the register knows whether it has ended."""
 
 
 class CellNotes(msgspec.Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
@@ -16,7 +17,7 @@ from hushgrid.authority.register import Register
 from hushgrid.authority.servers import SERVER_ROLES
 from hushgrid.fleet.authority import counter_of
 from hushgrid.fleet.chain_listing import age_of
-from hushgrid.fleet.directory import FORMAT, BadDirectory, Directory, RecordKey
+from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, BadDirectory, Directory, RecordKey
 from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.directory.older_formats import open_flat
 from hushgrid.fleet.directory.parts import hash_of
@@ -25,6 +26,8 @@ from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.fleet.names import Peer, parse_peer, peer_name, peer_names
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.membership import KEPT_FILE
+
+_MOST_UNSEEN_JOINS = 64
 
 
 class Recovered(NamedTuple):
@@ -35,6 +38,8 @@ class Recovered(NamedTuple):
     has_new_auditor_key: bool
     cut_off: list[Peer]
     """The nodes that are left with no standing certificate."""
+    forgotten: list[Peer]
+    """The hosts whose certificates were given, though no directory has them. They are now revoked."""
 
 
 def recover(
@@ -61,7 +66,7 @@ def recover(
     found = [read_issued(path, register.authority.certificate) for path in paths]
     found.sort(key=lambda each: (counter_of(each), each.not_valid_before_utc))
 
-    _go_on_from(newest, max(directory.fleet.version for directory in every), register)
+    _go_on_from(newest, max(directory.fleet.version for directory in every), deployment)
     books = _Books(register)
     for directory in every:
         books.keep_revocations_of(directory)
@@ -81,7 +86,37 @@ def recover(
         register.servers.add_auditor_key()
         deployment.touch(*deployment.nodes("auditor"))
     version = max(directory.fleet.version for directory in held)
-    return Recovered(version, unlisted, needs_auditor_key, books.without_standing_certificate())
+    cut_off = books.without_standing_certificate()
+    given = [Issued.of(read_issued(path, register.authority.certificate)) for path in certificates]
+    forgotten = _retire_forgotten_hosts(deployment, given)
+    if directories and deployment.has_brokers:
+        _revoke_unseen_joins(register)
+    return Recovered(version, unlisted, needs_auditor_key, cut_off, forgotten)
+
+
+def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list[Peer]:
+    """Keeps their numbers from being given again. Their agents and exchange keys are lost."""
+    register = deployment.register
+    holders = {each: parse_peer(each.node) for each in given}
+    holders = {
+        each: peer for each, peer in holders.items() if peer.role == "host" and not register.is_enrolled(peer)
+    }
+    if holders:
+        count = max(holders.values()).number + 1 - register.hosts.count
+        for host in register.hosts.add(np.full(count, deployment.settings.home_rating_kw), 1):
+            register.hosts.retire(register.hosts.agents_of(host))
+        register.issued.add(holders)
+        register.revoke([*holders], NO_INTERVAL)
+    return sorted({*holders.values()})
+
+
+def _revoke_unseen_joins(register: Register) -> None:
+    """Until the next hand-over only the auditor knows of a join, and its disk may have been lost too.
+
+    So whatever was signed until now for the next hosts' numbers is revoked, before other homes get those.
+    """
+    numbers = range(register.hosts.count, register.hosts.count + _MOST_UNSEEN_JOINS)
+    register.servers.revoke((), {peer_name(Peer("host", number)): int(time.time()) + 1 for number in numbers})
 
 
 def _furthest_from(newest: Directory, own: list[Directory], register: Register) -> Directory:
@@ -94,11 +129,17 @@ def _furthest_from(newest: Directory, own: list[Directory], register: Register) 
     return newest
 
 
-def _go_on_from(newest: Directory, version: int, register: Register) -> None:
-    own_changes, own_until = register.servers.notes.accounts_changes, register.servers.index.signed_at
+def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None:
+    """Takes up that directory, with what its notes say of the accounts and of a change that must wait."""
+    register, store = deployment.register, deployment.register.store
+    own, own_until = register.servers.notes, register.servers.index.signed_at
     register.go_on_from(newest, version)
-    store = register.store
-    lost_from = register.accounts.catch_up(own_changes, register.servers.notes.accounts_changes, own_until)
+    notes = register.servers.notes
+    if notes.last_hold and notes.last_hold != own.last_hold:
+        store.note("held_back", notes.last_hold.version)
+    if deployment.held_back:  # their new key may not have left the disk that was lost
+        deployment.touch(*deployment.nodes("auditor"))
+    lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until)
     if lost_from is not None:
         store.note("accounts_lack_from", int(min(lost_from, store.fact("accounts_lack_from") or lost_from)))
     store.note("was_recovered", True)

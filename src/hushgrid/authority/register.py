@@ -24,8 +24,7 @@ from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.authority.hosts import Hosts
 from hushgrid.authority.members import Members
 from hushgrid.authority.notes import IndexNotes
-from hushgrid.authority.servers import Servers
-from hushgrid.authority.sites import placed
+from hushgrid.authority.servers import SERVER_ROLES, Servers
 from hushgrid.authority.storage import Store, load_authority, save_authority
 from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS, Authority, PublicKeys, certificate_pem
 from hushgrid.fleet.directory import CELL_HOSTS, MAX_AGENTS, NO_INTERVAL, Directory
@@ -153,7 +152,7 @@ class Register:
         servers, hosts = self.servers, self.hosts
         if not self.changed:
             return
-        servers.place(placed(servers.groups(), dict(servers.index.sites)))
+        servers.check_sites(self.revoked_servers())
         servers.change_notes(cell_sizes=tuple(each.size for each in hosts.cells.outlines))
         servers.change_notes(accounts_changes=self.accounts.noted_after(servers.notes.accounts_changes))
         servers.change_index(signed_at=time.time(), sample=hosts.sample())
@@ -227,7 +226,7 @@ class Register:
         pairs, waiting = servers.index.brokers, {*servers.notes.waiting_pairs} - {pair}
         for address in set(addresses).difference(*pairs[pair : pair + 1]):
             self._check_address(address)
-        servers.change_index(brokers=(*pairs[:pair], tuple(addresses), *pairs[pair + 1 :]))
+        servers.set_pair(pair, addresses)
         servers.change_notes(waiting_pairs=tuple(sorted(waiting | {pair} if is_waiting else waiting)))
         self.hosts.spread(pair)
 
@@ -266,6 +265,19 @@ class Register:
         if role == "host" and (number, issued.serial) in self.hosts.cells[self.hosts.cell_of(number)].revoked:
             return True
         return self.servers.has_revoked(issued.serial)
+
+    def revoked_servers(self) -> set[Peer]:
+        """Returns those that are still listed, though every certificate of theirs is revoked."""
+        listed = (peer for role in SERVER_ROLES for peer in self.servers.nodes(role))
+        return {
+            peer for peer in listed if (own := self.issued.of_node(peer)) and all(map(self.is_revoked, own))
+        }
+
+    @property
+    def revoked_auditor_keys(self) -> int:
+        """Returns how many a new certificate names. Its host seals nothing until it has a newer one."""
+        hold = self.servers.notes.last_hold if self.store.fact("held_back") else None
+        return hold.revoked_auditor_keys if hold else self.servers.as_signed.charter.auditor.revoked_keys
 
     def hosts_without_exchange_key(self) -> list[Peer]:
         """Returns those enrolled before format 3, are not revoked, and have sent no request since."""
@@ -314,7 +326,7 @@ class Register:
         counters = {
             peer: max([least, *(one.counter for one in self.issued.of_node(peer))]) for peer in requests
         }
-        revoked_keys = self.servers.charter.auditor.revoked_keys
+        revoked_keys = self.revoked_auditor_keys
 
         def certify(peer: Peer) -> tuple[bytes, Issued]:
             keys, earliest = requests[peer], dates.get(peer_name(peer), 0)

@@ -16,7 +16,7 @@ from hushgrid.fleet.broker_servers import server_name
 from hushgrid.fleet.directory import NO_INTERVAL, RecordKey
 from hushgrid.fleet.directory.charter import Charter
 from hushgrid.fleet.directory.index import DirectoryIndex
-from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
+from hushgrid.fleet.names import Credential, Peer, Role, parse_peer, peer_name
 from hushgrid.system.errors import BadInput
 
 S = TypeVar("S", bound=msgspec.Struct)
@@ -37,6 +37,11 @@ class Servers:
     @property
     def changed(self) -> bool:
         return (self.charter, self.index) != self._signed
+
+    @property
+    def as_signed(self) -> "Servers":
+        """Returns them as they were before this change."""
+        return Servers(self._authority, *self._signed)
 
     @property
     def notes(self) -> IndexNotes:
@@ -85,6 +90,17 @@ class Servers:
         first = sum(map(len, pairs[:pair]))
         return range(first, first + len(pairs[pair]))
 
+    def set_pair(self, pair: int, addresses: Sequence[str]) -> None:
+        """A server that stays keeps its site, whatever its number becomes. A new one gets a vacant site."""
+        pairs, known = self.index.brokers, dict(self.index.sites)
+        before = zip(pairs[pair], self.brokers_of(pair), strict=True) if pair < len(pairs) else ()
+        site_of = {address: known.get(server_name(number)) for address, number in before}
+        vacant = (site for address, site in site_of.items() if address not in addresses)
+        self.change_index(brokers=(*pairs[:pair], tuple(addresses), *pairs[pair + 1 :]))
+        for address, number in zip(addresses, self.brokers_of(pair), strict=True):
+            if site := site_of.get(address) or next(vacant, None):
+                self.place({server_name(number): site})
+
     @property
     def usable_pairs(self) -> list[int]:
         waiting = self.notes.waiting_pairs
@@ -102,6 +118,21 @@ class Servers:
             members = place.endpoints if place else ()
             groups.append(sites.Group(f"the {title}'s members", members, len(members) // 2 + 1))
         return groups
+
+    def check_sites(self, revoked: Iterable[Peer]) -> None:
+        """Gives every server a site. It refuses a change that makes the market depend on one more site.
+
+        Revoked servers count neither before nor after. So a thief is cut off, whatever that leaves.
+        """
+        self.place(sites.placed(self.groups(), dict(self.index.sites)))
+        names = {*map(peer_name, revoked)}
+        before, after = (
+            [*sites.stops(each.groups(), dict(each.index.sites), names)] for each in (self.as_signed, self)
+        )
+        if stops := [stop for stop in after if stop not in before]:
+            raise BadInput(
+                f"nothing was signed, because one site's loss would stop the market: {'; '.join(stops)}"
+            )
 
     def place(self, site_of: Mapping[str, str]) -> None:
         self.change_index(sites=tuple(sorted({**dict(self.index.sites), **site_of}.items())))
@@ -158,6 +189,11 @@ class Servers:
     def has_revoked(self, serial: int) -> bool:
         place = bisect.bisect_left(self.charter.revoked, serial)
         return self.charter.revoked[place : place + 1] == (serial,)
+
+    def refuses(self, credential: Credential) -> bool:
+        """Returns whether a server's certificate is revoked, by its serial number or by its date."""
+        revoked_before = dict(self.charter.revoked_before).get(peer_name(credential.peer), 0)
+        return self.has_revoked(credential.serial) or credential.signed_at < revoked_before
 
     def revoke(self, serials: Iterable[int], dates: Mapping[str, int]) -> None:
         """Also revokes whatever was signed for each of these nodes before its date, known here or not."""

@@ -62,6 +62,7 @@ def serve(folder: Path, days: float) -> None:
         raise BadInput(f"a certificate can last up to {MOST_CERTIFICATE_DAYS} days, not {days:g}")
     with opened(folder) as deployment:
         require_brokers(deployment)
+        deployment.note_service()
         access = BrokerAccess(deployment.register.authority)
         credentials = trusting(broker_authority(deployment, access)), access.enrolment_token()
     log_to_stderr(ENROLMENT, "info")

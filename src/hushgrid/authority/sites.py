@@ -1,7 +1,7 @@
 """Every server is at a site. A deployment of several sites must go on when any one of them is lost."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from hushgrid.system.errors import BadInput
@@ -34,16 +34,14 @@ def placed(groups: Sequence[Group], known: Mapping[str, str]) -> dict[str, str]:
             f"nothing was signed. There are several sites ({', '.join(sites)}), so these need one too: "
             f"{', '.join(unplaced)}. Give a new server --site, and place any other with `sites`"
         )
-    if stops := [*_stops(groups, known, sites)]:
-        raise BadInput(
-            f"nothing was signed, because one site's loss would stop the market: {'; '.join(stops)}"
-        )
     return {name: known[name] for name in names}
 
 
-def _stops(groups: Iterable[Group], site_of: Mapping[str, str], sites: Sequence[str]) -> Iterable[str]:
-    for title, servers, needed in groups:
+def stops(groups: Sequence[Group], site_of: Mapping[str, str], revoked: Container[str]) -> Iterator[str]:
+    """Says which sites the market could not do without, if it has several."""
+    sites = sorted({site_of.get(name, FIRST_SITE) for group in groups for name in group.servers})
+    for title, servers, needed in groups if len(sites) > 1 else ():
         for site in sites:
-            left = sum(site_of[name] != site for name in servers)
+            left = sum(site_of[name] != site and name not in revoked for name in servers)
             if servers and left < needed:
                 yield f"without {site}, {left} of {title} would be left, where it takes {needed}"

@@ -22,10 +22,12 @@ AUTHORITY_KEY_FILE = "authority.key"
 REGISTER_FILE = "register.db"
 LOCK_WAIT_S = 60.0
 
-Fact = Literal["index", "handed_over", "last_command", "held_back", "was_recovered", "accounts_lack_from"]
+Fact = Literal[
+    "index", "handed_over", "last_command", "held_back", "was_served", "was_recovered", "accounts_lack_from"
+]
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
-was saved; the newest version that must wait for steps of the board's; whether `recover` has ever run; and
-the time from which it could not get back every change to the accounts."""
+was saved; the newest version that must wait for steps of the board's; whether the enrolment service has ever
+run, and whether `recover` has; and the time from which that could not get back the accounts."""
 
 _SCHEMA_VERSION = 3
 """Version 1 had no accounts. Those of version 2 are read as they are."""

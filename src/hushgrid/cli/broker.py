@@ -2,16 +2,20 @@
 
 import argparse
 import asyncio
+import errno
+import json
 import logging
 import multiprocessing
 import os
 import shutil
 import signal
+import socket
 import sysconfig
 import time
 from collections.abc import Callable
 from pathlib import Path
 
+from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import allow_open_files
@@ -57,7 +61,22 @@ def main(arguments: argparse.Namespace) -> int:
     if os.fork() == 0:
         _keep_a_guard(config, server)
         os._exit(0)
-    os.execv(program, [program, "--config", config.name])
+    os.execv(program, [program, "--config", config.name, *_if_partners_port_is_taken(config)])
+
+
+def _if_partners_port_is_taken(config: Path) -> list[str]:
+    """Returns options with which a lone server starts even so. It needs that port only for a partner."""
+    try:
+        cluster = json.loads(config.read_bytes())["cluster"]
+        if not cluster["routes"]:
+            socket.create_server(parse_address(cluster["listen"])).close()
+    except (ValueError, KeyError):
+        pass  # it is not a config that this release wrote
+    except OSError as error:
+        if error.errno == errno.EADDRINUSE:
+            logging.getLogger(__name__).warning("the next port is taken, so no partner can join this broker")
+            return ["--cluster", "nats://127.0.0.1:-1"]
+    return []
 
 
 def _keep_a_guard(config: Path, server: int) -> None:

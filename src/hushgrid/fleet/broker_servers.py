@@ -7,6 +7,7 @@ fellow server, and no node may pass for one.
 """
 
 import json
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -63,9 +64,13 @@ def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server],
 
 
 def _config(servers: Sequence[Server], own: Server, number: int) -> dict[str, Any]:
+    """A server's name depends on its address, since its number may pass to a new partner while it runs.
+
+    A lone one listens for a partner too, so that it can gain one without a restart.
+    """
     tls = {"cert_file": _CERTIFICATE_FILE, "key_file": _KEY_FILE, "timeout": _HANDSHAKE_S}
     config = {
-        "server_name": server_name(number),
+        "server_name": f"{server_name(number)}-{zlib.crc32(own.address.encode()):08x}",
         "listen": _listen(own.address),
         "tls": tls,
         "authorization": {"timeout": _HANDSHAKE_S},
@@ -85,7 +90,7 @@ def _config(servers: Sequence[Server], own: Server, number: int) -> dict[str, An
         "no_advertise": True,
         "routes": [f"nats://{other.cluster_address}" for other in servers if other != own],
     }
-    return config | {"cluster": cluster} if len(servers) > 1 else config
+    return config | {"cluster": cluster}
 
 
 def _listen(advertised: str) -> str:

@@ -101,7 +101,7 @@ def revoke_auditor_keys(deployment: Deployment, arguments: argparse.Namespace) -
 
 
 def recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    version, unlisted, has_new_auditor_key, cut_off = recovery.recover(
+    version, unlisted, has_new_auditor_key, cut_off, forgotten = recovery.recover(
         deployment, arguments.directory, arguments.certificate, arguments.drop_unknown
     )
     lines = [
@@ -116,6 +116,8 @@ def recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
         lines.append(
             f"The auditor's key was revoked. Copy each replica the new {AUDITOR_KEY_FILE} in its folder."
         )
+    if forgotten:
+        lines.append(f"No directory has {peer_names(forgotten)}. Each is revoked: enrol or invite it anew.")
     if cut_off:
         lines.append(f"These have no certificate until you renew them with --new-key: {peer_names(cut_off)}.")
     return "\n".join(lines)

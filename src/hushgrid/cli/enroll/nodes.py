@@ -123,7 +123,11 @@ def place_brokers(deployment: Deployment, arguments: argparse.Namespace) -> str:
     _place_each(deployment, [*map(server_name, numbers)], arguments.site)
     folders = " and ".join(str(deployment.folders.of_broker(number)) for number in numbers)
     if pair in deployment.register.servers.notes.waiting_pairs:
-        return f"Copy {folders} to the servers of pair {pair}. Cells move to it once they have all started."
+        then = "" if deployment.is_served else ", and you have run `serve` or `hand-over`"
+        return (
+            f"Copy {folders} to the servers of pair {pair}. "
+            f"Cells move to it once they have all started{then}."
+        )
     if had_brokers:
         when = "Now" if deployment.is_served else "Before you do,"
         return f"{when} copy {folders} to the servers of pair {pair}, and start those that are new."

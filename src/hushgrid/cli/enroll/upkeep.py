@@ -42,7 +42,13 @@ def back_up(arguments: argparse.Namespace) -> None:
 
 
 def hand_over(deployment: Deployment, _arguments: argparse.Namespace) -> str:
-    if not deployment.held_back:
+    """A service that runs sees for itself when a new pair of brokers has started."""
+    servers, is_served = deployment.register.servers, deployment.is_served
+    pairs = () if is_served else servers.notes.waiting_pairs
+    if not (deployment.held_back or pairs):
         return "No change is waiting."
+    for pair in pairs:
+        deployment.register.place_pair(pair, servers.index.brokers[pair], is_waiting=False)
     deployment.release()
-    return "The enrolment service will pass the directory on before the next gate."
+    when = "before the next gate" if is_served else "once it runs"
+    return f"The enrolment service will pass the directory on {when}."

@@ -19,7 +19,8 @@ def check_against_nodes(deployment: Deployment) -> None:
 
 def tell_auditor(deployment: Deployment) -> None:
     """Or the operator could keep it on an old directory, whose homes are few, or have since been retired."""
-    if behind := sorted({*deployment.nodes("auditor")} - deployment.tell_auditor().keys()):
+    standing = {*deployment.nodes("auditor")} - deployment.register.revoked_servers()
+    if behind := sorted(standing - deployment.tell_auditor().keys()):
         print(
             f"Warning: the directory did not reach {peer_names(behind)}. Copy "
             f"{deployment.folder / DIRECTORY_FILE} there yourself, and don't leave that to the operator.",
