@@ -760,6 +760,8 @@ class Judge:
                 touching[0]["start"],
                 f"interval {n}: {r['reason']}",
             )
+        if touching and all(f.get("changes_nothing") for f in touching):
+            self.same_answer(n, r, enrolled)
         if r["status"] != "fresh":
             return
         closes = min(closes, self.h["seen"].get((n, r["hash"]), closes))
@@ -788,6 +790,19 @@ class Judge:
             "nobody is left out three times running",
             opens + 0.5,
             f"interval {n}",
+        )
+
+    def same_answer(self, n, r, enrolled):
+        """The price must be that of all the bids that were fed, whoever the record says took part."""
+        grid = connection(self.h["connection"], r["residual_kw"])
+        lo, hi = solve(np.concatenate([*(self.rows(i, n) for i in enrolled), grid]))
+        nearest = min(max(r["price"], lo), hi)
+        self.hold(
+            "D11",
+            r["status"] == "fresh" and abs(r["price"] - nearest) <= max(0.005 * abs(nearest), 0.01),
+            "a server's fault changes no price",
+            self.gate(n) + 0.5,
+            f"interval {n}: {r['reason'] or r['price']} for {nearest}, without agents {r['left_out'][:6]}",
         )
 
     def answer(self, n, r, enrolled, retired):

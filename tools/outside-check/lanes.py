@@ -569,6 +569,15 @@ def two_brokers(rig):
         mend()
 
 
+@lane("D10 D11", deadline=120, real=0, **CELLS | {"fleet": ((20, 0),) * 9 + ((0, 1),) * 3})
+def same_answer(rig):
+    """Each kind of server is frozen, killed and cut off, at a drawn step. No host has an excuse."""
+    for role in ("broker", "leader's broker", "concentrator", "leader", "auditor"):
+        for kind in ("pause", "kill", "cut"):
+            when = rig.random.choice(("now", "before", "clearing", "opened"))
+            blow(rig, kind, role, when, 20, free="D11", behind=[], changes_nothing=True)
+
+
 @lane("D10", **SMALL | {"deadline": 60})
 def thin(rig):
     """S15. A real home on an ordinary uplink."""

@@ -8,6 +8,7 @@ Keys, under the configured prefix:
                                     lease is gone
     notice                          what coordinators tell each other about who should lead
     sealed_totals                   what the leader is about to have opened, for its successor
+    acted                           who has told it that they acted on the newest record, likewise
     grid                            the operator's controls, the meter's reading and the wholesale prices
     acknowledged                    the alarms that the operator has seen
 

@@ -111,7 +111,7 @@ class SqliteLedger(SqliteReader):
 
     def post(self, notice: bytes, topic: Topic = "notice") -> bool:
         with suppress(OSError):
-            replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=topic == "sealed_totals")
+            replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=topic != "notice")
             return True
         return False
 

@@ -4,8 +4,9 @@ from typing import Literal, Protocol
 
 from hushgrid.protocol.record import Record
 
-Topic = Literal["notice", "sealed_totals", "grid", "acknowledged"]
-"""What coordinators leave for each other: who should lead, and the totals that are about to be opened.
+Topic = Literal["notice", "sealed_totals", "acted", "grid", "acknowledged"]
+"""What coordinators leave for each other: who should lead, the totals that are about to be opened, and who
+has acted on the newest record.
 
 Their consoles leave what the operator gives the market, and the alarms that it has acknowledged."""
 

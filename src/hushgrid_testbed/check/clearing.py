@@ -115,6 +115,22 @@ def judge_refusal(
         blame.say(5, f"there is a {entry.reason} only because healthy agents were left out")
 
 
+def judge_with_all_generators(
+    terms: Terms, entry: Entry, taking_part: Flags, healthy: Flags, offers: Offers, blame: Blame
+) -> None:
+    """Holds a price or an imbalance against that of the same interval with no healthy generator left out."""
+    if not (missing := healthy & terms.generator & ~taking_part).any():
+        return
+    slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
+    truth = solve(offers.curves_of(taking_part | missing), terms.price_floor, terms.price_cap, slack_kw)
+    if entry.status == "fresh" and entry.price is not None:
+        is_the_same = bool(_within_tolerance(np.array([entry.price]), truth).all())
+    else:
+        is_the_same = entry.reason not in IMBALANCES or isinstance(truth, Imbalance)
+    if not is_the_same:
+        blame.say(5, f"the answer would differ with generator {missing.argmax()}, which was healthy")
+
+
 def could_clear(terms: Terms, agents: Flags, offers: Offers) -> bool:
     if not _enough_homes(terms, agents):
         return False

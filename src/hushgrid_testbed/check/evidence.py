@@ -57,6 +57,8 @@ class Terms:
     min_share: float = 0.0
     lacks_cover: Callable[[Flags], bool] = lambda _: False
     """If the graph is known: whether, with only these agents, too many homes have too few neighbours."""
+    awaits_generators: bool = False
+    """No fault of a server excuses a price that the healthy generators would have changed."""
     envelopes: Envelopes | None = None
     grid: Grid | None = None
     enrolled: Callable[[int], Flags] | None = None

@@ -118,6 +118,8 @@ class _Trial:
                 blame.devices(3, ignored & ~in_reach, "a participant's device ignored its setpoint")
             self._memory.judge_order(entry.committed_at, conduct, blame)
             self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
+        if terms.awaits_generators:
+            clearing.judge_with_all_generators(terms, entry, taking_part, healthy, offers, blame)
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
             right, power_kw = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)

@@ -7,7 +7,7 @@ import pytest
 
 from hushgrid.protocol import timeouts
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.protocol.simulated.stories import Story
+from tests.protocol.simulated.stories import PERIOD_S, Story
 
 
 def with_the_first(fleet, agents: int):
@@ -75,3 +75,21 @@ def test_nor_on_an_empty_ledger_if_a_host_that_it_lacks_calls_or_the_first_day_i
     story.play_to(5.8)
     assert not story.ledger.records
     assert "its directory lacks host 1" in story.problem
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("down_s", [1.0, 2 * PERIOD_S], ids=["a failover", "an outage"])
+@pytest.mark.parametrize("auditors", [1, 2])
+def test_a_new_host_that_waits_for_its_directory_holds_up_no_new_leader(monkeypatch, auditors, down_s):
+    def called(fleet, number, **named):
+        membership = FixedMembership(fleet, number, **named)
+        object.__setattr__(membership, "unlisted_caller", fleet.hosts)
+        return membership
+
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", called)
+    story = Story(auditors=auditors)
+    story.play_to(1.5)
+    for server in story.cluster.coordinators + story.cluster.auditors:
+        story.cluster.kill(server, down_s, power_loss=True)
+    story.play_to(4.9)
+    assert len(story.statuses) == 5 and story.statuses[-1] == "fresh"

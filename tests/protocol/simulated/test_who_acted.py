@@ -313,3 +313,36 @@ def test_a_concentrator_that_has_gone_cannot_have_spoken_for_a_later_interval():
     cluster.kill(CONCENTRATOR, down_s=4 * PERIOD_S)
     play_until(cluster, 3 * PERIOD_S + 5)
     assert cluster.ledger.records[2].not_acted.tolist() == idle
+
+
+@pytest.mark.parametrize(
+    ("away", "is_saved"),
+    [([CONCENTRATOR], True), ([CONCENTRATOR], False), ([IDLE, Peer("host", 0)], True)],
+    ids=["a concentrator", "a concentrator, and what the leader saved", "hosts"],
+)
+def test_a_leader_that_is_back_after_a_deadline_names_nobody_who_acted_though_others_are_away(away, is_saved):
+    cluster = cluster_of(2, concentrators=3)
+    play_until(cluster, 20)
+    cluster.kill(cluster.coordinators[0], down_s=42)
+    for peer in away:
+        cluster.kill(peer, down_s=1000)
+    if not is_saved:
+        cluster.ledger.notices.clear()
+    play_until(cluster, 100)
+    first, second = cluster.ledger.records
+    assert (first.status, second.status, second.not_acted.tolist()) == ("fresh", "stale", [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a word that comes after the next record is lost"
+)
+def test_a_home_whose_line_fails_between_its_act_and_its_word_is_not_named():
+    cluster = cluster_of(2)
+
+    def cut_off(peer, moment):
+        if (peer, moment) == (IDLE, "after acting") and cluster.interval == 1:
+            cluster.network.cut([(IDLE, other) for other in cluster.nodes], 2 * PERIOD_S)
+
+    cluster.on_moment = cut_off
+    play_until(cluster, 3 * PERIOD_S)
+    assert cluster.ledger.records[1].not_acted.tolist() == []

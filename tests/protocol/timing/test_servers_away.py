@@ -6,7 +6,9 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.protocol import timeouts
+from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER
+from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import Nemesis
 from tests.protocol.street import (
     A_HOME,
@@ -125,3 +127,21 @@ def test_nor_do_two_restarts_of_the_auditor_that_lose_a_finished_cells_proofs():
     once_at(street.cluster, "sending CellSums", 0, lambda: street.cluster.kill(AUDITOR, AWAY_S))
     assert_as_without_the_fault(street)
     assert street.clearing_s[0] > AWAY_S
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new log looks like one that was lost")
+def test_an_auditor_that_first_starts_after_a_gate_costs_that_interval_nothing():
+    street = Street(homes=HOMES)
+    street.cluster.kill(AUDITOR, 5.0)
+    street.cluster.audit_log.created_at = EPOCH + 5.0
+    assert_as_without_the_fault(street)
+
+
+@pytest.mark.parametrize("terms", [{}, SPARE_SUPPLY], ids=["a shortage", "a higher price"])
+def test_the_judge_sees_what_a_generator_without_grace_costs(monkeypatch, terms):
+    monkeypatch.setattr(timeouts, "GRACE_SHARE", 0.0)
+    street = struck_at(
+        "Begin", lambda cluster: Nemesis(cluster).freeze_broker(GENERATOR, AWAY_S), "tree", **terms
+    )
+    (finding,) = audit(street.cluster, awaits_generators=True)
+    assert "would differ with generator 0" in finding

@@ -33,13 +33,13 @@ class Attendance:
     _orders: m.Orders
     """From the first `begin` on."""
 
-    def __init__(self, context: Context, route: Callable[[], Route]) -> None:
+    def __init__(self, context: Context, copies: Copies, route: Callable[[], Route]) -> None:
         self._context = context
         self.route = route
         self.connected: set[int] = set()
         self.given_up: set[int] = set()
         """The hosts that the last plan went without, and that have not said hello since."""
-        self.copies = Copies()
+        self.copies = copies
         self._unanswered: dict[int, _Summons] = {}
         self._answered: set[int] = set()
         """Since all were last summoned."""

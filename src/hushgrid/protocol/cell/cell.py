@@ -173,11 +173,12 @@ class Cell:
 
     def state(self, with_health: bool) -> m.CellState:
         orders, now = self.delivery.orders, self._context.now()
+        if not self._has_heard_enough and self._heard_enough():  # the leader may now write who has acted
+            self._has_heard_enough, self._health = True, None
         has_time = self._work is None
         stands_s = timeouts.HEALTH_EVERY_S if self._is_stirred and has_time else timeouts.HEALTH_STANDS_S
         if with_health and (self._health is None or now >= self._health_at + stands_s):
             self._health, self._health_at, self._is_stirred = self.health(), now, False
-        self._has_heard_enough = self._heard_enough()
         is_awaited = (
             self._sample_due_at is not None and now < self._sample_due_at and self._attendance.awaits_any()
         )

@@ -15,6 +15,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell import Cell, HostMessage
+from hushgrid.protocol.cell.copies import Copies
 from hushgrid.protocol.cell.head_relay import HeadRelay
 from hushgrid.protocol.cell.reports import COPIES, Reports
 from hushgrid.protocol.cell.shelf import Shelf
@@ -35,6 +36,7 @@ class Concentrator:
         self.connected: set[int] = set()
         self.route_to: Callable[[int], Route] = lambda cell: DIRECT
         """Its driver sets this to the world's."""
+        self.copies = Copies()
         self._attendances: dict[int, Attendance] = {}
         """By cell."""
         self._strays: set[int] = set()
@@ -56,7 +58,7 @@ class Concentrator:
 
     def _attendance(self, cell: int) -> Attendance:
         if cell not in self._attendances:
-            self._attendances[cell] = Attendance(self._context, lambda: self.route_to(cell))
+            self._attendances[cell] = Attendance(self._context, self.copies, lambda: self.route_to(cell))
         return self._attendances[cell]
 
     def serve(self, cells: list[int]) -> None:

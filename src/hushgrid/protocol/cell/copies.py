@@ -11,20 +11,25 @@ def copy_sizes(agents: int) -> list[int]:
 
 
 class Copies:
-    """They are kept in memory alone, and outlast a leader's spell."""
+    """They outlast a leader's spell. A real process also saves them: see `services.saved_copies`."""
 
     def __init__(self) -> None:
-        self._copies: dict[int, bytes] = {}
+        self.by_host: dict[int, bytes] = {}
         self._may_have_restarted: set[int] = set()
 
     def keep(self, host: int, copy: bytes, agents: int) -> None:
         if 0 < len(copy) <= copy_sizes(agents)[-1]:
-            self._copies[host] = copy
+            self.by_host[host] = copy
             self._may_have_restarted.discard(host)
+
+    def recall(self, saved: dict[int, bytes]) -> None:
+        """Takes those of an earlier process. Any of their hosts may have restarted since."""
+        self.by_host |= saved
+        self._may_have_restarted.update(saved)
 
     def note_link(self, host: int) -> None:
         self._may_have_restarted.add(host)
 
     def to_return(self, host: int) -> bytes:
         """Returns a host's copy, unless it has had the same link since it sent that."""
-        return self._copies.get(host, b"") if host in self._may_have_restarted else b""
+        return self.by_host.get(host, b"") if host in self._may_have_restarted else b""

@@ -2,14 +2,17 @@
 
 The leader hears the hosts of its own cells itself. For the others it believes only `protocol.receipts`, which
 it has the auditor check as they come. So a record waits only for any that have come in its last moment.
+A leader saves what it has heard beside the ledger, so that its successor need not hear it again.
 """
 
 import logging
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from itertools import chain, islice
 
+import msgspec
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet, runs_of_ascending
@@ -29,6 +32,12 @@ _CELLS_AT_ONCE = 32
 _BUNDLES_KEPT = 4
 
 
+class _Notice(msgspec.Struct, frozen=True):
+    record_hash: str
+    acted: bytes
+    """int32 runs."""
+
+
 class Acts:
     """A cell's words add up, since its new concentrator has yet to hear which hosts have acted."""
 
@@ -44,11 +53,32 @@ class Acts:
         self._asked: dict[int, tuple[m.CheckReceipts, Resend]] = {}
         self._answers: Counter[int] = Counter()
         """These six are by cell."""
+        self._inherited = agent_runs.NOBODY
+        """Those that an earlier leader has heard."""
         self._true_bundles: defaultdict[int, m.Receipts] = defaultdict(m.Receipts)
         """By cell: the last that the auditor has borne out."""
         self.one_by_one: dict[int, float] = {}
         """The cells whose bundles have failed, and until when a record waits for their receipts."""
         self._has_warned = False
+
+    def notice(self) -> bytes | None:
+        """Returns what a successor can `inherit`, or None if nobody has acted."""
+        acted = self.acted([*self._acted])
+        if self.record is None or not len(acted):
+            return None
+        return msgspec.msgpack.encode(_Notice(self.record.hash, acted.astype(np.int32).tobytes()))
+
+    def inherit(self, notice: bytes) -> None:
+        with suppress(msgspec.DecodeError):
+            said = msgspec.msgpack.decode(notice, type=_Notice)
+            if self.record and said.record_hash == self.record.hash:
+                self._inherited = bundled_in(m.Receipts(bundled=said.acted))
+
+    def are_complete(self) -> bool:
+        """Returns whether every agent that had a fresh setpoint is known to have acted."""
+        if not (self.record and self.record.status == "fresh" and self.record.lists):
+            return True
+        return not len(agent_runs.without(self.record.lists.participants, self.acted([*self._acted])))
 
     def hear_own(self, cell: int, health: m.HostsHealth) -> None:
         if self._is_about(health):
@@ -150,8 +180,8 @@ class Acts:
         return cell in self.one_by_one and self._context.now() < self.one_by_one[cell]
 
     def acted(self, cells: Iterable[int]) -> Runs:
-        """A host that has just changed cells may have told both."""
-        return agent_runs.union([self._acted[cell] for cell in cells])
+        """A host that has just changed cells may have told both. The inherited are of any cell."""
+        return agent_runs.union([self._inherited, *(self._acted[cell] for cell in cells)])
 
     def is_being_checked(self, cell: int) -> bool:
         return any(

@@ -20,7 +20,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.coordinator.auditor_link import ENDS_THE_TERM, Refused
 from hushgrid.protocol.coordinator.cells import Cells
-from hushgrid.protocol.coordinator.jobs import Post, ReadSealedTotals
+from hushgrid.protocol.coordinator.jobs import Post, ReadNotice
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.summing import Outcome, Summing
@@ -126,7 +126,7 @@ class Clearing:
         return ClearingPhase.RESUMING if was_begun or self._exact_pass else ClearingPhase.SUMMING
 
     def _resume(self) -> Work[ClearingPhase]:
-        reading = self._context.do(ReadSealedTotals())
+        reading = self._context.do(ReadNotice("sealed_totals"))
         yield from until(lambda: reading.done)
         if reading.error and self._exact_pass:
             return ClearingPhase.CONSULTING  # nothing else can serve, so try until the deadline

@@ -42,8 +42,8 @@ class Post(Job[bool]):
 
 
 @dataclass(eq=False)
-class ReadSealedTotals(Job[bytes]):
-    pass
+class ReadNotice(Job[bytes]):
+    topic: Topic
 
 
 @dataclass(eq=False)

@@ -7,7 +7,8 @@ undone. So a leader first restores all that it can (see `ledger_check`), and the
 2. No host in reach shows a genuine later record, as one may if the auditor has run on another machine.
 3. Unless the auditor vouches for its log, hosts with most of the agents must hold nothing newer. A host that
    says it does, and can't show it, counts as silent. So does one on another chain, and so do agents that the
-   ledger counts and the directory lacks. Hosts that it lacks get a moment to call.
+   ledger counts and the directory lacks. Hosts that it lacks get a moment to call. While a record is
+   overdue, those that do must be outnumbered by hosts that hold records, beside a log that has the head.
 4. An empty ledger beside an empty log starts only within a day of the first gate.
 
 The auditor checks rule 3 again. An override, which is given at the auditor, ends the wait of rules 2 to 4.
@@ -36,6 +37,10 @@ class Evidence:
     log_had_the_head: bool
     """The auditor's log had reached the ledger's end before this leader showed it that."""
     hosts: Testimony
+    unlisted_hosts: int
+    """At least so many were enrolled after this directory, as a call has shown."""
+    is_overdue: bool
+    """The deadline of the ledger's next interval has passed."""
     hosts_may_yet_call: bool
     """The log is empty and a record is overdue, so the directory may be old. It has only just asked."""
     is_long_after_the_first_gate: bool
@@ -57,7 +62,9 @@ def objection(evidence: Evidence) -> Objection | None:
         return "hosts_are_ahead"
     if evidence.auditor_vouches:
         return None
-    if hosts.has_unlisted_host:
+    has_a_logged_head = evidence.head_hash is not None and evidence.log_had_the_head
+    are_outnumbered = has_a_logged_head and hosts.nothing_newer > evidence.unlisted_hosts
+    if hosts.has_unlisted_host and evidence.is_overdue and not are_outnumbered:
         return "unlisted_host"
     if evidence.hosts_may_yet_call:
         return "hosts_may_call"

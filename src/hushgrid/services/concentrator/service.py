@@ -1,17 +1,23 @@
 """A concentrator as a real process."""
 
 from collections.abc import Callable
+from contextlib import ExitStack, closing
 
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.concentrator.concentrator import ConcentratorNode
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.proof_tables import make_proof_tables
+from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
 from hushgrid.transport.worker_links import ConcentratorRuntime
 
 
 def serve(config: ConcentratorConfig, build: Callable[[World, Membership], Node] = ConcentratorNode) -> None:
     """Run until SIGTERM or SIGINT."""
-    with ConcentratorRuntime(config) as runtime:
+    with ConcentratorRuntime(config) as runtime, ExitStack() as stack:
         make_proof_tables(runtime.membership.fleet.limits)
         runtime.send_beacon_while(lambda: True)
-        runtime.run(build(runtime, runtime.membership))
+        node = build(runtime, runtime.membership)
+        if isinstance(node, ConcentratorNode):
+            copies = stack.enter_context(closing(SavedCopies(node.concentrator.copies, config.data_dir)))
+            runtime.every(SAVE_EVERY_S, copies.save)
+        runtime.run(node)

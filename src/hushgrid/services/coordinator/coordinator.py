@@ -73,8 +73,8 @@ class Coordinator(CellsDriver):
                 return (leading or notice == free_if) and self._ledger.lead(), notice
             case jobs.Post(topic, data):
                 return self._notices.post(data, topic)
-            case jobs.ReadSealedTotals():
-                return self._notices.notice("sealed_totals")
+            case jobs.ReadNotice(topic):
+                return self._notices.notice(topic)
             case jobs.Resign():
                 return self._ledger.resign()
         raise AssertionError(f"{job} is not a coordinator's job")

@@ -22,6 +22,7 @@ from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
 from hushgrid.services.coordinator.revocations import posting_revocations
 from hushgrid.services.proof_tables import make_proof_tables
+from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
@@ -75,6 +76,10 @@ def serve(
             every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
             runtime.every(every_s, lambda: _write_health(config, runtime, node, meter))
             runtime.send_beacon_while(lambda: node.machine.leader is not None)
+            copies = stack.enter_context(
+                contextlib.closing(SavedCopies(node.concentrator.copies, config.data_dir))
+            )
+            runtime.every(SAVE_EVERY_S, copies.save)
             return node
 
         node = build(runtime) if wrap is None else wrap(runtime, build)
