@@ -353,6 +353,37 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [U3](U3-skipped-hour.md) | a row for the hour that clocks skip took the next hour's price | fixed |
 | [U7](U7-one-account-two-spellings.md) | one account in two spellings became two | fixed |
 | [U11](U11-totals-row-becomes-a-member.md) | a row of totals was entered as a member | fixed |
+| [C2](C2-a-frozen-broker-drops-a-generator.md) | one frozen broker of two dropped a healthy generator | fixed |
+| [C4](C4-the-auditors-outage-drops-a-cell.md) | the auditor's outage counted against a cell, which was left out whole | fixed |
+| [E1](E1-touching-events.md) | Two events that touch cancelled each other | fixed |
+| [E3](E3-deleted-event-runs.md) | A deleted event ran | fixed |
+| [E4](E4-running-event-changed.md) | A running event could not be shortened or lengthened | fixed |
+| [E5](E5-moved-event-lost.md) | A moved event was cancelled, and its new hours refused | fixed |
+| [E11](E11-timing-misread.md) | Two forms of timing were misread (also U1) | fixed |
+| [E12](E12-recalled-event.md) | A call for a cancelled event was recorded, and did nothing | fixed |
+| [E14](E14-lost-orders.md) | Without its old orders the VEN kept a deleted event, or undid an operator's change (also K18) | fixed |
+| [G2](G2-an-upgrades-backup-lacks-prices.md) | the upgrade's backup of etcd silently lacked the prices | fixed |
+| [G6](G6-caught-up-without-the-archive.md) | a member said that it had caught up, without the archive | fixed |
+| [J4](J4-a-thiefs-prices-come-back.md) | a revoked coordinator's void prices came back | fixed |
+| [J5, G1 and G3](J5-a-change-of-key-loses-prices.md) | a routine change of key lost confirmed prices | fixed |
+| [K7 and K8](K7-posts-on-one-disk.md) | confirmed posts lived on one disk, or passed only through the store | fixed |
+| [N700](N700-hello-statement-changed.md) | servers and hosts of two releases refused each other's hellos | fixed |
+| [N725](N725-restart-forgets-day-ahead.md) | a restart of the auditor forgot the last good day-ahead prices | fixed |
+| [N741](N741-log-tools-deny-what-they-lack.md) | `auditor-log` said "not left out" of intervals that it never read | fixed |
+| [N742](N742-stale-record-not-countersigned.md) | `auditor-log` said that a stale record was not countersigned | fixed |
+| [N744](N744-an-old-chain-called-forged.md) | the runbook's check of an old chain called it forged | fixed |
+| [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
+| [U4](U4-local-hours.md) | Events went by UTC's hours and months (also Y8) | fixed |
+| [U6](U6-priority-ignored.md) | Priority was ignored | fixed |
+| [U8](U8-overlap-cancels-an-event.md) | A refused event cancelled one that it overlapped | fixed |
+| [U9](U9-short-page.md) | A short page was taken for the last | fixed |
+| [U10](U10-programs-unit.md) | The program's unit was ignored | fixed |
+| [Y1](Y1-cap-kept.md) | "Cap kept" was said of an hour that passed its cap | fixed |
+| [Y2](Y2-green-fresh.md) | "Fresh" was shown for an interval with no price | fixed |
+| [Y4](Y4-long-day.md) | The day on which the clocks go back lacked an hour | fixed |
+| [Y5](Y5-generator-called-lost.md) | A generator that was brought back was called lost | fixed |
+| [Y6](Y6-target-in-force.md) | The page showed a target that was not in force | fixed |
+| [Y7](Y7-earlier-days-file.md) | The CSV was of the day shown before | fixed |
 
 ## Suspected, and tried without harm
 

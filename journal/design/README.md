@@ -70,6 +70,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Who may append](ledger-leadership.md) | Leases and fencing in the store | in part, by [commit.md](commit.md) |
 | [Clocks](clocks.md) | The market's time is the middle of three clocks | in part, by [what-devices-are-told.md](what-devices-are-told.md) |
 | [A post starts at a gate](posts-start-at-a-gate.md) | | |
+| [Posts at the auditor, and keys that are only superseded](posts-at-the-auditor.md) | | |
 
 ## Cells, brokers and links
 
@@ -138,6 +139,8 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [The first runs of the closed loop](closed-loop.md) | A town's day, and a winter week on three grids | in part, by [the manual's figures](../../docs/closed-loop.md) |
 | [Herding: what makes a fleet of like devices misbehave](herding.md) | Which defences against oscillation are needed | |
 | [Peak events](peak-events.md) | Ways of calling an event, compared | |
+| [Following a supplier's events](following-a-supplier.md) | | |
+| [A host gets grace while its silence may be a server's fault](grace.md) | | |
 
 ## The pages
 
