@@ -1,5 +1,6 @@
 """The directory names the chain, its timetable and its ledger, and nothing else counts."""
 
+import dataclasses
 import re
 import shutil
 import time
@@ -10,6 +11,8 @@ from pathlib import Path
 import pytest
 import tomli_w
 
+from hushgrid.authority.deployment import opened
+from hushgrid.fleet.fleet import PROTOCOL, Protocols
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.source import records_at
 from hushgrid.protocol.record import Record
@@ -372,6 +375,22 @@ def test_on_etcd_each_chain_has_its_own_prefix_and_the_terms_carry_over(tmp_path
     fleet, timetable = enrolled.membership(COORDINATOR).fleet, enrolled.config(COORDINATOR).timetable
     eve = timetable.interval_at(time.mktime(later.timetuple()) - 0.5)
     assert [fleet.terms_at(interval).fee for interval in (0, eve, eve + 1)] == [150, 150, 200]
+
+
+def test_a_new_chain_begins_with_the_protocol_to_which_each_cell_had_switched(tmp_path):
+    enrolled = deployed(tmp_path, age=100)
+    with opened(enrolled.grid) as deployment:
+        cells = deployment.register.hosts.cells
+        cells[0] = dataclasses.replace(cells[0], protocols=Protocols(PROTOCOL, 50, PROTOCOL - 1))
+        deployment.save()
+    take_directory(enrolled, new_chain(enrolled), COORDINATOR)
+    assert enrolled.membership(COORDINATOR).fleet.protocols.at(0) == PROTOCOL
+
+
+def test_the_printed_table_for_a_sqlite_ledger_names_the_file_that_it_is_in(tmp_path):
+    enrolled = deployed(tmp_path, age=100)
+    written = tomllib.loads((enrolled.machine(COORDINATOR) / "node.toml").read_text())["ledger"]
+    assert said_for("ledger", enrolled.enroll("chain --deadline-s 1"))["path"] == written["path"]
 
 
 def test_an_authority_from_a_backup_does_not_bring_the_old_chain_back(tmp_path):

@@ -13,6 +13,7 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.notes import EndedChain
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import place_of
+from hushgrid.authority.switching import finish_switches
 from hushgrid.authority.terms import first_interval_from
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.fleet import Fleet
@@ -94,6 +95,7 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     if last_gate is not None:
         _note_end(register, EndedChain(number - 1, before, last_gate, is_stated=False))
     register.servers.end_chain()
+    finish_switches(deployment)
     register.hosts.set_terms(_carried_over(register.directory.fleet, before, timetable))
     etcd = _for_chain(etcd, number)
     log = _for_chain(wanted.log or deployment.settings.auditor_etcd, number)

@@ -197,7 +197,8 @@ class Deployment:
     @property
     def has_a_service(self) -> bool:
         """Whether the enrolment service has ever run. If it is stopped, it may start at any moment."""
-        return bool(self.register.store.fact("was_served")) or self.is_served
+        store = self.register.store
+        return bool(store.fact("was_served") or store.fact("handed_over")) or self.is_served
 
     @property
     def is_served(self) -> bool:

@@ -35,6 +35,13 @@ def switch(deployment: Deployment, cells: Iterable[int], protocol: int) -> int:
     return first
 
 
+def finish_switches(deployment: Deployment) -> None:
+    """Has each cell speak its newest protocol from interval 0, since a new chain counts from there again."""
+    members = deployment.register.hosts.cells
+    for cell, protocol in enumerate(protocols_of(deployment)):
+        members[cell] = dataclasses.replace(members[cell], protocols=Protocols(protocol, 0, protocol))
+
+
 def _require_speaker(who: str, software: Software, protocol: int) -> None:
     if protocol not in software.protocols:
         raise BadInput(

@@ -6,6 +6,7 @@ import msgspec
 
 from hushgrid.authority import chain
 from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.settings import SQLITE_LEDGER
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE
 from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
@@ -82,6 +83,7 @@ def _what_configs_must_say(deployment: Deployment) -> str:
     ledger = chain.ledger._asdict() | _tls_files(settings.etcd)
     if settings.issues_ledger_keys:
         ledger |= {"cert_file": LEDGER_KEY_FILE, "key_file": LEDGER_KEY_FILE}
+    path = "" if settings.etcd else f'\n    path = "{SQLITE_LEDGER.path}"  # unless it has another'
     log = ""
     if chain.log:
         table = chain.log._asdict() | _tls_files(settings.auditor_etcd)
@@ -89,7 +91,7 @@ def _what_configs_must_say(deployment: Deployment) -> str:
     return (
         f"Under [timetable], each host, coordinator and auditor needs this, or it stops:"
         f"{lines(msgspec.structs.asdict(chain.timetable))}\n"
-        f"Under [ledger], each coordinator needs:{lines(ledger)}{log}"
+        f"Under [ledger], each coordinator needs:{lines(ledger)}{path}{log}"
     )
 
 
