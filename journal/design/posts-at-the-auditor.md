@@ -27,10 +27,21 @@ The call begins with one byte before TLS. With ALPN, an auditor of 0.3.0 would h
 
 The copy is a file in each replica's `data_dir`, and not in the log. So it is written on a thread of its own, and never holds up a commit.
 
+## If every copy is lost
+
+Hosts still give the records back, so a record must say what had been posted.
+
+| option | why not, or why |
+|---|---|
+| Check that the posts explain the last record's price | No new field. But a changed tariff would look like a loss, and tomorrow's prices would go unnoticed |
+| **A mark: the newest post's date, the next interval's post, and the end of the prices** | Chosen. It is about 32 bytes, and only while prices wait |
+
+A revocation voids posts on purpose, so the mark counts the stolen keys, and ends with one more. An auditor of 0.3.0 refuses any further field, so a leader writes no mark while a replica answers as that release does. Posts from after the newest record are in no mark.
+
 ## Cost
 
 - A coordinator calls each replica every 2 s, and when the posts change.
 - With several coordinators, each gate waits for one call, for at most 0.4% of the deadline.
-- While the auditor is away a post is still taken, and is then only on the operator's disks. To refuse it would bar a cancellation in an outage.
+- While the auditor is away a post is still taken, after at most 2.5 s, and is then only on the operator's disks. The answer to prices says so. To refuse it would bar a cancellation in an outage.
 - `revoke --superseded` no longer voids a thief's posts. That needs `--compromised-since`, or a plain `revoke`.
 - A key that an authority of 0.3.0 supersedes counts as stolen, so the authority must be upgraded first.

@@ -7,3 +7,4 @@
 | `console/test_page.py`: `posted_controls` | the page posts what was asked | The same helper, over every order that waits and not only those of interval 0 |
 | `services/test_meter.py`: the fixture's gates went on closing while its ledger stood still | no MQTT reading replaces a newer one | The same tests, with the market's clock before the next gate. A new test closes that gate |
 | `console/test_signed_posts.py`: `test_a_routine_change_of_key_loses_no_post_and_takes_over_none_of_a_thiefs`. Its subject, signing again, is gone, and its directory could not say that a key was superseded | a routine change of key loses no post, and a thief's do not count | `ledger/test_posts_survive.py`, with the real commands: `test_a_renewal_loses_none_...`, `test_a_stolen_keys_posts_...` and `test_whoever_finds_a_superseded_key_...`. One thing differs: a thief's post from before the change is void only if the key is revoked as stolen |
+| `console/test_reissue.py`: `test_the_schedule_and_the_feed_repeat_...` | a stale schedule is reissued at the deadline, with the reason | The same test. Its console now sees a leader before the fault. One that never has may hold an old backup, and `test_catching_up.py` requires a 424 of it |

@@ -53,6 +53,14 @@ def test_a_reading_that_was_taken_before_its_records_gate_is_refused(tmp_path: P
     assert site.posted().reading.import_kw == 1200
 
 
+def test_a_reading_that_is_sent_again_replaces_none_that_was_taken_later(site: Site) -> None:
+    site.commit()
+    now = time.time()
+    for import_kw, at in (140, now), (900, now - 2):
+        filed = site.client(site.board(), "meter").post("/api/meter", json={"import_kw": import_kw, "at": at})
+    assert (filed.json()["late"], site.posted().reading.import_kw) == (True, 140)
+
+
 def test_an_interval_takes_the_price_that_covers_its_gate(tmp_path: Path) -> None:
     first_gate_at = int(time.time())
     site = Site(tmp_path, Timetable(first_gate_at=first_gate_at))

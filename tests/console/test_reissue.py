@@ -31,8 +31,8 @@ def site_at(folder, since_first_gate_s, **timetable):
 @pytest.mark.parametrize("reason", CAUSES)
 def test_the_schedule_and_the_feed_repeat_the_last_record_until_the_next_comes(tmp_path, reason):
     site, last = site_at(tmp_path, 2 * 300 + 260)
+    site.refresh(board := site.board())
     site.report(**CAUSES[reason])
-    board = site.board()
     client, feed = site.client(board), site.client(board, "openadr")
     away = Unavailable("it is away") if reason == "no_ledger" else None
     with mock.patch.object(board.reader, "head", side_effect=away, return_value=last):

@@ -3,7 +3,7 @@
 import random
 import shutil
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import msgspec
 import pytest
@@ -211,7 +211,7 @@ def test_they_are_as_confirmed_wherever_backups_lost_disks_restores_and_new_keys
 
 
 @pytest.mark.processes
-def test_a_running_market_keeps_its_price_when_its_only_coordinator_loses_its_disk(tmp_path):
+def test_a_running_market_keeps_its_price_if_one_disk_is_lost_and_takes_no_other_if_both_are(tmp_path):
     options = "--period-s", 3, "--first-gate-at", int(time.time()), "--wholesale-price", 15
     with Enrolled(tmp_path, 2, *options, island=False) as enrolled:
         config = enrolled.config(COORDINATOR)
@@ -227,3 +227,15 @@ def test_a_running_market_keeps_its_price_when_its_only_coordinator_loses_its_di
         enrolled.start(COORDINATOR)
         enrolled.await_fresh(10)
         assert {record.wholesale_price for record in contents(config.ledger)[first:]} == {10.0}
+
+        def cleared_since(interval):
+            with suppress(Unavailable):
+                return [(each.reason, each.wholesale_price) for each in contents(config.ledger)[interval:]]
+            return []
+
+        for name in (COORDINATOR, AUDITOR):
+            enrolled.stop(name)
+            shutil.rmtree(enrolled.config(name).data_dir)
+        enrolled.start(COORDINATOR, AUDITOR)
+        eventually(lambda: ("prices_lost", 15.0) in cleared_since(first))
+        assert (None, 15.0) not in cleared_since(first)

@@ -1,6 +1,7 @@
 """The routes that clients poll: the schedule, its history, the forecast and the cluster's health."""
 
 import asyncio
+import math
 from typing import Annotated
 
 from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
@@ -35,19 +36,21 @@ class Archive:
 
     @property
     def head(self) -> Record | None:
-        """As last read."""
-        return self._records.recent.head
+        """As last read. It is None while the ledger may lack its newest records."""
+        recent = self._records.recent
+        return None if self._board.may_be_behind(recent) else recent.head
 
     def doubts(self, shown: Record | Reissue) -> list[ProblemCode]:
         """Reasons to doubt that the newest record, or its reissue, is in force. An older one has none."""
         is_newest = isinstance(shown, Reissue) or (self.head and shown.hash == self.head.hash)
         return [each.code for each in self._board.health.problems if is_newest and each.code in DOUBTS]
 
-    def recent(self) -> Recent:
+    def recent(self, end: float = math.inf) -> Recent:
+        """Returns the records for an answer about intervals before `end`. Old ones will do for the past."""
         recent = self._records.recent
         if recent.error and not recent.records:
             raise Unavailable(recent.error)
-        return recent
+        return recent if end <= recent.end else self._board.current()
 
     async def span(self, recent: Recent, first: int, end: int) -> list[Record]:
         if first >= recent.first:
@@ -56,7 +59,7 @@ class Archive:
             return await asyncio.to_thread(self._records.span, recent, first, end)
 
     async def one(self, interval: int) -> Record:
-        records = await self.span(self.recent(), interval, interval + 1)
+        records = await self.span(self.recent(interval + 1), interval, interval + 1)
         if not records:
             raise HTTPException(404, f"Interval {interval} has no committed record.")
         return records[0]
@@ -96,7 +99,10 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         first: Annotated[int | None, Query(ge=0, description="Without it, the newest intervals.")] = None,
         limit: Annotated[int, Query(ge=1, le=RECENT_RECORDS)] = RECENT_RECORDS,
     ) -> Response:
-        recent, clearing_s = archive.recent(), board.clearing_s
+        recent, clearing_s = (
+            archive.recent(math.inf if first is None else first + limit + 1),
+            board.clearing_s,
+        )
         start = max(0, recent.end - limit) if first is None else first
         records = await archive.span(recent, start, start + limit)
         return of_records.get(

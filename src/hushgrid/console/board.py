@@ -13,6 +13,7 @@ from contextlib import suppress
 import msgspec
 
 from hushgrid.console.alarms import Alarms, acknowledgements
+from hushgrid.console.catching_up import CatchingUp
 from hushgrid.console.damage import Damage
 from hushgrid.console.diagnosis import diagnose
 from hushgrid.console.health_views import ClusterHealth, Standing
@@ -61,6 +62,9 @@ class Board:
         """Why the supplier's events have not all been called."""
         self._directory = signer.directory
         self.records = Records(self.reader)
+        self._catching_up = CatchingUp(config.timetable)
+        self._read_at: float | None = None
+        """When its thread last finished a look at the ledger, by the monotonic clock."""
         self.damage = Damage(self.reader)
         self.clearing_s: dict[int, float] = {}
         """For the recent intervals that this coordinator led."""
@@ -88,6 +92,17 @@ class Board:
     def live_report(self) -> Report | None:
         return if_live(self._report, time.time())
 
+    def may_be_behind(self, recent: Recent) -> bool:
+        live, now = self.live_report, self.records.clock.now()
+        unread_s = 0.0 if self._read_at is None else time.monotonic() - self._read_at
+        return self._catching_up.may_be_behind(recent, live.health if live else None, now, unread_s)
+
+    def current(self) -> Recent:
+        """Returns the records for an answer about the present. Raises `Unavailable` if they may be old."""
+        if self.may_be_behind(recent := self.records.recent):
+            raise Unavailable(recent.error or "it may lack its newest records, until a leader has checked it")
+        return recent
+
     def reissue(self, recent: Recent) -> Reissue | None:
         """What takes the place of a record that is overdue at this moment."""
         live = self.live_report
@@ -110,7 +125,7 @@ class Board:
     def start(self) -> None:
         with suppress(BadInput):  # read once here, or every thread would read it at the same time
             self.directory()
-        for poll in (self.records.poll, self.poll_notices, self._scrub, self._poll_and_log):
+        for poll in (self._poll_records, self.poll_notices, self._scrub, self._poll_and_log):
             threading.Thread(target=_repeat, args=(poll,), daemon=True).start()
 
     def close(self) -> None:
@@ -157,8 +172,15 @@ class Board:
         return health.model_copy(update={"standing": standing})
 
     def _standing(self, health: ClusterHealth, problems: list[Problem], recent: Recent) -> Standing:
+        reissued, live = self.reissue(recent), self.live_report
+        if self.may_be_behind(recent) and (reissued or (live and live.health.leading)):
+            return Standing(state="doubtful", interval=recent.head.interval if recent.head else None)
         is_slow = slow_for_s(recent, self.timetable, self.records.clock.now()) is not None
-        return standing_of(health.newest, self.reissue(recent), problems, is_slow)
+        return standing_of(health.newest, reissued, problems, is_slow)
+
+    def _poll_records(self) -> None:
+        self.records.poll()
+        self._read_at = time.monotonic()
 
     def _scrub(self) -> None:
         """Old records wait until the newest have been read, or found unreadable."""

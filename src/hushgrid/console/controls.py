@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Path, Request
@@ -30,7 +30,16 @@ from hushgrid.console.views import (
     GridTerms,
     View,
 )
-from hushgrid.market.controls import REFUSED, Controls, Order, Posted, Reading, Span, terms_in_force
+from hushgrid.market.controls import (
+    BETWEEN_POSTS_S,
+    REFUSED,
+    Controls,
+    Order,
+    Posted,
+    Reading,
+    Span,
+    terms_in_force,
+)
 from hushgrid.market.following import Gate
 from hushgrid.market.posts import Post
 from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
@@ -49,6 +58,7 @@ _LONGEST_STEP_S = 86_400
 """One post can replace every price that waits, since none may be further ahead than a post can reach."""
 _LAST_INTERVAL = 2**40
 _CHANGES_SHOWN = 100
+_AWAITS_THE_AUDITOR_S = POST_STANDS_S / 4
 
 Number = Annotated[float, Field(strict=True)]
 Edit = Callable[[Posted, Record | None], Post | None]
@@ -101,19 +111,31 @@ class FiledReading(View):
     plausible: bool
     """False if it is beyond `meter_range_kw`. Unless a better one follows, the residual is then held."""
     late: bool = False
-    """Only given if it is true. The next gate had closed, so this reading does not count."""
+    """Only given if it is true. The next gate had closed, or a newer reading stands, so it does not count."""
 
 
-class FiledPrices(View):
+class Intervals(View):
     first_interval: int
     last_interval: int
 
 
-class PostedPrice(FiledPrices):
+class FiledPrices(Intervals):
+    at_auditor: bool = True
+    """Only given if it is false. Until the auditor answers, only the operator's disks have these prices."""
+
+
+class PostedPrice(Intervals):
     starts_at: AwareDatetime | None
     """The gate of its first interval, if there is a period."""
     price: float
     """Per MWh."""
+
+
+class Filed(NamedTuple):
+    posted: Posted
+    next_gate: int
+    """The first that was still open once the store had the post."""
+    is_at_auditor: bool
 
 
 class Writer:
@@ -121,7 +143,7 @@ class Writer:
         self._board = board
         self._slots = Slots(8, "changes")
 
-    async def post(self, request: Request, edit: Edit) -> Posted:
+    async def post(self, request: Request, edit: Edit) -> Filed:
         with self._slots.take():
             try:
                 return await asyncio.to_thread(self._post, Wait(request), edit)
@@ -133,20 +155,24 @@ class Writer:
 
     async def order(self, request: Request, order: Order) -> Posted:
         """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
-        posted = await self.post(request, partial(post_of, self._board, order))
+        posted = (await self.post(request, partial(post_of, self._board, order))).posted
         self._board.orders.accept(posted.orders[-1])
         return posted
 
-    def _post(self, wait: Wait, edit: Edit) -> Posted:
+    def _post(self, wait: Wait, edit: Edit) -> Filed:
+        """A post must be dated after all others, also those that only the auditor or a record knows of."""
         board = self._board
+        if board.posts.may_lack_some:
+            board.posts.deposit(_AWAITS_THE_AUDITOR_S)
         head = board.reader.head()
+        after = head.price_mark.newest_at + BETWEEN_POSTS_S if head and head.price_mark else 0.0
 
         def make(posted: Posted) -> Post | None:
             wait.check()
             return edit(posted, head)
 
-        board.posted = posted = board.posts.add(make, board.records.clock.now)
-        return posted
+        board.posted = posted = board.posts.add(make, lambda: max(after, board.records.clock.now()))
+        return Filed(posted, board.next_gate(None), board.posts.deposit(_AWAITS_THE_AUDITOR_S))
 
 
 def routes(board: Board) -> APIRouter:
@@ -176,19 +202,20 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             if is_from_before(interval, taken_at, board.timetable):
                 raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
             terms = terms_in_force(grid.terms, controls_to_come(board, posted, head))
-            reading = Reading(interval, body.import_kw, came_at=came_at)
-            is_plausible, is_late = terms.is_plausible(body.import_kw), reading.is_late(board.timetable)
+            reading = Reading(interval, body.import_kw, came_at=came_at, taken_at=taken_at)
+            is_late = reading.is_late(board.timetable) or not reading.replaces(posted.reading)
+            is_plausible = terms.is_plausible(body.import_kw)
             filed.append(FiledReading(interval=interval, plausible=is_plausible, late=is_late))
             return None if is_late else Post(reading=reading)
 
         await writer.post(request, edit)
         return filed[-1]
 
-    @router.get("/prices", responses=refusals(409))
+    @router.get("/prices", responses=refusals(409, 424))
     async def posted_prices() -> list[PostedPrice]:
         """The wholesale prices that no record has used up, soonest first."""
         connection(board)
-        head = board.records.recent.head
+        head = board.current().head
         return [
             PostedPrice(
                 first_interval=span.first,
@@ -200,7 +227,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             if head is None or span.end > head.interval + 1
         ]
 
-    @router.post("/prices", responses=refusals(409, 424, 429))
+    @router.post("/prices", responses=refusals(409, 424, 429), response_model_exclude_defaults=True)
     async def post_prices(body: NewPrices, request: Request) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
         connection(board)
@@ -224,8 +251,8 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             firsts.append(to_come[0])
             return Post(prices=tuple(to_come), next_interval=next_interval)
 
-        await writer.post(request, edit)
-        first = await _first_reached(board, firsts[-1])
+        filed = await writer.post(request, edit)
+        first = await _first_reached(board, firsts[-1], filed.next_gate)
         if (firsts[-1].first + 1 if first is None else first) >= spans[-1].end:
             raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
         if first is None:
@@ -234,16 +261,18 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
                 f"The gate of interval {firsts[-1].first} closed as these prices were stored, so only its "
                 "record can say whether they reached it. Send them again.",
             )
-        return FiledPrices(first_interval=first, last_interval=spans[-1].end - 1)
+        return FiledPrices(
+            first_interval=first, last_interval=spans[-1].end - 1, at_auditor=filed.is_at_auditor
+        )
 
 
-async def _first_reached(board: Board, span: Span) -> int | None:
+async def _first_reached(board: Board, span: Span, next_gate: int) -> int | None:
     """Returns the first interval that prices which have just been stored will set. `span` is their first.
 
     If its gate closed meanwhile, the leader may have looked before or after, and only the record tells which.
     Returns None if that does not come in time.
     """
-    if board.next_gate(None) <= span.first:
+    if next_gate <= span.first:
         return span.first
     until = time.monotonic() + POST_STANDS_S / 2
     while (recent := board.records.recent).end <= span.first:
@@ -262,9 +291,10 @@ def _date_of_gate(interval: int, timetable: Timetable) -> datetime | None:
 
 
 def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
-    @router.get("/controls")
+    @router.get("/controls", responses=refusals(424))
     async def controls() -> ControlsState:
         """What the next gate will be cleared with, and the latest changes."""
+        board.current()
         return _state(board, board.posted)
 
     @router.post("/controls/terms", status_code=202, responses=refusals(409, 424, 429))

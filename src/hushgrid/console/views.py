@@ -23,6 +23,7 @@ WHY_STALE = {
     "no_ledger": "This console can't read the ledger, so it has seen no newer record.",
     "no_leader": "No coordinator has led the interval to a record.",
     "auditor_refused": "The auditor refused to open the totals, or to countersign the record.",
+    "prices_lost": "Confirmed wholesale prices have been lost, and this interval's may be among them.",
     "shortage": "Demand exceeds supply even at the price cap",
     "surplus": "Supply exceeds demand even at the price floor",
 }

@@ -160,7 +160,7 @@ def _claimed(fields: dict[str, Any], derived: _Derived) -> Record:
         for agents in (derived.left_out, derived.not_acted)
     )
     division, enrolled = Division.from_pairs(derived.leaves), runs_of_pairs(derived.enrolled)
-    record = msgspec.convert(fields, Record, str_keys=True).with_whole_controls()
+    record = msgspec.convert(fields, Record, str_keys=True).with_known_fields()
     is_known = derived.not_acted is not None
     return record.with_lists(AgentLists(division, enrolled, left_out, not_acted if is_known else None))
 

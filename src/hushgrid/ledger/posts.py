@@ -25,6 +25,7 @@ from hushgrid.ledger.signer import Signed, Signer, Verdict
 from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, missed, standing
 from hushgrid.market.controls import BETWEEN_POSTS_S, Posted
 from hushgrid.market.posts import Post
+from hushgrid.market.price_marks import PricePosts
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.process import locked
 from hushgrid.transport.config import NodeConfig
@@ -83,6 +84,8 @@ class Posts:
         self._copy = copy_in(config)
         self._auditor = Deposits(config, signer.identity, signer.directory)
         self._has_heard = False
+        self._auditor_is_older = False
+        """A replica of release 0.3.0 keeps no posts, and refuses a record that has a mark."""
         self._timetable = config.timetable
         self._lock = threading.Lock()
         self._seen: tuple[Signed, ...] = ()
@@ -91,11 +94,15 @@ class Posts:
 
     def read(self) -> Posted:
         """It writes nothing."""
-        return self.given(self._store.notice("grid"))
+        return self._view(self._store.notice("grid"), self._kept()).posted
 
-    def given(self, data: bytes) -> Posted:
-        """What is in force if the store holds `data`."""
-        return self._view(data, self._kept()).posted
+    def for_the_leader(self, data: bytes) -> Posted:
+        """Returns what is in force if the store holds `data`, and what a record's mark is made from."""
+        stored, posted = self._view(data, self._kept())
+        if self._auditor_is_older:
+            return posted
+        stolen_keys = len(self._signer.directory().charter.stolen_keys)
+        return replace(posted, price_posts=PricePosts(tuple(stored.price_posts()), stolen_keys))
 
     def sifted(self, data: bytes) -> Stored:
         """Returns what the store should hold, if it holds `data`."""
@@ -136,9 +143,10 @@ class Posts:
 
         It does not touch the store, and raises nothing.
         """
-        offered, is_kept, has_answered = self._seen, not self._auditor.replicas(), False
+        offered, is_kept, answers = self._seen, not self._auditor.replicas(), []
         for answer in self._auditor.answers_to(Stored(offered).to_bytes(), within_s):
-            held, has_answered = _decoded(answer).posts, True
+            answers.append(answer)
+            held = _decoded(answer).posts
             with self._lock:
                 if news := set(held) - set(self._seen):
                     self._seen = (*self._seen, *news)
@@ -146,7 +154,9 @@ class Posts:
             is_kept = is_kept or held == offered or standing({*held, *offered})[1] == held
             if is_kept and not with_every_replica:
                 break
-        self._has_heard = self._has_heard or has_answered
+        if not all(answers) or len(answers) == len(self._auditor.replicas()):
+            self._auditor_is_older = not all(answers)
+        self._has_heard = self._has_heard or bool(answers)
         return is_kept
 
     def _with(self, stored: Stored, post: Post, signed: Signed) -> Stored:

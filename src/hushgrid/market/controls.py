@@ -22,6 +22,7 @@ from hushgrid.market.connection import GridBid, Terms, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
 from hushgrid.market.events import Call, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
+from hushgrid.market.price_marks import PriceMark, PricePosts
 from hushgrid.market.requests import Followed, Listing
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
@@ -143,7 +144,14 @@ class Reading(msgspec.Struct, frozen=True):
     number: int = 0
     """Counts those from MQTT, so that a value that has come again is not taken for the first time it came."""
     came_at: float | None = None
-    """Unix seconds."""
+    taken_at: float | None = None
+    """Both are Unix seconds. This one is by the meter's clock, if the meter gave it."""
+
+    def replaces(self, earlier: "Reading | None") -> bool:
+        """Returns whether it takes the place of one that was posted before it. An older one does not."""
+        if earlier is None or earlier.interval != self.interval:
+            return earlier is None or earlier.interval < self.interval
+        return self.taken_at is None or earlier.taken_at is None or self.taken_at >= earlier.taken_at
 
     def is_late(self, timetable: Timetable) -> bool:
         """Returns whether it came after the one gate at which it could count. It is then not posted."""
@@ -164,6 +172,9 @@ class AtGate(msgspec.Struct, frozen=True):
 
     bid: GridBid | None = None
     controls: Controls | None = None
+    price_mark: PriceMark | None = None
+    lacks_its_price: bool = False
+    """A confirmed price may have been lost, so the interval must not be cleared."""
 
     @property
     def generators_out(self) -> tuple[int, ...]:
@@ -171,7 +182,7 @@ class AtGate(msgspec.Struct, frozen=True):
 
     def figures(self, at: Bracket | None, limits: Limits, last_import_kw: float | None) -> dict[str, Any]:
         """A record's fields."""
-        return {"controls": self.controls} | (
+        return {"controls": self.controls, "price_mark": self.price_mark} | (
             self.bid.figures(at, limits, last_import_kw) if self.bid else {}
         )
 
@@ -203,6 +214,8 @@ class Posted(msgspec.Struct, frozen=True):
     """Until prices are next posted."""
     last_intervals: dict[float, int] = {}
     """By an order's `at`. If no record has listed it by then, it was lost, and no old copy brings it back."""
+    price_posts: PricePosts | None = None
+    """Only a leader is given these. Without them, its record has no mark."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -227,9 +240,7 @@ class Posted(msgspec.Struct, frozen=True):
         return with_checksum(msgspec.msgpack.encode(self))
 
     def with_reading(self, reading: Reading) -> Self:
-        """One that comes late does not displace a later interval's."""
-        is_late = self.reading and self.reading.interval > reading.interval
-        return self if is_late else msgspec.structs.replace(self, reading=reading)
+        return msgspec.structs.replace(self, reading=reading) if reading.replaces(self.reading) else self
 
     def with_prices(self, spans: list[Span], interval: int) -> Self:
         """`spans` have no gaps. Forgets what they cover, and what ended before `interval`. May overflow."""
@@ -329,7 +340,10 @@ class Posted(msgspec.Struct, frozen=True):
             reading.import_kw if reading else None,
             scheduled_kw,
         )
-        return AtGate(bid, controls)
+        if self.price_posts is None or terms.island:
+            return AtGate(bid, controls)
+        mark = self.price_posts.mark_after(last.price_mark, interval)
+        return AtGate(bid, controls, mark, self.price_posts.lacks(interval, mark))
 
 
 def _applied(

@@ -40,8 +40,10 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
     by_time = {post.order.at: (place, post.order) for place, post in enumerate(posts) if post.order}
     orders = dict(by_time[at] for at in sorted(by_time)[-MOST_CHANGES:])
     ends = {order.at: posts[place].last_interval for place, order in orders.items()}
-    readings = [(post.reading.interval, place) for place, post in enumerate(posts) if post.reading]
-    read = [place for _, place in sorted(readings)[-1:]]
+    read: list[int] = []
+    for place, post in enumerate(posts):
+        if post.reading and post.reading.replaces(posts[read[0]].reading if read else None):
+            read = [place]
     posted = Posted(
         orders=tuple(orders.values()),
         reading=posts[read[0]].reading if read else None,

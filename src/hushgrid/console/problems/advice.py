@@ -255,6 +255,7 @@ CURES_FOR_STALE = {
     "shortage": "Bring more generation in, or shed load.",
     "surplus": "Take a generator out, or have one lower its least output.",
     "too_few_homes": "Bring the missing hosts back: look under Hosts and Services.",
+    "prices_lost": "Post the wholesale prices again, or restore a backup that has the newest.",
     "no_auditor": "Tell whoever runs the auditor.",
     "auditor_refused": "Ask whoever runs the auditor what its log says.",
 }

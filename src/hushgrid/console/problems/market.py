@@ -68,8 +68,21 @@ def ven_problems(failures: list[str]) -> Iterator[Problem]:
 
 def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:
     """`tariff` is the config's price. A market that has used no other needs none posted."""
-    if (restored := posted.restored) and any(
-        record.interval >= restored.interval and record.committed_at < restored.at for record in records
+    mark = records[-1].price_mark if records else None
+    if (
+        mark
+        and mark.is_lost
+        and any(posted.wholesale_price(each) is None for each in (records[-1].interval + 1, mark.end - 1))
+    ):
+        message = f"Prices up to interval {mark.end - 1} were lost. Intervals are stale without them."
+        yield problem(code="prices_missing", severity="warning", message=message)
+        return
+    if (
+        not mark
+        and (restored := posted.restored)
+        and any(
+            record.interval >= restored.interval and record.committed_at < restored.at for record in records
+        )
     ):
         message = "The posted prices are from an old backup, so any that were posted after it are lost."
         yield problem(code="prices_missing", severity="warning", message=message)

@@ -115,6 +115,8 @@ class Clearing:
     # The phases.
 
     def _consult(self) -> Work[ClearingPhase]:
+        if self.gate.operator.lacks_its_price:
+            return self._decide(Verdict("prices_lost"))
         if self.gate.fleet.home_count < self.gate.fleet.fewest_homes_at(self.gate.interval):
             return self._decide(Verdict("too_few_homes"))
         request = m.AskStanding(self._context.nonce(), self.gate.interval)

@@ -36,4 +36,4 @@ class KeptPosts:
             if not self._has_failed:
                 log.warning("the coordinators' posts can't be kept: %s", error)
             self._has_failed = True
-        return kept
+        return kept or Stored().to_bytes()

@@ -38,7 +38,7 @@ class CheckedStore:
         if topic != "grid":
             return self._notices.opened(topic, data)
         self._hear_the_auditor()
-        return self.posts.given(data).to_bytes()
+        return self.posts.for_the_leader(data).to_bytes()
 
     def _hear_the_auditor(self) -> None:
         """No gate is cleared before it has answered once.

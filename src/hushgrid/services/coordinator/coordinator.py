@@ -109,7 +109,7 @@ class Coordinator(CellsDriver):
         rules = EventRules(fleet.programme, self._timetable, fleet.calendar)
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules)
-        last = AtGate(previous.grid, previous.controls)
+        last = AtGate(previous.grid, previous.controls, previous.price_mark)
         return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw, rules)
 
     def _append(self, record: Record) -> Record | None:

@@ -57,7 +57,7 @@ def replace_reading(posts: Posts, seen: Reading | None, reading: Reading) -> boo
     """False if what is posted is no longer `seen`."""
     numbered = msgspec.structs.replace(reading, number=seen.number + 1 if seen else 1)
     now_posted = posts.add(lambda old: Post(reading=numbered) if _same(old.reading, seen) else None).reading
-    return now_posted is not None and (_same(now_posted, numbered) or now_posted.interval > reading.interval)
+    return now_posted is not None and (_same(now_posted, numbered) or not reading.replaces(now_posted))
 
 
 def _same(one: Reading | None, other: Reading | None) -> bool:
@@ -177,7 +177,10 @@ class MqttMeter:
             has_waited = time.monotonic() > heard_at + self._pause_s  # the ledger may have moved on meanwhile
             is_old = is_from_before(interval, heard.taken_at, self._timetable)
             came_at = time.time() - self.clock_error_s
-            reading = Reading(interval, heard.value * self._config.kw_per_unit, came_at=came_at)
+            taken_at = heard.taken_at and min(heard.taken_at, time.time())
+            reading = Reading(
+                interval, heard.value * self._config.kw_per_unit, came_at=came_at, taken_at=taken_at
+            )
             if not (has_waited or is_old or reading.is_late(self._timetable)):
                 self._filed = reading
             self._heard = None

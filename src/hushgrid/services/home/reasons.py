@@ -27,6 +27,7 @@ _WHY_STALE = {
     "too_little_cover": "some homes had too few neighbours to stay hidden",
     "no_auditor": "the board's auditor is down",
     "auditor_refused": "the board's auditor refused",
+    "prices_lost": "the wholesale prices were lost",
     "shortage": "there is not enough power at any price",
     "surplus": "there is too much power at any price",
 }
