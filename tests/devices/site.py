@@ -64,7 +64,9 @@ class Site(contextlib.ExitStack):
             "prices": [price],
             "per": "MWh",
         }
-        self._api.post("/api/prices", json=body).raise_for_status()
+        while (answer := self._api.post("/api/prices", json=body)).status_code == 424:
+            continue  # a gate closed as it was stored, so it is to be sent again
+        answer.raise_for_status()
 
     def told_kw(self, device: str) -> float:
         return self.mqtt.last_json(f"{TOPIC}/{device}/setpoint").get("setpoint_kw") or 0.0
