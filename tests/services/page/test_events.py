@@ -57,7 +57,11 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
 
             def has_come() -> bool:
                 newest = httpx.get(f"{url}/api/schedule", headers=bearer(secret), timeout=60).json()
-                return newest["status"] == "fresh" and newest["interval"] > after and newest["homes"] == homes
+                return (
+                    newest.get("status") == "fresh"
+                    and newest["interval"] > after
+                    and newest["homes"] == homes
+                )
 
             eventually(has_come)
 
