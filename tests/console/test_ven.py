@@ -157,6 +157,12 @@ def test_an_event_that_one_reading_misses_is_not_taken_for_withdrawn(rig, monkey
     assert rig.recorded(event) == [(6, 7, 3000)]
 
 
+def test_an_answer_that_takes_too_long_in_all_raises_an_alarm_though_no_read_times_out(rig, monkeypatch):
+    monkeypatch.setattr("hushgrid.console.events.supplier._PATIENCE_S", 0.01)
+    rig.vtn.pause_s = 0.05
+    assert rig.recorded(rig.event(6, 3000)) == [] and "to answer" in rig.alarm
+
+
 def test_several_values_share_their_interval(rig):
     rig.ven, event = rig.new_ven(cap_kw=2000.0), rig.event(6, 0, step_s=3 * 3600, kind="SIMPLE")
     event["intervals"][0]["payloads"][0]["values"] = [0, 1, 0]

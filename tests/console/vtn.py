@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
@@ -51,6 +52,7 @@ class _Handler(BaseHTTPRequestHandler):
     def _answer(self, status: int, body: object) -> None:
         self.send_response(status)
         self.end_headers()
+        time.sleep(self.server.pause_s)
         self.wfile.write(json.dumps(body).encode())
 
     def log_message(self, *_: object) -> None:
@@ -63,6 +65,7 @@ def serving_vtn() -> Iterator[ThreadingHTTPServer]:
     with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
         server.events, server.token, server.status = [], "first", 200
         server.program, server.page, server.expired = {"id": "peaks", "programName": "Peaks"}, 50, 401
+        server.pause_s = 0.0
         server.settings = CREDENTIALS | {
             "url": f"http://127.0.0.1:{server.server_port}/v3",
             "program_id": "peaks",

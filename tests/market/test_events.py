@@ -34,6 +34,7 @@ def call(hour: float, hours: float, cap_kw: float = 50.0) -> Call:
         (call(8.5, 1), "on the hour"),
         (call(1, 2), "a gate to come"),
         (call(24 * 29, 1), "within 28 days"),
+        (call(17, 2), "cancel it"),
         (call(16, 2), "an hour between"),
         (call(20, 3), "an hour between"),
         (call(8, 1, cap_kw=91), "from 0 to the guard"),

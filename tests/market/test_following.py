@@ -116,6 +116,12 @@ def test_an_event_that_is_deleted_and_made_again_between_two_gates_is_not_touche
     assert market.lists(0, ask("again", 2, 2)) == [(2, 4, 100)]
 
 
+def test_a_withdrawn_stretch_goes_although_the_other_stretch_of_its_event_is_refused():
+    market, too_long = Market(), ask("week", 30, 6)
+    assert market.lists(0, ask("week", 6, 1), too_long) == [(6, 7, 100)] and market.refused
+    assert market.lists(1, too_long) == [] and market.refused
+
+
 def test_half_hours_are_taken_together_beside_an_event_that_is_refused():
     market = Market()
     assert market.lists(0, ask("a", 2, 0.5), ask("b", 2.5, 0.5), ask("long", 9, 6)) == [(2, 3, 100)]

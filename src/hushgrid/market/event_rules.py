@@ -60,6 +60,8 @@ class EventRules(NamedTuple):
                 if event.cancelled_in is not None and interval < event.end:
                     raise ValueError("that event was cancelled while it ran, and can't run again")
                 return _replaced(events, event, event._replace(cap_kw=call.cap_kw, guard_kw=call.guard_kw))
+        if any(event.first == call.first for event in to_come(events, interval)):
+            raise ValueError("an event of another length starts then, so cancel it first")
         kept = self._kept(events, interval)
         return (*kept, self._new(kept, call, interval))
 

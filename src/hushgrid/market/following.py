@@ -50,6 +50,12 @@ class _Edit(NamedTuple):
 
     old: Requests
     new: Requests
+    is_one_of_several: bool
+    """Whether the event has further stretches."""
+
+    @property
+    def had_a_cap(self) -> bool:
+        return any(each.cap_kw is not None for each in self.old)
 
 
 _Made = dict[_Edit, Requests]
@@ -112,14 +118,15 @@ def _edits(old: Requests, new: Requests) -> Iterator[_Edit]:
     for source in {each.source for each in old ^ new}:
         was, is_now = (frozenset(each for each in side if each.source == source) for side in (old, new))
         is_single = len(_stretches(was)) == len(_stretches(is_now)) == 1
-        for part in [was | is_now] if is_single else _stretches(was | is_now):
+        parts = [was | is_now] if is_single else _stretches(was | is_now)
+        for part in parts:
             if was & part != is_now & part:
-                yield _Edit(was & part, is_now & part)
+                yield _Edit(was & part, is_now & part, len(parts) > 1)
 
 
 def _precedence(edit: _Edit) -> tuple[bool, int, str]:
     """Events that stand come before new ones, and then the soonest."""
-    return min((not edit.old, each.first, each.source) for each in edit.old | edit.new)
+    return min((not edit.had_a_cap, each.first, each.source) for each in edit.old | edit.new)
 
 
 def _attempts(edits: list[_Edit]) -> Iterator[_Made]:
@@ -133,6 +140,9 @@ def _attempts(edits: list[_Edit]) -> Iterator[_Made]:
         yield {edit: edit.new}
         if not edit.new:  # it may uncover an event that is refused, and its own caps must go all the same
             yield {edit: frozenset(each._replace(cap_kw=None) for each in edit.old)}
+        elif edit.is_one_of_several and not edit.old:
+            # If it is refused, its hours are noted, so that no other stretch later seems to have moved there.
+            yield {edit: frozenset(each._replace(cap_kw=None, priority=None) for each in edit.new)}
 
 
 def _stretches(requests: Iterable[Request]) -> list[Requests]:
@@ -146,7 +156,9 @@ def _stretches(requests: Iterable[Request]) -> list[Requests]:
 
 
 def _refusal(edit: _Edit, reason: str) -> Refusal:
-    return Refusal(next(iter(edit.old | edit.new)).source, reason, keeps_earlier=bool(edit.old and edit.new))
+    return Refusal(
+        next(iter(edit.old | edit.new)).source, reason, keeps_earlier=edit.had_a_cap and bool(edit.new)
+    )
 
 
 def _events_for(events: Events, before: Followed, after: Followed, listing: Listing, gate: Gate) -> Events:

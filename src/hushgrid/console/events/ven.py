@@ -71,7 +71,7 @@ class Ven:
             self._board.ven_failures = self._keep_in_step()
         except (httpx.HTTPError, ValueError) as error:
             self._board.ven_failures = [f"its events can't be fetched: {_reason(error)}"]
-        except (Unavailable, OverflowError) as error:
+        except (Unavailable, OverflowError, BadInput) as error:
             self._board.ven_failures = [f"its events can't be posted: {_reason(error)}"]
         except HTTPException as refusal:
             self._board.ven_failures = [f"its events can't be posted: {refusal.detail.removesuffix('.')}"]

@@ -10,6 +10,7 @@ const form = byId("call-event");
 const kw = (value) => (value === null ? "–" : number(value));
 const when = (event) => HOURS.formatRange(1000 * event.starts_at, 1000 * event.ends_at);
 const isAhead = (event) => ["to_come", "running"].includes(event.state);
+const hoursOf = (event) => Math.max(1, Math.round((event.ends_at - event.starts_at) / listed.hour_s));
 let listed, newest, chosen, outcomeOf;
 
 async function order(change, note, path, body, method) {
@@ -24,7 +25,7 @@ async function order(change, note, path, body, method) {
 
 function putInForm(event) {
   form.starts_at.value = localTime(event.starts_at).slice(0, 19);
-  form.hours.value = Math.round((event.ends_at - event.starts_at) / listed.hour_s);
+  form.hours.value = hoursOf(event);
   form.cap_kw.value = event.cap_kw;
   form.guard_kw.value = event.guard_kw;
   form.cap_kw.focus();
@@ -103,7 +104,9 @@ export async function showEvents(health) {
 form.addEventListener("submit", (submit) => {
   submit.preventDefault();
   const starts_at = new Date(form.starts_at.value) / 1000;
-  const ends_at = starts_at + form.hours.valueAsNumber * listed.hour_s;
+  const hours = form.hours.valueAsNumber;
+  const isMeant = (each) => isAhead(each) && Math.abs(each.starts_at - starts_at) < 1 && hoursOf(each) === hours;
+  const ends_at = listed.events.find(isMeant)?.ends_at ?? starts_at + hours * listed.hour_s; // a supplier's may end in mid-hour
   const event = { starts_at, ends_at, cap_kw: form.cap_kw.valueAsNumber, guard_kw: form.guard_kw.valueAsNumber };
   const isSoon = starts_at - Date.now() / 1000 < 6 * listed.hour_s;
   const note = isSoon ? "With under six hours' notice, homes may not have stored enough to keep to the cap." : "The next record confirms it.";
