@@ -26,6 +26,7 @@ The VEN runs the same function, to learn whether to post and which alarms to rai
 - A later start could move an announced event out of the forecast's reach, where cancelling is free. It then stays listed as cancelled.
 - The auditor retraces a gate's changes in one order, and orders can come in any. If the two disagreed the market would stop, so the leader asks `allows` itself, and puts off a change by one gate if it fails.
 - The first version took the loss of an event's one accepted stretch for a move to its other, refused one, and let it run. A refused stretch is now noted as a request for no cap.
+- The first version tried the soonest change first. In 3 of 200 seeds a change then leant on hours that the same list withdrew, and held them. Withdrawals now come first.
 - A supplier may edit by deleting and creating. Of two lists between two gates only the later counts, so that stops no running event.
 
 ## What it cost

@@ -122,6 +122,12 @@ def test_a_withdrawn_stretch_goes_although_the_other_stretch_of_its_event_is_ref
     assert market.lists(1, too_long) == [] and market.refused
 
 
+def test_no_change_leans_on_an_event_that_the_same_list_withdraws():
+    market = Market()
+    market.lists(0, ask("early", 2, 1), ask("late", 4, 2))
+    assert market.lists(2.5, ask("early", 2, 2.5)) == [(2, 3, 100)] and market.refused.keys() == {"early"}
+
+
 def test_half_hours_are_taken_together_beside_an_event_that_is_refused():
     market = Market()
     assert market.lists(0, ask("a", 2, 0.5), ask("b", 2.5, 0.5), ask("long", 9, 6)) == [(2, 3, 100)]

@@ -54,6 +54,10 @@ class _Edit(NamedTuple):
     """Whether the event has further stretches."""
 
     @property
+    def only_withdraws(self) -> bool:
+        return not self.new or asked_by(tuple(self.new)).keys() < asked_by(tuple(self.old)).keys()
+
+    @property
     def had_a_cap(self) -> bool:
         return any(each.cap_kw is not None for each in self.old)
 
@@ -130,17 +134,23 @@ def _precedence(edit: _Edit) -> tuple[bool, int, str]:
 
 
 def _attempts(edits: list[_Edit]) -> Iterator[_Made]:
-    """Edits may be allowed only together, as two half hours are. So the larger sets are tried first."""
+    """Yields sets of edits to try, since some are allowed only together, as two half hours are.
+
+    If they can't all be made, withdrawals come first, so that no other edit leans on hours that must go.
+    """
     yield {edit: edit.new for edit in edits}
+    for edit in edits:
+        if edit.only_withdraws:
+            yield {edit: edit.new}
+        if not edit.new:  # it may uncover an event that is refused, and its own caps must go all the same
+            yield {edit: frozenset(each._replace(cap_kw=None) for each in edit.old)}
     for stretch in _stretches(each for edit in edits for each in edit.old | edit.new):
         neighbours = {edit: edit.new for edit in edits if stretch & (edit.old | edit.new)}
         if len(neighbours) > 1:
             yield neighbours
     for edit in edits:
         yield {edit: edit.new}
-        if not edit.new:  # it may uncover an event that is refused, and its own caps must go all the same
-            yield {edit: frozenset(each._replace(cap_kw=None) for each in edit.old)}
-        elif edit.is_one_of_several and not edit.old:
+        if edit.is_one_of_several and not edit.old:
             # If it is refused, its hours are noted, so that no other stretch later seems to have moved there.
             yield {edit: frozenset(each._replace(cap_kw=None, priority=None) for each in edit.new)}
 
