@@ -10,7 +10,7 @@ blueprint:
       selector: { entity: { domain: [number, input_number] } }
     switch:
       name: Switch that lets the device run
-      description: Needed if the number can't go down to 0, as a charger's can't. It is off while the setpoint is below the number's least value. It is turned on when the device is handed back.
+      description: Needed if the number can't go down to 0, as a charger's can't. It is off while the setpoint is below the number's least value. It is turned on each time that the device is handed back.
       default: ""
       selector: { entity: { domain: [switch, input_boolean] } }
     topic:
@@ -108,7 +108,7 @@ action:
                 continue_on_error: true
                 target: { entity_id: "{{ switch }}" }
       - delay: { seconds: "{{ lasts_s }}" }
-  - if: "{{ switch != '' and trigger.id != 'check' }}"
+  - if: "{{ switch != '' }}"
     then:
       - service: "{{ switch.split('.')[0] }}.turn_on"
         continue_on_error: true

@@ -148,6 +148,14 @@ def test_a_car_that_is_to_wait_is_switched_off_until_it_may_run_or_is_handed_bac
         assert automation.states("switch.it") == state
 
 
+def test_a_switch_that_missed_its_hand_back_is_turned_on_by_the_next():
+    automation = follower(AMPS, switch="switch.it")
+    tell(automation, 0)
+    tell(automation, None)
+    automation.states["switch.it"].state = "off"
+    assert automation.run("check") == [("turn_on",), HAND_BACK]
+
+
 def test_with_no_switch_its_owner_is_told():
     assert "Give the automation a switch" in tell(follower(AMPS), 0)[0][1]
 
