@@ -192,3 +192,17 @@ def test_so_does_a_hold_on_a_record_whose_pass_came_after_the_next_gate(monkeypa
     (late,) = (each for each in street.acts if each.interval == 1)
     assert street.cluster.ledger.records[1].left_out.tolist() == [HOME]
     assert street.told_kw(HOME, late) == IDLE
+
+
+@pytest.mark.parametrize(("least_kw", "held_kw"), [(0, 6), (4, 1)], ids=["they can give way", "they can't"])
+def test_the_devices_of_an_agent_that_is_over_its_rating_hold_within_it_together(
+    monkeypatch, least_kw, held_kw
+):
+    ratings_kw = np.full(13, 100.0)
+    street = Street(monkeypatch, fleet={"rating_kw": ratings_kw})
+    street.rows = [UNIT, BASE, *(CAR._replace(device=name, p_min_kw=least_kw) for name in ("car", "van"))]
+    street.play_through(0)
+    assert sum(street.told_kw(HOME).values()) == 15
+    ratings_kw[HOME] = 6
+    street.play_through(1)
+    assert held_kw - 1 <= sum(street.told_kw(HOME).values()) <= held_kw + 1e-6

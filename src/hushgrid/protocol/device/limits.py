@@ -7,9 +7,9 @@ power in a device's own rows. Where those can't be read either, the limits that 
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.bids import Bids
+from hushgrid.market.bids import ROUNDING_KW, Bids
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.rewriting import clipped
+from hushgrid.market.rewriting import clipped, is_base
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import MAX_AGENT_KW, Floats, Index, Ints, among
 from hushgrid.protocol.device.frozen import Frozen
@@ -53,8 +53,25 @@ def known_limits(
     least_kw, most_kw = np.maximum(least_kw, -rating_kw), np.minimum(most_kw, rating_kw)
     price = np.full(len(keys), sum(fleet.limits) / 2)
     rows = Bids(names, agent, device, most_kw, least_kw, price, price).select(least_kw <= most_kw)
-    envelopes_kw = fleet.terms_at(read.interval).envelopes_of(rows.agent)
-    return read.sound.joined(clipped(rows, *envelopes_kw, fleet.limits))
+    return read.sound.joined(_within_rating_and_envelope(rows, fleet, read.interval))
+
+
+def _within_rating_and_envelope(rows: Bids, fleet: Fleet, interval: int) -> Bids:
+    """Cuts each agent's sum. If its duties alone pass its rating, the devices that have them hold nothing."""
+
+    def of_its_agent(rows: Bids, row_kw: Floats) -> Floats:
+        home = np.unique(rows.agent, return_inverse=True)[1]
+        return np.bincount(home, row_kw).astype(np.float64)[home]
+
+    rating_kw = fleet.rating_of(rows.agent) + ROUNDING_KW
+    must_pass = (of_its_agent(rows, rows.p_min_kw) > rating_kw) & (rows.p_min_kw > 0)
+    must_pass |= (of_its_agent(rows, rows.p_max_kw) < -rating_kw) & (rows.p_max_kw < 0)
+    rows = rows.select(~must_pass)
+    rating_kw = fleet.rating_of(rows.agent)
+    import_kw, export_kw = fleet.terms_at(interval).envelopes_of(rows.agent)
+    import_kw = np.minimum(import_kw, rating_kw - of_its_agent(rows, rows.p_max_kw * is_base(rows)))
+    export_kw = np.minimum(export_kw, rating_kw + of_its_agent(rows, rows.p_min_kw * is_base(rows)))
+    return clipped(rows, import_kw, export_kw, fleet.limits)
 
 
 def _keys(agent: Index, device: Index) -> Ints:
