@@ -38,3 +38,9 @@ def test_a_script_is_not_asked_and_may_say_so_itself():
 def test_a_sunspec_meter_includes_every_device_that_was_found():
     with SimulatedHybrid() as hybrid:
         assert meter([hybrid], ["car"])["includes"] == ["battery", "solar", "car"]
+
+
+@pytest.mark.parametrize("given", [[], ["battery"], ["solar", "car"]])
+def test_unless_its_owner_says_which_of_them(given):
+    with SimulatedHybrid() as hybrid:
+        assert meter([hybrid], given)["includes"] == given

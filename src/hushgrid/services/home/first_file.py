@@ -45,8 +45,10 @@ def first_file(
             devices[f"{kind}_{len(devices) + 1}" if kind in devices else kind] = device
     found = [name for name, device in devices.items() if device["kind"] != "base"]
     includes = ask_includes(found, "base" in devices or not devices)
-    if "base" in devices:  # a SunSpec meter is at the connection to the grid
-        includes = found + (includes or [])
+    if "base" in devices:
+        # A SunSpec meter is at the connection to the grid, unless its owner says none, or picks among these.
+        if includes is None or (includes and set(found).isdisjoint(includes)):
+            includes = found + (includes or [])
     elif includes is not None or not devices:
         tables["mqtt"], devices["base"] = {"host": "127.0.0.1"}, {}
     if includes is not None:
