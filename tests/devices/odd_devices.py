@@ -116,6 +116,16 @@ def slow_to_wake(device):
     return _rewire(device, send)
 
 
+def with_silent_units(device, units):
+    """It answers as every unit but those that are in `units` at the time."""
+
+    def send(line, answer):
+        if answer[6] not in units:
+            line.connection.sendall(answer)
+
+    return _rewire(device, send)
+
+
 def hanging_up_once_at(device, model):
     """In place of its first answer with that model's header."""
     start = device._starts[model]

@@ -162,7 +162,7 @@ def test_a_fast_clock_is_not_forgotten(box, device, event):
 
 
 def test_until_it_has_been_right_for_a_while(box, device, monkeypatch):
-    monkeypatch.setattr(charger_clock, "_QUEUE_EMPTIED_S", 0.2)
+    monkeypatch.setattr(charger_clock, "QUEUE_EMPTIED_S", 0.2)
     device.port.command = sent = command(0.0)
     box.meter(50_000, ago_s=-3600)
     eventually(lambda: box.amps(sent.valid_until + 5) == 0)
@@ -373,3 +373,13 @@ def test_a_charge_by_a_clock_that_is_over_a_day_slow_is_reported(garage):
 
 def test_an_old_message_from_its_queue_does_not_free_a_car_that_waits(garage):
     assert fault_after(garage, "SuspendedEVSE", hours_ago=25) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile is not shortened for a slow clock")
+def test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow(garage):
+    fault_after(garage, "Charging", hours_ago=1)
+    valid_until = garage.now_s + 320
+    garage.device.port.give(Command(0.0, False, valid_until - 20, valid_until), 300)
+    schedule = garage.schedule()
+    starts_at = datetime.datetime.fromisoformat(schedule["startSchedule"]).timestamp()
+    assert starts_at + schedule["duration"] + 3600 == valid_until

@@ -12,10 +12,11 @@ import pytest
 
 from hushgrid.devices.adapters import charging_session, ocpp_link, sunspec
 from hushgrid.devices.adapters.charging_profile import Kind, forms
+from hushgrid.devices.adapters.modbus import Modbus
 from hushgrid.devices.adapters.port import Command, DeviceProblem
 from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.adapters.sources import Source, Sum
-from hushgrid.devices.adapters.sunspec_models import Modbus, Models
+from hushgrid.devices.adapters.sunspec_models import Models
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.trace import Sample
 from hushgrid.system.errors import BadInput
@@ -107,6 +108,28 @@ def test_a_transaction_that_ends_at_a_limit_of_zero_is_begun_again_and_keeps_its
     garage.meter(0.5)
     garage.tell(3.68, after_s=300)
     assert (garage.needed_kwh, garage.starts_asked) == (19, 1)
+
+
+@pytest.mark.parametrize("status", ["Finishing", "Preparing"])
+@pytest.mark.parametrize("is_lifted_first", [False, True])
+def test_so_is_one_that_takes_a_while_to_end_whatever_the_charger_then_says(garage, is_lifted_first, status):
+    garage.meter(0.5, after_s=300)
+    garage.tell(0)
+    garage.tell(3.68 * is_lifted_first, after_s=2)
+    garage.stop(reason="Other")
+    garage.say(status)
+    garage.tell(3.68, after_s=2)
+    assert (garage.needed_kwh, garage.starts_asked) == (19.5, 1)
+
+
+def test_and_after_the_charger_reboots_though_the_car_may_then_be_another(garage):
+    garage.meter(0.5, after_s=300)
+    garage.tell(0)
+    garage.stop()
+    garage.connect()
+    garage.say("Preparing")
+    garage.tell(3.68)
+    assert (garage.needed_kwh, garage.starts_asked) == (20, 1)
 
 
 def test_so_it_is_after_the_agent_restarts(garage):
@@ -268,6 +291,12 @@ def test_answers_that_fall_behind_their_requests_are_soon_in_step_again(after):
         for inverter.sun_kw in range(1, 20):
             read = registers.is_asleep(), registers.panels_kw(is_hybrid=False)
         assert read == (False, -19)
+
+
+def test_a_stray_answer_of_the_right_length_is_not_taken():
+    inverter = odd_devices.falling_behind(SimulatedInverter(), after=1)
+    with inverter, contextlib.closing(Modbus("127.0.0.1", inverter.port)) as modbus:
+        assert [modbus.read(1, address, 1) for address in (40_000, 40_001)] == [b"Su", b"nS"]
 
 
 def test_join_finds_a_device_that_needs_a_second_after_it_is_dialled():

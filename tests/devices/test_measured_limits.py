@@ -2,9 +2,10 @@
 
 import random
 
+import numpy as np
 import pytest
 
-from tests.devices.homes import envelope
+from tests.devices.homes import AGENT, BATTERY, PLUGGED_IN, Agent, envelope
 from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, battery, charger, inverter
 from tests.devices.whole_house import KW_PER_AMP, House, late_by, modal_battery, tank, wallbox
 
@@ -181,3 +182,79 @@ def test_a_device_that_cannot_be_told_less_is_bid_at_the_more_that_it_draws(make
     home = SimulatedHome(includes=[], it=make(does=lambda kw: 1.17 * kw))
     assert max(interval.error_kw for interval in home.run(CHEAP, 6)[2:]) < 0.05
     assert "draws 117% of what it is told" in home.shown("it")
+
+
+@pytest.mark.parametrize(("phases", "volts"), [(1, 230), (3, 230), (3, 216)])
+def test_rounding_down_to_whole_amps_is_not_taken_for_a_cars_ceiling(phases, volts):
+    car = wallbox(16, phases, does=lambda kw: int(kw / phases / KW_PER_AMP + 1e-6) * phases * volts / 1000)
+    home = SimulatedHome(17 - 7.9 * phases * KW_PER_AMP, fuse_kw=17, includes=[], car=car)
+    home.run(CHEAP, 4)
+    home.load_kw = 0.5
+    home.run(CHEAP, 2)
+    assert car.power_kw == pytest.approx(16 * phases * volts / 1000) and "follow" not in home.shown("car")
+
+
+@pytest.mark.parametrize("does", [lambda kw: min(kw, 0.5), lambda _: -2.0], ids=["short", "astray"])
+def test_what_was_learnt_of_a_device_outlasts_a_restart_unless_its_rating_changes(does):
+    home = SimulatedHome(includes=[], it=battery(does=does))
+    home.run(CHEAP, 3)
+    home.restart()
+    assert home.run(CHEAP)[0].error_kw < 0.05 and "does not follow" in home.shown("it")
+    home.ports["it"].rated_kw = 0.5
+    home.restart()
+    assert not home.shown("it")
+
+
+@pytest.mark.parametrize("every_s", [1, 60])
+@pytest.mark.parametrize("water_c", [44, 45.4])
+def test_a_small_tank_is_heated_only_to_its_limit_and_is_counted_so(water_c, every_s):
+    house = House(tank=tank(water_c, litres=30, max_c=50, reports_every_s=every_s))
+    (interval,) = house.run(DEAR)
+    assert house.devices["tank"].readings["water_c"] == pytest.approx(50, abs=0.05)
+    assert interval.error_kw < 0.05
+
+
+@pytest.mark.parametrize(("base_kw", "leaves_in_h"), [(0.7, 8), (2.7, 0.5), (9.5, 8), (-7, 8)])
+def test_a_bid_is_cut_to_its_homes_rating_so_that_nobody_sees_it_left_out(tmp_path, base_kw, leaves_in_h):
+    agent = Agent(tmp_path, f"[devices.base]\nincludes = []\n{BATTERY}[devices.car]\n")
+    agent.home._membership.fleet.rating_of = rating_of = np.full(1, 10.0).take
+    agent.report("base", power_kw=base_kw)
+    agent.report("battery", power_kw=0, soc_percent=50)
+    agent.report("car", **PLUGGED_IN | {"leaves_in_h": leaves_in_h})
+    bids = agent.home.bids(0, AGENT)
+    assert not len(bids.unsound_agents(rating_of))
+    assert max(bids.p_max_kw.sum(), -bids.p_min_kw.sum()) == pytest.approx(10)
+
+
+def test_a_charger_that_is_out_of_reach_just_at_a_gate_is_not_let_go():
+    home = SimulatedHome(includes=[], car=charger())
+    home.run(DEAR)
+    home.ports["car"].lose_link("silent: the charger is not connected")
+    assert "not connected" in home.shown("car")
+    (interval,) = home.run(DEAR, at={2: lambda: setattr(home.ports["car"], "fault", None)})
+    assert not any(interval.devices_kw)
+
+
+@pytest.mark.parametrize("spread_s", [40, 0], ids=["one of its parts is old", "its clock is slow"])
+def test_a_meter_whose_reading_seems_old_does_not_count_a_step_twice(spread_s):
+    home = SimulatedHome(1, fuse_kw=14, behind_meter=["car"], includes=["car"], car=charger())
+    meter, car = home.ports["base"], home.devices["car"]
+    home._read_meter = lambda: meter.report_if_newer("power_kw", 1 + car.power_kw, 40, spread_s)
+    home.run(DEAR, 2)
+    intervals = home.run(CHEAP, 2)
+    assert min(min(each.devices_kw) for each in intervals) > 11 and intervals[1].error_kw < 0.05
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sum in kW does not say how many phases share it"
+)
+def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_of_three_phases():
+    home = SimulatedHome(0, fuse_kw=3 * 25 * KW_PER_AMP, includes=[], car=wallbox(32))
+    assert max(home.run(CHEAP)[0].devices_kw) <= 25 * KW_PER_AMP
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with no `includes`, only a step shows what a meter has"
+)
+def test_a_device_behind_a_meter_with_no_includes_is_counted_once_from_the_start():
+    assert SimulatedHome(behind_meter=["it"], it=inverter(4)).run(CHEAP)[0].error_kw < 0.05

@@ -170,3 +170,21 @@ def test_power_is_that_of_all_phases_at_the_outlet():
         values = [{"timestamp": "2027-01-04T22:00:00Z", "sampledValue": group} for group in groups]
         box.call("MeterValues", connectorId=1, meterValue=values)
         eventually(lambda: device.port.latest("power_kw") == 3)
+
+
+@pytest.mark.parametrize("apart", [False, True], ids=["together", "power apart"])
+def test_readings_that_a_charger_kept_and_gives_after_its_present_one_change_nothing(apart):
+    device = car()
+    session = ChargingSession(device.wiring.ocpp, device.port)
+    session.connect(0)
+    session.set_status("Charging", 0)
+    for minute in (0, 9, *range(1, 9)):
+        samples = [sample(100 + minute / 10), sample(7 if minute == 9 else 6, **POWER)]
+        for message in [samples[:1], samples[1:]] if apart else [samples]:
+            session.read_meter(message, 60 * minute)
+    session.report(0)
+    assert [device.port.latest(name) for name in ("needed_kwh", "power_kw")] == pytest.approx([19.1, 7])
+
+
+def test_but_a_clock_that_goes_back_stops_no_count():
+    assert needed_kwh([[sample(100 + kwh)] for kwh in (0, 0.5, 1)], every_s=-60) == pytest.approx(19)

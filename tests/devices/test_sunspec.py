@@ -11,11 +11,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from hushgrid.devices.adapters import sunspec, sunspec_models, sunspec_steering
+from hushgrid.devices.adapters import sunspec, sunspec_steering
+from hushgrid.devices.adapters.modbus import Modbus
 from hushgrid.devices.adapters.port import Command
 from hushgrid.devices.adapters.settings import SunSpecConfig, parse_device
 from hushgrid.devices.adapters.sunspec_controls import Control
-from hushgrid.devices.adapters.sunspec_models import Modbus, Models
+from hushgrid.devices.adapters.sunspec_models import Models
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.household import Household
 from hushgrid.market.outlook import FIRST_OUTLOOK
@@ -140,7 +141,7 @@ def test_trouble_is_reported_and_ends_by_itself():
 
 @pytest.mark.slow
 def test_what_is_not_a_sunspec_device_gets_a_clear_error(monkeypatch):
-    monkeypatch.setattr(sunspec_models, "_TIMEOUT_S", 1.0)
+    monkeypatch.setattr("hushgrid.devices.adapters.modbus._TIMEOUT_S", 1.0)
     with pytest.raises(BadInput, match=r"refused.*turn on Modbus TCP"):
         sunspec.describe(SunSpecConfig("127.0.0.1", free_port()))
     with socket.create_server(("127.0.0.1", 0)) as mute, pytest.raises(BadInput, match="no SunSpec device"):
@@ -175,7 +176,9 @@ def unsteerable(how):
 
 @pytest.mark.parametrize("how", ["no model 123", "no timeout", "refused_functions", "ignored_functions"])
 def test_an_inverter_that_cannot_be_steered_is_still_read(how, monkeypatch):
-    monkeypatch.setattr(sunspec_models, "_TIMEOUT_S", 2.0 if how == "ignored_functions" else 60.0)
+    monkeypatch.setattr(
+        "hushgrid.devices.adapters.modbus._TIMEOUT_S", 2.0 if how == "ignored_functions" else 60.0
+    )
     with unsteerable(how) as inverter, connected(inverter.port) as device:
         device.port.command = command(-1.0)
         eventually(lambda: not problem(device).startswith("silent"))

@@ -70,7 +70,7 @@ def test_a_home_over_its_rating_runs_on_its_own_defaults_until_it_is_within_it(t
         enrolled.run(HOME, "home", "home.toml")
         eventually(lambda: peer.last_json(SETPOINT).get("stale") is False)
 
-        peer.readings[METER] = 8
+        peer.readings[METER] = 16  # which is too much, even with all that its battery gives
         eventually(lambda: "beyond its rating" in hushgrid("home", config, "--status")[1])
         enrolled.await_fresh(50)
         eventually(lambda: peer.last_json(SETPOINT) == {"setpoint_kw": None})

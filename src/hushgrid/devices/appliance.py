@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from hushgrid.devices import lessons
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.following import Build, Response, Seen, for_the_next_car, is_near, judged
 from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Claim, Rank
@@ -179,7 +180,7 @@ class Appliance:
     def model_bid(self, outlook: Outlook) -> list[Segment]:
         """Raises `DeviceProblem`."""
         outlook = outlook._replace(read_at=self.port.read_at())
-        model, reading = self.measured_model, self.port.reading()
+        model, reading = self.measured_model, self.port.last_reading()
 
         def segments() -> list[Segment]:
             return [Segment(*map(float, segment)) for segment in model.bid(reading, outlook)]
@@ -198,8 +199,10 @@ class Appliance:
     def to_tell_kw(self, power_kw: float) -> float:
         """The command at which it draws that power."""
         model = self.port.model
-        if isinstance(model, Switched) and 0 < self.least_on_kw <= power_kw + SAME_KW:
-            return float(model.max_kw)
+        if isinstance(model, Switched):
+            duty_kw = float(limits_kw(self.own_bid)[0])  # a small tank's is less than its element's power
+            if 0 < min(self.least_on_kw, duty_kw or math.inf) <= power_kw + SAME_KW:
+                return float(model.max_kw)
         if isinstance(model, ModalBattery):
             return power_kw
         told_kw = self.response.reach(power_kw).to_tell_kw(power_kw)
@@ -207,6 +210,16 @@ class Appliance:
             least_kw = float(model.min_amps * model.kw_per_amp)
             return max(told_kw, min(power_kw / self.response.draws.share, least_kw))
         return told_kw
+
+    def is_a_full_tank(self, now: float) -> bool:
+        """Says whether its water is at `max_c`, by its last reading and the time that it has heated since."""
+        tank = self.measured_model
+        if not isinstance(tank, WaterHeater) or (water_c := self.port.latest("water_c")) is None:
+            return False
+        read_at = self.port.read_at()["water_c"]
+        runs = (told for told in self.commands(read_at, now) if told.high_kw > 0)
+        heated_s = sum(min(told.until, now) - max(told.at, read_at) for told in runs)
+        return bool(water_c + tank.max_kw * heated_s / 3600 / tank.kwh_per_c >= tank.max_c)
 
     def let_go(self, now: float) -> None:
         self.port.command = None
@@ -218,12 +231,16 @@ class Appliance:
 
     def note_command(self, power_kw: float, is_cut: bool, now: float, lasts_s: float) -> None:
         """Call with each command that its port is given, and the power that should come of it."""
+        model, told_kw = self.port.model, self.to_tell_kw(power_kw)
         low_kw = high_kw = power_kw
         if SAME_KW < power_kw < self.least_on_kw - SAME_KW:
-            low_kw, high_kw = 0.0, self.least_on_kw * isinstance(self.port.model, Car)
-        elif isinstance(self.port.model, Solar):
+            low_kw, high_kw = 0.0, self.least_on_kw * (isinstance(model, Car) or told_kw >= self.least_on_kw)
+        elif isinstance(model, Car) and power_kw > SAME_KW:  # some chargers take only whole amps
+            amps = told_kw / float(model.kw_per_amp)
+            low_kw = power_kw * min(1.0, math.floor(amps + 1e-6) / amps)
+        elif isinstance(model, Solar):
             low_kw = max(power_kw - self.port.spare_kw, self.port.ranges["power_kw"][0])
-        self.note(Told(now, now + lasts_s, self.to_tell_kw(power_kw), low_kw, high_kw, is_cut))
+        self.note(Told(now, now + lasts_s, told_kw, low_kw, high_kw, is_cut))
 
     def note(self, told: Told) -> None:
         self._end_command(told.at)
@@ -291,6 +308,7 @@ class Appliance:
             self.response = for_the_next_car(before)
         else:
             self.response = judged(before, self._seen(settle_s), _build_of(model))
+        lessons.keep(self.port, self.response)
         if self.response.problem and not before.problem:
             log.warning("%s %s", self.name, self.response.problem)
         return (before.draws, before.gives) != (self.response.draws, self.response.gives)

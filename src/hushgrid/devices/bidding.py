@@ -6,6 +6,7 @@ Rules:
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
+- They keep the home's rating too. Otherwise the home would be left out, and the ledger would show when.
 - Batteries bid last, since one may be kept to what the rest of its home spares or uses (`own_power`).
 - No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
@@ -22,6 +23,7 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import Appliance, Switched
+from hushgrid.devices.lessons import recalled
 from hushgrid.devices.limits import SAME_KW, Rank, Room, Share, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
@@ -53,7 +55,7 @@ class Bidder:
         includes: Mapping[str, Sequence[str]],
         fuse: Fuse | None,
     ) -> None:
-        self.devices = [Appliance(name, port) for name, port in ports.items()]
+        self.devices = [Appliance(name, port, response=recalled(port)) for name, port in ports.items()]
         self.settle_s = max(_LEAST_SETTLE_S, period_s / 4)
         """How long a device may take to follow a command."""
         self.lag_s = min(_LONGEST_LAG_S, period_s / 4)
@@ -65,6 +67,7 @@ class Bidder:
         self._phases = Phases(fuse, self.devices, self.meters) if fuse else None
         self._limits = limits
         self.agent: Index = np.full(1, -1, np.int32)
+        self.rating_kw = math.inf
         self.rooms = Rooms()
         """Of the latest bid."""
 
@@ -94,7 +97,10 @@ class Bidder:
 
     def metered_at(self) -> float:
         """Returns the time of the newest reading of any meter."""
-        return max((last.at for own in self.meters if (last := own.port.powers.last)), default=-math.inf)
+        return max(
+            (last.at + own.port.may_be_newer_s for own in self.meters if (last := own.port.powers.last)),
+            default=-math.inf,
+        )
 
     def note_overload(self, sign: int, assumes_the_worst: bool) -> None:
         for meter in self.meters.values():
@@ -103,7 +109,7 @@ class Bidder:
             self._phases.assume_the_worst(sign)
 
     def _fuse_rooms(self, rest_kw: float, phase: Limit | None) -> Rooms:
-        total = Limit(Room(self.main_fuse_kw - rest_kw, self.main_fuse_kw + rest_kw))
+        total = Limit(Room.beside(rest_kw, self.main_fuse_kw))
         return Rooms((phase, total) if phase else (total,))
 
     def has_readings(self) -> bool:
@@ -125,10 +131,12 @@ class Bidder:
         """`imbalance_kw` is that of a shortage or a surplus that lasts."""
         for meter in self.meters.values():
             meter.watch()
-        self.rooms = self.present_rooms(envelope)
+        self.rooms = self.present_rooms(envelope).with_sum_within(Room.beside(self.rest_kw(), self.rating_kw))
         outlook = outlook._replace(room_kw=0.0)
         for device in sorted(self.devices, key=lambda each: isinstance(each.port.model, Battery)):
             self._rebid_one(device, outlook, is_new_interval)
+        bid_rest_kw = sum(meter.claim.most_kw for meter in self.meters)  # a reading may have come meanwhile
+        self.rooms = self.rooms.with_sum_within(Room.beside(bid_rest_kw, self.rating_kw))
         keep_the_sun_for_batteries(self.counted, self.rest_kw())
         if imbalance_kw:
             self._move_generators(outlook, is_short=imbalance_kw > 0)
@@ -169,7 +177,7 @@ class Bidder:
         try:
             device.own_bid, device.problem = self._own_bid(device, outlook), None
         except DeviceProblem as problem:
-            if device.problem is None:
+            if _kind_of(device.problem or "") != _kind_of(str(problem)):
                 log.warning("%s is bid as fixed load: %s", device.name, problem)
             device.problem = str(problem)
         device.paused = device.port.paused and not device.is_meter
@@ -279,6 +287,10 @@ class Bidder:
                 room_kw = max(0.0, self.rooms.left_for(device).import_kw)
                 device.may_hold_kw = device.claim.within(device.claim.most_kw, room_kw)
                 device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
+
+
+def _kind_of(problem: str) -> str:
+    return problem.partition(":")[0]
 
 
 def _halve(device: Appliance) -> None:

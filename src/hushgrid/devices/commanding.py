@@ -47,6 +47,8 @@ class Commander:
         self.orders = Orders()
         self._steerings: dict[Appliance, Steering] = {}
         self._choosers: dict[Appliance, ModeChooser] = {}
+        self._full_tanks: set[Appliance] = set()
+        """They have reached `max_c` under these orders, and stay off until the next."""
 
     def is_cut(self, device: Appliance) -> bool:
         return device in self._steerings and self._steerings[device].is_cut
@@ -54,6 +56,7 @@ class Commander:
     def renew(self, orders: Orders, envelope: Room, lapse: Lapse, now: float) -> None:
         """Gives every device its command anew."""
         self.orders = orders
+        self._full_tanks.clear()
         self._steerings = self._steered(envelope, now)
         for device in self._bidder.devices:
             self._give(device, lapse, now)
@@ -81,7 +84,9 @@ class Commander:
     def _steered(self, envelope: Room, now: float) -> dict[Appliance, Steering]:
         if self.orders.is_exact:
             return {device: Steering(power_kw) for device, power_kw in self.orders.wanted_kw.items()}
-        return self.guard.steer(self.orders.wanted_kw, envelope, now)
+        self._full_tanks.update(device for device in self.orders.wanted_kw if device.is_a_full_tank(now))
+        wanted_kw = {**self.orders.wanted_kw, **dict.fromkeys(self._full_tanks, 0.0)}
+        return self.guard.steer(wanted_kw, envelope, now)
 
     def _give(self, device: Appliance, lapse: Lapse, now: float) -> None:
         """A command that is not the record's setpoint is marked stale."""

@@ -169,6 +169,9 @@ def _learnt(response: Response, seen: Seen, build: Build) -> Response:
         reach = Reach(did_kw / told_kw, did_kw, is_proportion=False)
     elif did_kw > (1 - USUAL_ERROR) * told_kw:
         reach = Reach(did_kw / told_kw)
+    elif build.parts and (1 - USUAL_ERROR) * seen.low_kw < did_kw < seen.low_kw < seen.high_kw:
+        known = response.draws  # it was told whole amps, and the rest is the voltage
+        reach = known._replace(share=known.share * did_kw / seen.low_kw)
     else:
         reach = _short_reach(response, seen, build)
     return replace(_with_reach(response, seen, reach), strays=False)

@@ -74,13 +74,16 @@ class Household:
         pays_fee: Callable[[Index], bool] = lambda _: True,
         includes: Mapping[str, Sequence[str]] = {},
         main_fuse: Fuse | None = None,
+        rating_of: Callable[[Index], Floats] | None = None,
     ) -> None:
         """`objection` says why the host will leave out those bids, if it will.
 
         `includes` names the devices that each meter also measures, where the home's file says so.
         `main_fuse` is kept on each phase, and `main_fuse_kw` only as a sum.
+        `rating_of` gives the rating that bids are cut to. A generator, which is public, needs none.
         """
         self._objection, self._pays_fee = objection, pays_fee
+        self._rating_of = rating_of
         self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes, main_fuse)
         self._commander = Commander(self._bidder, period_s)
         self._devices = self._bidder.devices
@@ -144,6 +147,8 @@ class Household:
             self._interval = interval
             if len(agents):
                 self._bidder.agent = agents[:1]
+            if len(agents) and self._rating_of:
+                self._bidder.rating_kw = self._rating_of(agents[:1]).item()
             self._rebid()
             self._bids_made.append((self._bid_at + self._period_s, self._present_bids()))
             self._command()
@@ -435,7 +440,8 @@ class Household:
         cut = why_cut(device) if self._commander.is_cut(device) else None
         uncharged = why_not_charged(device, self._envelope(), self._bidder.main_fuse_kw)
         finding = meter.finding if meter else None
-        return [self._late_cars.warnings.get(device), cut, uncharged, self._gaps.note(device), finding]
+        late, lost = self._late_cars.warnings.get(device), None if device.problem else device.port.lost_link
+        return [lost, late, cut, uncharged, self._gaps.note(device), finding]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

@@ -30,6 +30,11 @@ class Room(NamedTuple):
     import_kw: float = math.inf
     export_kw: float = math.inf
 
+    @classmethod
+    def beside(cls, rest_kw: float, limit_kw: float) -> "Room":
+        """Returns the room under a limit on the whole house, either way, while the rest of it draws that."""
+        return cls(limit_kw - rest_kw, limit_kw + rest_kw)
+
 
 class Rank(IntEnum):
     """The order in which devices give way."""

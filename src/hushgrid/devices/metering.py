@@ -151,7 +151,7 @@ class Meter:
         if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
             return
         for sample in self._own.port.powers.after(self._watched_through):
-            if sample.at + self._lag_s > min(heard):
+            if self._latest(sample.at) + self._lag_s > min(heard):
                 break
             self._watched_through = sample.at
             if moment := self._moment(sample, devices):
@@ -175,19 +175,25 @@ class Meter:
 
     def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""
-        samples = device.port.powers.around(at - self._lag_s, at + self._lag_s)
+        samples = device.port.powers.around(at - self._lag_s, self._latest(at) + self._lag_s)
         if not samples or not device.port.knows_power:
             return device.port.fixed_kw(), device.port.fixed_kw()
         powers_kw = [sample.value for sample in samples]
-        for told in () if device.is_doubted else device.commands(samples[0].at, at):
+        for told in () if device.is_doubted else device.commands(samples[0].at, self._latest(at)):
             if told.at > samples[-1].at - self._lag_s or 0 == told.low_kw < told.high_kw:
                 powers_kw += [told.low_kw, told.high_kw]
         return min(powers_kw), max(powers_kw)
 
+    def _latest(self, at: float) -> float:
+        """Returns the latest time at which a reading of that date may really have been taken."""
+        return at + self._own.port.may_be_newer_s
+
     def _moment(self, sample: Sample, devices: Sequence[Appliance]) -> _Moment | None:
         devices_kw = {}
         for device in devices:
-            samples = device.port.powers.around(sample.at - self._lag_s, sample.at + self._lag_s)
+            samples = device.port.powers.around(
+                sample.at - self._lag_s, self._latest(sample.at) + self._lag_s
+            )
             powers_kw = [each.value for each in samples]
             if samples[0].at > sample.at or max(powers_kw) - min(powers_kw) > _STEADY_KW:
                 return None

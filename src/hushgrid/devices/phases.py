@@ -84,8 +84,7 @@ class Phases:
         if isinstance(car := port.model, Car):
             kw_per_amp = float(car.kw_per_amp) * min(1.0, device.response.draws.share)
             return Share(fuse.volts / 1000 / kw_per_amp, makes_room=is_placed and fuse.phases == 1)
-        rating_kw = max(map(abs, port.ranges["power_kw"])) / METER_SLACK
-        is_large = rating_kw > _MOST_ON_ONE_PHASE_KW and not device.is_meter
+        is_large = port.rated_kw > _MOST_ON_ONE_PHASE_KW and not device.is_meter
         phases = min(port.phases or (fuse.phases if is_large else 1), fuse.phases)
         return Share(1 / phases, is_placed and phases == fuse.phases)
 

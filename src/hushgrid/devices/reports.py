@@ -112,6 +112,9 @@ class LateCars:
         """Call often. The log has each warning once in a car's stay, since the room comes and goes."""
         rooms = self._bidder.present_rooms(envelope)
         limit = "the envelope" if rooms.total.import_kw == envelope.import_kw else "the main fuse"
+        rated = Room.beside(self._bidder.rest_kw(), self._bidder.rating_kw)
+        if rated.import_kw < rooms.total.import_kw:
+            rooms, limit = rooms.with_sum_within(rated), "your home's rating"
         self.warnings = _late_cars(self._bidder.counted, rooms, limit)
         for device in self.warnings.keys() - self._logged:
             log.warning("%s: %s", device.name, self.warnings[device])

@@ -104,7 +104,7 @@ class CentralSystem:
             self._warn("lost charger %s: %s", config.id, type(errors.exceptions[0]).__name__)
         finally:
             if self._current.get(config.id) is connection:
-                port.fault = "silent: the charger is not connected"
+                port.lose_link("silent: the charger is not connected")
 
     def _warn(self, message: str, *details: object) -> None:
         """Seldom, so that no caller can fill the disk."""

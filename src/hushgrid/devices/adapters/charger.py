@@ -51,6 +51,8 @@ from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.models.car import Car
 
 _FIRST_WORD_S = 20.0
+_NEXT_WORD_S = 3.0
+"""A charger that we have heard before may hold a limit that is about to lapse, or must be cut."""
 _RETRY_S = 30.0
 _HEARTBEAT_S = 60
 _METERING = {
@@ -102,7 +104,8 @@ class Charger:
         """Keep the charger on the port's command until `stop`. Raises a group of errors if it is lost."""
         async with asyncio.TaskGroup() as tasks:
             helpers = [tasks.create_task(self._link.listen(self.answer))]
-            speak_at = time.monotonic() + _FIRST_WORD_S
+            wait_s = _FIRST_WORD_S if self._session.status is None else min(_FIRST_WORD_S, _NEXT_WORD_S)
+            speak_at = time.monotonic() + wait_s
             while not (self._link.has_spoken or stop.is_set() or time.monotonic() > speak_at):
                 await asyncio.sleep(POLL_S)
             helpers += [tasks.create_task(self._link.watch()), tasks.create_task(self._keep_reporting())]

@@ -17,7 +17,7 @@ from hushgrid.devices.adapters.port import uptime
 
 MOST_ERROR_S = 86_400
 _RIGHT_WITHIN_S = 10.0  # a command lasts twice as long beyond its interval
-_QUEUE_EMPTIED_S = 60.0
+QUEUE_EMPTIED_S = 60.0
 _JITTER_S = 2.0  # timestamps may be in whole seconds, and take a while to come
 
 
@@ -84,7 +84,7 @@ class ChargerClock:
         self.is_known = True
         if fast_by_s >= self.fast_by_s - _JITTER_S:
             self.fast_by_s, self._less_fast_since = max(fast_by_s, self.fast_by_s), math.inf
-        elif now_s - self._less_fast_since > _QUEUE_EMPTIED_S:
+        elif now_s - self._less_fast_since > QUEUE_EMPTIED_S:
             self.fast_by_s, self._less_fast_since = fast_by_s, math.inf
         else:
             self._less_fast_since = min(self._less_fast_since, now_s)

@@ -10,7 +10,7 @@ unless the charger then shows that it has another. A transaction that ends under
 import math
 import time
 
-from hushgrid.devices.adapters.charger_clock import ChargerClock
+from hushgrid.devices.adapters.charger_clock import QUEUE_EMPTIED_S, ChargerClock
 from hushgrid.devices.adapters.energy_count import EnergyCount, Moment
 from hushgrid.devices.adapters.ocpp_fields import (
     CURRENT,
@@ -34,6 +34,8 @@ IN_A_TRANSACTION = {"Charging", "SuspendedEV", "SuspendedEVSE"}
 """In any other status it draws nothing before a `StartTransaction`, which has a timestamp."""
 _PLUGGED_IN = {"Preparing", *IN_A_TRANSACTION}
 _BETWEEN_TRANSACTIONS = {"Available", "Reserved", "Preparing", "Finishing"}
+_WAITING = {"Preparing", "Finishing"}
+"""It has a car, and no transaction."""
 STATUSES = {status.lower(): status for status in OUT_OF_ORDER | _PLUGGED_IN | _BETWEEN_TRANSACTIONS}
 _LEAST_SPAN_S = 20.0
 _SHORTEST_TRIP_S = 60.0
@@ -42,6 +44,7 @@ _STANDBY_KW = 0.5
 _NO_POWER_KW = 0.05
 _RESUMING_S = 2.0
 """Its limit is sent again within that time. A cut for an earlier excess would stop it, again and again."""
+_STOPS_WITHIN_S = 60.0
 _CUT_OFF = "cut off"
 _OWNERS_REASONS = {"evdisconnected", "emergencystop", "unlockcommand", "remote"}
 
@@ -65,6 +68,11 @@ class ChargingSession:
         """We have asked for a transaction in place of the one that was cut off."""
         self._held_from = math.inf
         """The uptime from which our limit is zero."""
+        self._lifted_at = uptime() if "transaction" in port.kept else -math.inf
+        """When a limit with a zero in it was last replaced. A restart may have ended one."""
+        self._has_watched_it_wait = False
+        """The connection has lasted since its transaction was cut off, so no car has come or gone unheard."""
+        self._connected_at = self._newest_stamp_s = -math.inf
         self._metered: tuple[float, float] | None = None
         """The charger's time, and the power that it gave then."""
         self._full_kw = port.ranges["power_kw"][1] / METER_SLACK
@@ -92,6 +100,8 @@ class ChargingSession:
 
     def hold(self, after_s: float) -> None:
         """Call with each limit, before it is sent. It turns to zero after so long."""
+        if self._held_from < math.inf:
+            self._lifted_at = uptime()
         self._held_from = uptime() + after_s
 
     def is_in(self, transaction: int | None) -> bool:
@@ -127,15 +137,19 @@ class ChargingSession:
     def connect(self, wall_s: float) -> None:
         """A charger does not repeat the statuses that we missed, and may have lost its other messages."""
         self.clock.connect()
+        self._connected_at = uptime()
+        self._has_watched_it_wait = False
         self.must_be_left_on &= self._is_at_zero  # a car may have come, and a limit of zero brings a status
         if 0 < self._leaves_at <= wall_s:
             self._count_afresh()
 
     def hear_status(self, status: str, says_unplugged: bool, wall_s: float) -> None:
         """Some keep their transaction while the car is away, and only add a note to their status."""
-        if status == "Finishing" and self._transaction is not None and self._may_be_cut_off():
-            self._port.kept[_CUT_OFF] = 1.0
-        if self.is_cut_off and (status == "Finishing" or (status == "Preparing" and self.is_restarting)):
+        if status in _WAITING and self._transaction is not None and self._may_be_cut_off():
+            self._cut_off()
+        if status in _WAITING and self.is_cut_off:
+            if status == "Preparing" and not (self.is_restarting or self._has_watched_it_wait):
+                self._count_afresh()
             status = "SuspendedEVSE"
         self._is_at_zero = is_at_zero = says_unplugged and status == "SuspendedEVSE"
         self._is_unplugged = (says_unplugged and status == "SuspendedEV") or (
@@ -184,15 +198,23 @@ class ChargingSession:
         """It may be another connector's."""
         if self.is_in(transaction):
             if reason not in _OWNERS_REASONS and (self.is_cut_off or self._may_be_cut_off()):
-                self._port.kept[_CUT_OFF], self._transaction = 1.0, None
+                self._cut_off()
+                self._transaction = None
             else:
                 self._start_afresh()
         self._has_car = self.status in _PLUGGED_IN
 
+    def _cut_off(self) -> None:
+        self._port.kept[_CUT_OFF] = 1.0
+        self._has_watched_it_wait = uptime() > self._connected_at + QUEUE_EMPTIED_S
+
     def _may_be_cut_off(self) -> bool:
-        """Any limit with a zero in it counts, since the charger's clock may come to that before ours."""
+        """Any limit with a zero in it counts, since the charger's clock may come to that before ours.
+
+        So does one that was lifted lately, since a charger takes a while to end its transaction.
+        """
         is_short = self._count.delivered_kwh(surely=True) < self._config.energy_kwh
-        return is_short and self._held_from < math.inf
+        return is_short and (self._held_from < math.inf or uptime() < self._lifted_at + _STOPS_WITHIN_S)
 
     def read_register(self, register_kwh: float, meter: Meter = OUTLET, at_s: float | None = None) -> None:
         if self._has_car:
@@ -208,11 +230,14 @@ class ChargingSession:
             if self._transaction not in (None, transaction):
                 self._start_afresh()
             self._transaction = transaction
+        registers_kwh = measured(samples, ENERGY)
+        if self._is_from_the_queue(registers_kwh, at_s):
+            return
+        self._newest_stamp_s = at_s
         before_kwh, was_metered = self._count.delivered_kwh(), self._is_metered
         if (power_kw := self._sampled_kw(samples)) is not None:
             is_put_right = uptime() - self.resumed_at < _RESUMING_S and power_kw > self._allowed_kw
             self._metered = None if is_put_right else (at_s, power_kw)
-        registers_kwh = measured(samples, ENERGY)
         for meter, register_kwh in registers_kwh.items():
             self.read_register(register_kwh, meter, at_s)
         if power_kw is None and not registers_kwh:
@@ -224,6 +249,12 @@ class ChargingSession:
             self._drew_at = uptime()
         if self._is_drawing() and (self.status == "Charging" or power_kw is not None):
             self._port.report("power_kw", self._power_kw(at_s))
+
+    def _is_from_the_queue(self, registers_kwh: dict[Meter, float], at_s: float) -> bool:
+        """A charger that is back may give its present reading first, and then those that it had kept."""
+        if not registers_kwh:
+            return at_s < self._newest_stamp_s and uptime() < self._connected_at + QUEUE_EMPTIED_S
+        return all(self._count.has_passed(kwh, meter, at_s) for meter, kwh in registers_kwh.items())
 
     def _sampled_kw(self, samples: list[Fields]) -> float | None:
         """The currents stand in for a power that is missing, or is far less than they show."""

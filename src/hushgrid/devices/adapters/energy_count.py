@@ -34,6 +34,8 @@ class _Register:
     delivered_kwh: float = 0.0
     low_kwh: float | None = None
     """The latest reading, if it was below `last_kwh`."""
+    stamp_s: float = -math.inf
+    """Of `last_kwh`, by the charger's clock."""
 
 
 class EnergyCount:
@@ -55,6 +57,14 @@ class EnergyCount:
             if (meter.location == OUTLET.location or not has_outlet) and (register.is_the_cars or not surely):
                 groups[meter.group] += register.delivered_kwh
         return max(groups.values(), default=0.0)
+
+    def has_passed(self, register_kwh: float, meter: Meter, stamp_s: float) -> bool:
+        """Says whether a reading is from before the latest, as those in a charger's queue may be.
+
+        An earlier timestamp alone could be of a clock that has been set back.
+        """
+        register = self._registers.get(meter)
+        return register is not None and stamp_s < register.stamp_s and register_kwh <= register.last_kwh
 
     def read(self, register_kwh: float, meter: Meter, now: Moment, is_charging: bool) -> None:
         """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
@@ -90,6 +100,7 @@ class EnergyCount:
         if step_kwh or not is_charging:
             register.flat_since = now
         register.last_kwh, register.last_at = register_kwh, now.uptime_s
+        register.stamp_s = now.stamp_s
         register.highest_kwh = max(register.highest_kwh, register_kwh)
 
     def _first_register(self, register_kwh: float, meter: Meter, now: Moment) -> _Register:

@@ -1,4 +1,4 @@
-"""Sets a battery's mode through evcc's MQTT interface. No I/O.
+"""Sets a battery's mode through evcc's MQTT interface, and makes a meter of its `homePower`. No I/O.
 
 evcc takes a mode on `site/batteryMode/set`, and applies it to all its batteries at its next update. It
 forgets the mode after a minute with no message, which is what lets the battery go if this agent dies.
@@ -9,16 +9,53 @@ tried in turn, until `site/batteryModeExternal` shows that it has taken one.
 
 import logging
 import math
+import re
+from collections.abc import Sequence
+from dataclasses import replace
+
+import msgspec
 
 from hushgrid.devices.adapters.port import Port
-from hushgrid.devices.adapters.settings import EvccConfig
+from hushgrid.devices.adapters.settings import Device, EvccConfig
+from hushgrid.devices.adapters.sources import evcc_load_point
 
 _HOLDS = "holddischarge", "hold"
 _RELEASE, _RELEASED = "none", "unknown"
 _ANSWERS_WITHIN_S = 2.0
 _FORGETS_AFTER_S = 60.0
+_MOST_LOAD_POINTS = 16
 
 log = logging.getLogger(__name__)
+
+
+def as_a_whole_meter(device: Device, devices: Sequence[Device]) -> Device:
+    """Returns the device, mended if it is a meter that reads `homePower`.
+
+    That is the house's power less evcc's panels, batteries and load points. So it includes no device that is
+    read from evcc, and it lacks the load points that the file does not describe. A car that is read from
+    other topics is taken to be the first of those, unless the meter includes it.
+    """
+    wiring = device.wiring
+    if wiring.kind != "base" or not (wiring.preset or wiring.evcc) or "power_kw" in wiring.topics:
+        return device
+    root = (wiring.evcc or EvccConfig()).topic
+    readers = {
+        source.topic: each.name
+        for each in devices
+        for reading, source in each.sources
+        if reading == "power_kw"
+        and re.match(rf"{re.escape(root)}/(loadpoints/|site/(pv|battery))", source.topic)
+    }
+    if wiring.includes:
+        includes = tuple(name for name in wiring.includes if name not in readers.values())
+        wiring = msgspec.structs.replace(wiring, includes=includes)
+    placed = {*readers.values(), *(wiring.includes or ())}
+    other_cars = sum(
+        each.wiring.kind == "car" and not each.wiring.ocpp and each.name not in placed for each in devices
+    )
+    load_points = [evcc_load_point(root, number) for number in range(1, _MOST_LOAD_POINTS + 1)]
+    unread = [source for source in load_points if source.topic not in readers]
+    return replace(device, wiring=wiring, more_power=tuple(unread[other_cars:]))
 
 
 class EvccModes:

@@ -144,7 +144,9 @@ class Bridge:
         for device in devices:
             topics = device.wiring.topics.items()
             sums = {reading: Sum(len(parts)) for reading, parts in topics if isinstance(parts, tuple)}
-            for reading, source in (*device.sources, *_own_sources(config, device)):
+            if more := [("power_kw", source) for source in device.more_power]:
+                sums["power_kw"] = Sum(optional=device.more_power)
+            for reading, source in (*device.sources, *more, *_own_sources(config, device)):
                 listener = device.port, reading, source, sums.get(reading, Sum())
                 self._listeners.setdefault(source.topic, []).append(listener)
 
@@ -222,8 +224,9 @@ class Bridge:
                     self._miss_the_time(source)
                 else:
                     continue
-                if total := whole.hear(source, Sample(heard.value, uptime() - own_age_s)):
-                    report(reading, total.value, uptime() - total.at)
+                part = Sample(heard.value, uptime() - own_age_s)
+                if total := whole.hear(source, part):
+                    report(reading, total.value, uptime() - total.at, part.at - total.at)
             if switch := self._switch_states.get(message.topic.value):
                 switch.hear(message.topic.value, message.payload, uptime())
             if not message.retain and (key := self._controls.get(message.topic.value)):

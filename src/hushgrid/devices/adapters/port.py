@@ -7,11 +7,12 @@ never waits for a broker or a charger. Each field is replaced whole, which is al
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.modal_battery import Mode
-from hushgrid.devices.models.model import Model
+from hushgrid.devices.models.model import METER_SLACK, Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.trace import Sample, Trace
 
@@ -96,9 +97,12 @@ class Port:
     ) -> None:
         self.model = model
         self.ranges = {name: (float(low), float(high)) for name, (low, high) in model.readings().items()}
+        self.rated_kw = max(map(abs, self.ranges["power_kw"])) / METER_SLACK
+        """Its rating, by its settings."""
         self._given_command: _Given | None = None
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
+        self._link_problem: str | None = None
         self.paused = False
         self.phases: int | None = None
         """How many it is wired to, if its file says."""
@@ -108,6 +112,8 @@ class Port:
         """Works out `available_kw` for an inverter that does not report it."""
         self.powers = Trace()
         """Its believable readings of power."""
+        self.may_be_newer_s = 0.0
+        """How much newer those may be than their stamps say, if the sensor's clock is slow."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
         self.kept: dict[str, float] = {}
@@ -152,19 +158,41 @@ class Port:
         kept_s = max(_LAST_POWER_KEPT_S, self._silent_after_s)
         return (last := self.powers.last) is not None and self._now() - last.at <= kept_s
 
+    @property
+    def lost_link(self) -> str | None:
+        """Its fault, if all that is wrong is that it can't be reached."""
+        fault = self.fault
+        return fault if fault == self._link_problem else None
+
+    def lose_link(self, problem: str) -> None:
+        if self.fault is None or self.lost_link:
+            self._link_problem = problem
+        elif self.fault != problem:
+            self._link_problem = None
+        self.fault = problem
+
     def believe_at_most(self, most_kw: float) -> None:
         """For a meter, either way."""
         self.ranges["power_kw"] = -most_kw, most_kw
 
-    def report(self, name: str, value: float, age_s: float = 0.0) -> None:
-        """Take a reading that may be as old as that. NaN stands for one that was not a number."""
+    def believe_more_sun(self, more_kw: float) -> None:
+        """For panels that can give that much more than the inverter by which they may have been rated."""
+        low_kw, high_kw = self.ranges["power_kw"]
+        most_kw = METER_SLACK * more_kw - low_kw
+        self.ranges = self.ranges | {"power_kw": (-most_kw, high_kw), "available_kw": (0.0, most_kw)}
+
+    def report(self, name: str, value: float, age_s: float = 0.0, spread_s: float = 0.0) -> None:
+        """Take a reading that may be as old as that. NaN stands for one that was not a number.
+
+        Of a sum, the newest part is `spread_s` newer. It is silent by the oldest, and dated by the newest.
+        """
         if name == "power_kw" and self.ranges[name][0] == 0 and -_AT_REST_KW <= value < 0:
             value = 0.0
         if name == "soc_percent" and 100 < value <= _MOST_PERCENT:
             value = 100.0
         self._samples[name] = sample = Sample(value, self._now() - age_s)
         if name == "power_kw" and self._could_be_drawn(value):
-            self.powers.add(sample)
+            self.powers.add(Sample(value, sample.at + spread_s * (age_s <= self._silent_after_s)))
             if self.sun:
                 self.report(
                     "available_kw", self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at), age_s
@@ -177,11 +205,13 @@ class Port:
             high_kw = min(_MOST_OVERLOAD * high_kw, high_kw + _MOST_OVERLOAD_KW)
         return low_kw <= power_kw <= high_kw
 
-    def report_if_newer(self, name: str, value: float, age_s: float) -> None:
+    def report_if_newer(self, name: str, value: float, age_s: float, spread_s: float = 0.0) -> None:
         """For a reading that says when it was taken. A broker may bring it after a later one."""
         last = self._samples.get(name)
         if last is None or self._now() - age_s > last.at - _CLOCK_NOISE_S:
-            self.report(name, value, age_s)
+            self.report(name, value, age_s, spread_s)
+            if name == "power_kw":
+                self.may_be_newer_s = (age_s - spread_s) * (age_s <= self._silent_after_s)
 
     @property
     def most_given_kw(self) -> float:
@@ -195,7 +225,20 @@ class Port:
     def reading(self) -> dict[str, float]:
         """Every reading that the model needs. Raises `DeviceProblem` if one is missing, old or nonsense."""
         if fault := self.fault:
+            power = self._samples.get("power_kw")
+            if power and math.isfinite(power.value) and not self._could_be_drawn(power.value):
+                fault = f"{self._nonsense('power_kw', power.value)}. Besides, {fault}"
             raise DeviceProblem(fault)
+        return self._believed()
+
+    def last_reading(self) -> dict[str, float]:
+        """The same, but a lost link counts only once the readings are old, since most are soon back."""
+        if self.lost_link:
+            with suppress(DeviceProblem):
+                return self._believed()
+        return self.reading()
+
+    def _believed(self) -> dict[str, float]:
         reading = dict(self.given)
         for name, (low, high) in self.ranges.items():
             if name in reading:
@@ -211,10 +254,14 @@ class Port:
                     "and is bid so; check that rating and the reading's unit"
                 )
             if not low <= sample.value <= high:
-                problem = f"nonsense: {name} is {sample.value:g}, not from {low:g} to {high:g}"
-                raise DeviceProblem(problem + "; check its unit and sign" * math.isfinite(sample.value))
+                raise DeviceProblem(self._nonsense(name, sample.value))
             reading[name] = sample.value
         return reading
+
+    def _nonsense(self, name: str, value: float) -> str:
+        low, high = self.ranges[name]
+        problem = f"nonsense: {name} is {value:g}, not from {low:g} to {high:g}"
+        return problem + "; check its unit and sign" * math.isfinite(value)
 
     def read_at(self) -> dict[str, float]:
         """When each reading was taken. Ask before `reading`, so that none passes for newer than it is."""

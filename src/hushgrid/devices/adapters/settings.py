@@ -174,6 +174,8 @@ class Device:
     port: Port
     sources: tuple[tuple[str, Source], ...] = ()
     """The readings that come from topics other than our own."""
+    more_power: tuple[Source, ...] = ()
+    """Topics that may not exist. Whatever they give is added to its power."""
 
     @property
     def needs_mqtt(self) -> bool:

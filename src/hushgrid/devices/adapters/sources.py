@@ -1,6 +1,6 @@
 """Where a reading comes from over MQTT, and how to turn what is published there into our unit and sign."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -60,17 +60,20 @@ def check_parts(parts: Sequence[Source], reading: str) -> None:
 class Sum:
     """A reading that a device gives in parts, such as one for each phase, or its import and its export."""
 
-    def __init__(self, parts: int = 1) -> None:
+    def __init__(self, parts: int = 1, optional: Container[Source] = ()) -> None:
+        """The `optional` parts count once they are heard, and are never waited for."""
         self._parts = parts
+        self._optional = optional
         self._latest: dict[Source, Sample] = {}
+        self._extras: dict[Source, Sample] = {}
 
     def hear(self, part: Source, sample: Sample) -> Sample | None:
         """Returns the sum, once every part has been heard. It is as old as its oldest part."""
-        self._latest[part] = sample
+        (self._extras if part in self._optional else self._latest)[part] = sample
         if len(self._latest) < self._parts:
             return None
         values, times = zip(*self._latest.values(), strict=True)
-        return Sample(sum(values), min(times))
+        return Sample(sum(values) + sum(each.value for each in self._extras.values()), min(times))
 
 
 class _Stamp(NamedTuple):
@@ -121,8 +124,12 @@ def evcc_sources(root: str) -> dict[str, list[tuple[str, Source]]]:
             ("power_kw", Source(f"{root}/site/batteryPower", "W", -1)),
             ("soc_percent", Source(f"{root}/site/batterySoc")),
         ],
-        "car": [("power_kw", Source(f"{root}/loadpoints/1/chargePower", "W"))],
+        "car": [("power_kw", evcc_load_point(root, 1))],
     }
+
+
+def evcc_load_point(root: str, number: int) -> Source:
+    return Source(f"{root}/loadpoints/{number}/chargePower", "W")
 
 
 def _quantity(reading: str) -> str:

@@ -11,20 +11,23 @@ import logging
 import math
 import time
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, NamedTuple
 
 import msgspec
 
+from hushgrid.devices.adapters.modbus import Modbus
 from hushgrid.devices.adapters.port import PHASE_AMPS, POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, SunSpecConfig
-from hushgrid.devices.adapters.sunspec_models import Modbus, Models, in_short
+from hushgrid.devices.adapters.sunspec_models import Models, in_short
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.adapters.sunspec_steering import HANDED_BACK, Setting, Steering
 from hushgrid.system.errors import BadInput
 
 _READ_EVERY_S = 1.0
 _SCAN_EVERY_S = 30.0
+_SILENT_FOR_S = 15.0
+"""A unit that holds up others at its address is left alone for this long after each try."""
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +69,6 @@ def links_to(devices: Sequence[Device]) -> list["SunSpecLink"]:
 
 class _Scanned(NamedTuple):
     registers: Registers
-    is_hybrid: bool
     at: float
 
 
@@ -77,6 +79,7 @@ class SunSpecLink:
         self._over_mqtt = {reading for reading, _ in device.sources}
         self._steering = Steering(is_battery=self._kind == "battery")
         self._scanned: _Scanned | None = None
+        self._is_hybrid = False
         self._failures = 0
         """In a row. One alone is no fault, since devices drop connections and are busy at times."""
         self._port.fault = "silent: it has yet to answer"
@@ -85,7 +88,8 @@ class SunSpecLink:
         """Serve until `stop`, then give the device its last command."""
         read_at = -math.inf
         while not stop.is_set():
-            if uptime() - read_at >= _READ_EVERY_S:
+            must_rest = self._failures > 1 and self._modbus.holds_up_others(self._config.unit)
+            if uptime() - read_at >= (_SILENT_FOR_S if must_rest else _READ_EVERY_S):
                 await asyncio.to_thread(self._read_and_steer)
                 read_at = uptime()
             await asyncio.sleep(POLL_S)
@@ -110,17 +114,29 @@ class SunSpecLink:
             self._scanned = None
             self._failures += 1
             if self._failures > 1:
-                self._complain(f"silent: {self._config.host}:{self._config.port}: {in_short(error)}")
+                self._lose_link(f"silent: {self._config.host}:{self._config.port}: {in_short(error)}")
 
     def _scan(self) -> _Scanned:
         """It is scanned again while it has a fault, since turning control on adds models."""
         scanned = self._scanned
-        is_due = scanned and self._port.fault and uptime() - scanned.at > _SCAN_EVERY_S
+        may_have_more = scanned and (self._port.fault or scanned.registers.models.may_be_more)
+        is_due = scanned and may_have_more and uptime() - scanned.at > _SCAN_EVERY_S
         if scanned is None or is_due or scanned.registers.models.have_moved():
             self._steering.forget_control()
-            registers = Registers(Models(self._modbus, self._config.unit))
-            self._scanned = scanned = _Scanned(registers, registers.is_hybrid(), uptime())
+            registers = Registers(Models(self._modbus, self._config.unit), self._is_hybrid)
+            self._scanned = scanned = _Scanned(registers, uptime())
+        if self._kind != "base" and not self._is_hybrid and scanned.registers.is_hybrid():
+            self._take_as_hybrid(scanned.registers)
         return scanned
+
+    def _take_as_hybrid(self, registers: Registers) -> None:
+        """Ends any control of its whole output. Its panels can give that output, and charge its battery."""
+        self._steering.hand_back()
+        self._steering.forget_control()
+        if self._kind == "solar":
+            with suppress(DeviceProblem):
+                self._port.believe_more_sun(registers.most_battery_kw())
+        self._is_hybrid = True
 
     def _read(self, scanned: _Scanned) -> None:
         registers, asked_at = scanned.registers, uptime()
@@ -141,7 +157,7 @@ class SunSpecLink:
         else:
             if self._port.sun and registers.is_asleep():
                 self._port.sun.sleeps()
-            report("power_kw", registers.panels_kw(scanned.is_hybrid))
+            report("power_kw", registers.panels_kw(self._is_hybrid))
 
     def _wanted(self) -> Setting:
         command = self._port.command
@@ -151,6 +167,13 @@ class SunSpecLink:
         return Setting(power_kw, uptime() + left_s) if math.isfinite(power_kw) else HANDED_BACK
 
     def _complain(self, problem: str | None) -> None:
+        self._log_if_new(problem)
+        self._port.fault = problem
+
+    def _lose_link(self, problem: str) -> None:
+        self._log_if_new(problem)
+        self._port.lose_link(problem)
+
+    def _log_if_new(self, problem: str | None) -> None:
         if problem and problem != self._port.fault:
             log.warning("%s: %s", self._name, problem)
-        self._port.fault = problem

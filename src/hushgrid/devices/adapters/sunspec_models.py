@@ -5,108 +5,28 @@ is odd, or that the device refuses, costs nothing but itself. The layouts are th
 """
 
 import math
-import re
 import struct
-import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
 from typing import Any, NamedTuple
 
 from sunspec2.device import get_model_def
 from sunspec2.mb import point_type_info
-from sunspec2.modbus.modbus import ModbusClientException, ModbusClientTCP
 
+from hushgrid.devices.adapters.modbus import Modbus, Refused
 from hushgrid.devices.adapters.port import DeviceProblem
 
-_TIMEOUT_S = 10.0
-_WAKING_S = 1.5
-"""Some devices fail a request that comes sooner than this after they were dialled."""
 _BUSY_FOR_S = 0.5
 _BASES = (40_000, 0, 50_000)
 _MARKER = b"SunS"
 _LAST_MODELS = (0xFFFF, 0)
 _MAX_MODELS = 64
 _MAX_BLOCKS = 32
-_BUSY = re.compile(r"Modbus exception:? (5|6|10|11)\b")
-"""The exceptions by which a device, or a gateway to it, says that it may answer later."""
 
 Values = dict[str, Any]
 """By a point's name: text, or a scaled number. That is NaN if the device marks it as not implemented."""
-
-
-class Refused(Exception):
-    """The device answered that it does not serve that request."""
-
-
-class _Misfit(Refused):
-    """The answer is of another length than the request, so it may be that of an earlier one."""
-
-
-class Modbus:
-    """The one connection to an address, since many devices take no second. It dials when it is needed.
-
-    The library does not match answers to requests. So a connection that fails, or gives an answer that can't
-    be the right one, is closed. Unless it timed out, the request is then made on a new one, and at last on
-    one that has been left to wake.
-    """
-
-    def __init__(self, host: str, port: int) -> None:
-        self._client = ModbusClientTCP(ipaddr=host, ipport=port, timeout=_TIMEOUT_S)
-        self._lock = threading.RLock()
-        self._waking_s = 0.0
-        self.dead_ends: set[tuple[int, int]] = set()
-        """Each unit and address at which a scan has failed twice, so that the next need wait only once."""
-
-    def read(self, unit: int, address: int, count: int) -> bytes:
-        data: bytes = self._request(unit, self._read_exactly, address, count)
-        return data
-
-    def write(self, unit: int, address: int, data: bytes) -> None:
-        """The library writes a lone register by function 6, which some devices ignore. So 16 comes first."""
-        try:
-            self._request(unit, self._client._write, address, data)
-        except Refused:
-            for offset in range(len(data) // 2):
-                self._request(unit, self._client.write, address + offset, data[2 * offset : 2 * offset + 2])
-
-    def close(self) -> None:
-        with self._lock:
-            self._client.disconnect()
-
-    def _read_exactly(self, address: int, count: int) -> bytes:
-        data: bytes = self._client.read(address, count)
-        if len(data) != 2 * count:
-            raise _Misfit(f"it gave {len(data)} bytes for {count} registers")
-        return data
-
-    def _request(self, unit: int, send: Callable[..., Any], *arguments: object) -> Any:
-        with self._lock:
-            if is_new := not self._client.is_connected():
-                self._dial()
-            is_last_try = is_new and self._waking_s > 0
-            try:
-                self._client.slave_id = unit
-                return send(*arguments)
-            except ModbusClientException as error:
-                if _BUSY.match(str(error)):
-                    raise
-                raise Refused(str(error)) from error
-            except Exception as error:
-                self.close()
-                self._waking_s = _WAKING_S if is_new else self._waking_s
-                if is_last_try or isinstance(error, TimeoutError):
-                    raise
-            return self._request(unit, send, *arguments)
-
-    def _dial(self) -> None:
-        try:
-            self._client.connect()
-        except Exception:
-            self.close()
-            raise
-        time.sleep(self._waking_s)
 
 
 class _Point(NamedTuple):
@@ -128,6 +48,8 @@ class Models:
 
     def __init__(self, modbus: Modbus, unit: int) -> None:
         self._modbus, self._unit = modbus, unit
+        self.may_be_more = False
+        """The scan ended at a refusal, which may not have been meant for good."""
         self._places = self._scan(self._base() + len(_MARKER) // 2)
 
     def have_moved(self) -> bool:
@@ -190,6 +112,7 @@ class Models:
         try:
             return self._header(address)
         except Refused:
+            self.may_be_more = True
             raise
         except Exception:
             if (end := (self._unit, address)) in self._modbus.dead_ends:

@@ -17,6 +17,7 @@ Point = tuple[int, str]
 
 _AC_OUTPUT = [(model, "W") for model in (701, 101, 102, 103, 111, 112, 113)]
 _METERED = [(model, "W") for model in (201, 202, 203, 204, 211, 212, 213, 214)]
+_ON_ITS_ONE_PHASE = [(201, "A"), (211, "A")]
 _SLEEPING = {"InvSt": 1, "St": 2}
 """The state of an inverter that has too little light to run: in model 701, and in the older ones."""
 _STORAGE = {713: ("SoC", "WHRtg"), 124: ("ChaState", "WChaMax"), 802: ("SoC", "WHRtg")}
@@ -39,8 +40,9 @@ _BATTERY_INPUT = re.compile("stcha|stdischa|bat", re.IGNORECASE)
 class Registers:
     """Raises `DeviceProblem` for what the device does not report, or else the connection's errors."""
 
-    def __init__(self, models: Models) -> None:
+    def __init__(self, models: Models, was_hybrid: bool = False) -> None:
         self.models = models
+        self._was_hybrid = was_hybrid
 
     def has_battery(self) -> bool:
         return any(map(self._describes_a_battery, _STORAGE))
@@ -52,7 +54,9 @@ class Registers:
         return bool(list(self._each(_METERED)))
 
     def is_hybrid(self) -> bool:
-        return self.has_battery() and bool(self._inputs_w()[1])
+        """A battery may start later than its inverter. So it is looked for until it has once been seen."""
+        self._was_hybrid = self._was_hybrid or (self.has_battery() and bool(self._inputs_w()[1]))
+        return self._was_hybrid
 
     def capacity_kwh(self) -> float:
         return self._ratings(_CAPACITY)[0] / 1000
@@ -91,6 +95,7 @@ class Registers:
         """On each of three phases. NaN for one that the meter does not report."""
         names = "AphA", "AphB", "AphC"
         models = [self.models.read(model, *names) for model, _ in _METERED]
+        models += [{"AphA": amps} for amps in self._each(_ON_ITS_ONE_PHASE)]
         return [_first_reading([values.get(name, math.nan) for values in models]) for name in names]
 
     def meter_sign(self) -> int:

@@ -54,14 +54,15 @@ class WaterHeater(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return {"power_kw": (0, METER_SLACK * self.max_kw), "water_c": (0, 100)}
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
-        """In a tank that is too small for both limits, `max_c` wins, unless the water is below `min_c`."""
+        """A tank too small for a whole interval's heat waits until it must run, and then bids what fits."""
         water_c = reading["water_c"]
         rise_c = self.max_kw * (outlook.interval_h + outlook.age_h("water_c")) / self.kwh_per_c
         full_c = np.maximum(self.max_c - rise_c, self.min_c + _MARGIN_C)
         empty_c = np.minimum(self.min_c + _MARGIN_C + _TAP_RISE_C * self.draw_litres / self.litres, full_c)
         band_c = np.maximum(full_c - empty_c, _MARGIN_C)
         worth = self._worth((water_c - empty_c) / band_c, band_c * self.kwh_per_c, outlook)
-        most_kw, least_kw = (np.where(water_c < below_c, self.max_kw, 0.0) for below_c in (full_c, empty_c))
+        on_kw = np.minimum(self.max_kw, (self.max_c - water_c) * self.kwh_per_c / outlook.interval_h)
+        most_kw, least_kw = (np.where(water_c < below_c, on_kw, 0.0) for below_c in (full_c, empty_c))
         return [Segment(most_kw, least_kw, worth, worth)]
 
     def _worth(self, level: Numbers, store_kwh: Numbers, outlook: Outlook) -> Numbers:

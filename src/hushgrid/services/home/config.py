@@ -8,6 +8,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from hushgrid.devices.adapters.evcc import as_a_whole_meter
 from hushgrid.devices.adapters.plausible import of_a_fuse
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
@@ -97,6 +98,7 @@ def load_home(path: Path) -> HomeConfig:
             device.port.believe_at_most(min(most_kw, _OVERLOAD * fuse_kw))
     _check_includes(devices, path)
     _check_steering(devices, path)
+    devices = [as_a_whole_meter(device, devices) for device in devices]
     host = load_config(file.host, HostConfig)
     return HomeConfig(path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, file.main_fuse)
 
@@ -144,6 +146,13 @@ def _check_steering(devices: list[Device], path: Path) -> None:
 def _check_includes(devices: list[Device], path: Path) -> None:
     """Each device comes off one meter at most, or it would be taken off the home's total twice."""
     names = [device.name for device in devices]
+    if "base" in names and len(names) > 1 and all(device.wiring.includes is None for device in devices):
+        log.warning(
+            "%s: [devices.base] does not say which devices it also measures, so they may count twice until "
+            "that is found out. List them, as in includes = %s, or write includes = []",
+            path,
+            [name for name in names if name != "base"],
+        )
     meter_of: dict[str, str] = {}
     for device in devices:
         where = f"{path}: [devices.{device.name}]: includes"

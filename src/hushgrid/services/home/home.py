@@ -117,6 +117,7 @@ class _Home:
             else None
         )
         period_s, limits = config.host.timetable.period_s or _USUAL_PERIOD_S, membership.fleet.limits
+        only_generators = all(isinstance(port.model, Generator) for port in ports.values())
         self._household = Household(
             ports,
             period_s,
@@ -128,11 +129,11 @@ class _Home:
             pays_fee=lambda agent: not np.isin(agent, membership.fleet.generator_numbers).any(),
             includes=config.includes,
             main_fuse=config.main_fuse,
+            rating_of=None if only_generators else lambda agent: membership.fleet.rating_of(agent),
         )
         self._let_go = config.host.data_dir / "let-go"
         """This file is there while the household awaits a fresh setpoint, so that no restart ends that."""
         self._household.awaits_fresh = self._let_go.exists()
-        only_generators = all(isinstance(port.model, Generator) for port in ports.values())
         self.take_outlook = None if only_generators else self._household.take_outlook
         """No home is exempt, whatever its devices: the operator could tell which have nothing to steer."""
         self._timetable = config.host.timetable

@@ -1,0 +1,49 @@
+"""Keeps what has been learnt of a device among its port's notes, so that it outlasts a restart. No I/O.
+
+It is dropped once the device's rating in the home's file changes, since that is how an owner mends a mistake.
+"""
+
+import math
+
+from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.following import USUAL_ERROR, Reach, Response, Seen
+
+_PREFIX = "learnt "
+_WAYS = "draws", "gives"
+
+
+def keep(port: Port, response: Response) -> None:
+    notes = {}
+    for way, reach in zip(_WAYS, (response.draws, response.gives), strict=True):
+        if reach.share != 1:
+            notes[f"{way} share"] = reach.share
+        if reach.most_kw < math.inf:
+            notes |= {f"{way} most": reach.most_kw, f"{way} lifted": reach.is_lifted}
+    if response.strays and response.miss:
+        notes |= {"told": response.miss.told_kw, "did": response.miss.did_kw}
+    if notes:
+        notes |= {"rating": port.rated_kw, "wait": response.wait}
+    port.kept.update({_PREFIX + name: float(value) for name, value in notes.items()})
+    for name in _notes(port).keys() - notes.keys():  # in place, since other threads keep other keys
+        del port.kept[_PREFIX + name]
+
+
+def recalled(port: Port) -> Response:
+    notes = _notes(port)
+    if notes.get("rating") != port.rated_kw:
+        return Response()
+    draws, gives = (_reach(notes, way) for way in _WAYS)
+    miss = Seen(notes["told"], notes["told"], notes["told"], notes["did"]) if "told" in notes else None
+    return Response(draws, gives, strays=miss is not None, miss=miss, wait=round(notes["wait"]))
+
+
+def _reach(notes: dict[str, float], way: str) -> Reach:
+    """A large shortfall may have been mended meanwhile, so no cut is scaled up until it has shown again."""
+    share = notes.get(f"{way} share", 1.0)
+    most_kw, is_lifted = notes.get(f"{way} most", math.inf), bool(notes.get(f"{way} lifted"))
+    return Reach(share, most_kw, is_proportion=share > 1 - USUAL_ERROR, is_lifted=is_lifted)
+
+
+def _notes(port: Port) -> dict[str, float]:
+    kept = port.kept.copy()
+    return {name.removeprefix(_PREFIX): kept[name] for name in kept if name.startswith(_PREFIX)}

@@ -1,0 +1,61 @@
+"""SunSpec devices that share an inverter, or an address, are each read and steered rightly."""
+
+import time
+
+import pytest
+
+from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedHybrid
+from tests.devices.adapters import command, problem
+from tests.devices.inverters import all_connected, connected, described, reads
+from tests.devices.odd_devices import with_silent_units
+from tests.support import eventually
+
+pytestmark = pytest.mark.usefixtures("hurry")
+
+
+class LateHybrid(SimulatedHybrid):
+    """Its battery's model is empty until it `has_booted`."""
+
+    has_booted = False
+
+    def _measure(self):
+        super()._measure()
+        self._put(124, 2, "H", 5000 * self.has_booted)  # WChaMax
+        self._put(124, 8, "H", 5000 * self.has_booted)  # ChaState
+
+
+def panels_at(port, unit=1):
+    return {"kind": "solar", "peak_kw": 6, "sunspec": {"host": "127.0.0.1", "port": port, "unit": unit}}
+
+
+def test_a_hybrid_is_known_though_its_battery_boots_after_its_inverter():
+    with LateHybrid() as hybrid, connected(hybrid.port, panels_at(hybrid.port)) as panels:
+        eventually(lambda: "no model" in problem(panels))
+        hybrid.has_booted = True
+        eventually(lambda: "hybrid's panels" in problem(panels))
+        hybrid.has_booted, since = False, panels.port.powers.last.at
+        eventually(lambda: len(panels.port.powers.after(since)) > 3)
+        assert "hybrid's panels" in problem(panels)
+
+
+def test_its_panels_may_give_its_whole_output_and_charge_its_battery_and_any_more_is_reported():
+    with SimulatedHybrid(sun_kw=8.5) as hybrid, connected(hybrid.port, panels_at(hybrid.port)) as panels:
+        eventually(lambda: "hybrid's panels" in problem(panels))
+        assert panels.port.fixed_kw() == -8.5
+        hybrid.sun_kw = 20
+        eventually(lambda: "nonsense" in problem(panels))
+
+
+@pytest.mark.slow
+def test_a_silent_unit_does_not_starve_the_others_at_its_address(monkeypatch):
+    monkeypatch.setattr("hushgrid.devices.adapters.modbus._TIMEOUT_S", 3.0)
+    with with_silent_units(SimulatedBattery(), {3}) as gateway:
+        tables = [*described(gateway.port), panels_at(gateway.port, unit=3)]
+        with all_connected(tables) as (battery, panels):
+            eventually(lambda: "127.0.0.1" in problem(panels))
+            began_at = time.monotonic()
+            for power_kw in (5, 1, 4, 2):
+                battery.port.command = command(power_kw)
+                reads(battery, "power_kw", power_kw)
+            assert time.monotonic() - began_at < 12
+        assert gateway.setpoint_kw is None
