@@ -18,6 +18,7 @@ from tests.support import eventually
 
 AGENTS = np.array([20, 21, 22], np.int32)
 BASE = [f"{agent},base,5,5,0,0" for agent in AGENTS]
+NOT_TRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own bid is not read with it")
 CARS = ["20,car,7,0,20,120", "21,car,7.5,0,20,120"]
 
 
@@ -208,3 +209,21 @@ def test_a_running_market_takes_a_padded_end_and_a_seal_and_no_flipped_bit(tmp_p
         replace((folder / "bids.csv").read_text().replace(",6,base,5,", ",6,base,7,"))
         market.await_fresh(30)
         eventually(lambda: "agent 6 is left out: its rows do not match" in problems(folder))
+
+
+@pytest.mark.parametrize(
+    "damage", ["3;21;base;0.800", "3;20;base;0,800", pytest.param("4;21;base;0,800", marks=NOT_TRACED)]
+)
+def test_one_damaged_row_costs_only_its_own_agent_and_interval(tmp_path, damage):
+    rows = [f"{agent};{row}" for agent in AGENTS for row in ("base;0,800;0,800;0;0", "car;3,680;0;100;120")]
+    whole = seal(tmp_path, rows, "--interval", 3, "--intervals", 2, header=BID_HEADER.replace(",", ";"))
+    true = taken(tmp_path)
+    assert taken(tmp_path, whole.replace("3;21;base;0,800", damage)) == {20: true[20], 22: true[22]}
+    assert taken(tmp_path, interval=4) == true
+
+
+def test_damage_to_the_only_row_that_shows_the_decimal_mark_turns_no_thousands_into_decimals(tmp_path):
+    rows = ["20\tunit\t0\t-2.000\t60\t70", "21\tbase\t0,5\t0,5\t0\t0"]
+    (path := tmp_path / "bids.csv").write_text("\n".join([BID_HEADER.replace(",", "\t"), *rows, ""]))
+    assert hushgrid("bids", "seal", path, "--interval", 3, "--intervals", 1)[0] == 0
+    assert taken(tmp_path, path.read_text().replace("base", "bask")) == {}

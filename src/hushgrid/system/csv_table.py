@@ -10,11 +10,11 @@ import io
 import math
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import islice
+from itertools import compress, islice, repeat
 from pathlib import Path
 from typing import NoReturn
 
@@ -72,6 +72,8 @@ class CsvTable:
     """The title and the cells of each column that was not asked for."""
     every_line: list[str] = field(repr=False)
     """The whole file, of which the rows may be only a part."""
+    are_undamaged: Callable[[dict[str, list[str]]], Iterable[bool]] = lambda _: repeat(True)
+    """Given the file's cells, it says which rows outweigh the others in showing the decimal mark."""
 
     def refuse(self, row: int, why: str) -> NoReturn:
         raise BadInput(f"{self.path} line {self.lines[row]}: {why}")
@@ -123,11 +125,13 @@ class CsvTable:
         """The mark of decimals in a cell such as 1,234, by the whole file. It is empty if that can't tell."""
         header, rows = self.header, self.header.rows_in(self.every_line)
         whole = self if len(rows) == len(self.lines) else split_rows(self.path, header, self.every_line, rows)
-        text = "\n".join(map("\n".join, whole.cells.values()))
-        marks = [mark for mark, shows in _SHOWS_MARK.items() if shows.search(text)]
+        texts = [*map("\n".join, zip(*whole.cells.values(), strict=True))]
+        marks = _marks_in(compress(texts, self.are_undamaged(whole.cells)))
+        usual = "," if header.separator == ";" else "."
+        if not marks:  # a damaged row proves nothing, but it may have been all that showed another mark
+            return usual if _marks_in(texts) in ([], [usual]) else ""
         if header.separator == ",":
             return "" if marks == [","] else "."
-        marks = marks or ["," if header.separator == ";" else "."]
         return marks[0] if len(marks) == 1 else ""
 
 
@@ -236,6 +240,11 @@ def _join_quoted_breaks(path: Path, header: Header, lines: list[str]) -> None:
             if (last := next(closing, None)) is None:
                 raise BadInput(f"{path} line {first + 1}: {why}")
             lines[first : last + 1] = ["\n".join(lines[first : last + 1])] + [""] * (last - first)
+
+
+def _marks_in(texts: Iterable[str]) -> list[str]:
+    text = "\n".join(texts)
+    return [mark for mark, shows in _SHOWS_MARK.items() if shows.search(text)]
 
 
 def _number(cell: str, decimal_mark: str) -> float:

@@ -7,7 +7,7 @@ import os
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from difflib import get_close_matches
 from pathlib import Path
 from typing import Any
@@ -16,7 +16,7 @@ import numpy as np
 
 from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.units import Flags, Floats, Index, Ints
-from hushgrid.services.host.bid_check import CHECK, CHECKED, NUMBERS, checks_of
+from hushgrid.services.host.bid_check import CHECK, CHECKED, NUMBERS, checks_of, matching, strays
 from hushgrid.system.column_titles import fault_of_titles, places_of
 from hushgrid.system.csv_table import UNREADABLE, CsvTable, Header, find_header, lines_of, split_rows
 from hushgrid.system.errors import BadInput
@@ -123,13 +123,15 @@ def _read_csv(path: Path, data: bytes, written: os.stat_result, interval: int | 
         filled.pop()
     rows = _worth_reading(header, [every_line[at] for at in filled], interval)
     table = split_rows(path, header, every_line, [filled[row] for row in rows])
+    if CHECK in header.places:
+        table = replace(table, are_undamaged=matching)
     broken, swallowing = dict(table.broken), []
     for row, number in enumerate(table.lines):
         if "\0" in (line := every_line[number - 1]) or (row in broken and _is_two_rows(header, line)):
             broken.setdefault(row, "it has zero bytes or 0xFF, as after a power cut")
             swallowing.append(row)
     columns = {name: table.numbers_or_nan(name) for name in header.places if name != "device"}
-    matches_check = columns[CHECK] == checks_of(table.cells) if CHECK in columns else None
+    matches_check = _checked(table, columns) if CHECK in columns else None
     is_cut_short = bool(every_line[-1].strip()) and not has_end and matches_check is None
     if is_cut_short and table.lines[-1:] == [len(every_line)]:
         broken[len(rows) - 1] = "it does not end in a line break"
@@ -139,6 +141,14 @@ def _read_csv(path: Path, data: bytes, written: os.stat_result, interval: int | 
     return BidTable(
         bids, intervals, written, table, rows, broken, swallowing, matches_check, is_cut_short, has_end
     )
+
+
+def _checked(table: CsvTable, columns: dict[str, Floats]) -> Flags:
+    """Returns which rows match their check. A row that has strayed into another bid first loses its agent."""
+    matches: Flags = np.equal(columns[CHECK], checks_of(table.cells))
+    for row in (lost := strays(table.cells, np.flatnonzero(~matches & ~np.isnan(columns["agent"])).tolist())):
+        table.cells["agent"][row], columns["agent"][row] = "damaged", np.nan
+    return np.equal(columns[CHECK], checks_of(table.cells)) if lost else matches
 
 
 def _is_two_rows(header: Header, broken_line: str) -> bool:
