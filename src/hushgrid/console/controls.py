@@ -42,7 +42,7 @@ from hushgrid.market.controls import (
 )
 from hushgrid.market.following import Gate
 from hushgrid.market.posts import Post
-from hushgrid.market.price_lists import factor_to_mwh, first_interval_priced, look_per_kwh
+from hushgrid.market.price_lists import first_interval_priced, look_per_kwh
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.ledger import Unavailable
@@ -51,6 +51,7 @@ from hushgrid.protocol.timeouts import CLOCK_SLACK_S, POST_STANDS_S
 from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.services.coordinator.meter import is_from_before
 from hushgrid.system.mqtt_readings import time_of
+from hushgrid.system.unit_names import factor_to_mwh
 
 _MOST_PRICES = 1000
 _HOURS_OF_A_LONG_DAY = 25

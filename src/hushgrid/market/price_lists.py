@@ -1,21 +1,11 @@
 """What wholesale prices from outside mean, whether they come in a file or in a post."""
 
 import math
-import re
 from collections.abc import Sequence
 
 _LARGEST_PER_KWH = 2.0
 _ENOUGH_TO_TELL = 3
 _SLACK_PERIODS = 0.2
-_HUNDREDTHS = re.compile(r"(?<![a-z])(c|ct|cts|cents?|p|pence|öre|øre|ore|rp|¢)\s*(/|per)\s*kwh")
-
-
-def factor_to_mwh(unit: str) -> float | None:
-    """Returns what turns a price in a unit such as EUR/kWh into one per MWh, or None if it names neither."""
-    text = unit.casefold()
-    if "kwh" in text:
-        return 10.0 if _HUNDREDTHS.search(text) else 1000.0
-    return 1.0 if "mwh" in text else None
 
 
 def look_per_kwh(prices: Sequence[float]) -> bool:
