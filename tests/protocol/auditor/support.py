@@ -18,7 +18,7 @@ from hushgrid.proof import Commitment, Row, verify_all
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import pass_context
 from hushgrid.protocol.auditor.auditor import AuditorMachine
-from hushgrid.protocol.auditor.jobs import AppendToLog, ReadPages
+from hushgrid.protocol.auditor.jobs import AppendToLog, ReadRecords
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.auditor.proofs import CellProofs
 from hushgrid.protocol.ledger import Conflict, Unavailable
@@ -132,8 +132,8 @@ class Replica:
             match job:
                 case AppendToLog(after, entries, end):
                     result = self.log.append(after, entries, end)
-                case ReadPages(first, limit):
-                    result = self.log.read(first, limit)
+                case ReadRecords(first, limit):
+                    result = {page.interval: page.committed for page in self.log.read(first, limit)}
                 case _:
                     result = self.log.newest()
         except (Conflict, Unavailable) as error:

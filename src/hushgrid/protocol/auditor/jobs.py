@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from hushgrid.protocol.auditor.log import ChainEnd, Entry, IntervalLog, Newest
+from hushgrid.protocol.auditor.log import ChainEnd, Entry, Newest
 from hushgrid.protocol.step import Job
 
 
@@ -21,6 +21,8 @@ class AppendToLog(Job[None]):
 
 
 @dataclass(eq=False)
-class ReadPages(Job[list[IntervalLog]]):
+class ReadRecords(Job[dict[int, bytes]]):
+    """Gives, by interval, those of so many records that the auditor has."""
+
     first: int
     limit: int

@@ -31,9 +31,11 @@ class Auditor(Driver):
         day_ahead: Callable[[], DayAhead] = dict,
         recall: Recall | None = None,
         workers: Workers | None = None,
+        mirrored: Callable[[int, int], dict[int, bytes]] = lambda first, limit: {},
     ) -> None:
         """While there is a `key_problem`, the machine is given nothing that it might use `keys` for."""
         self._log = log
+        self._mirrored = mirrored
         self._key_problem = key_problem
         machine = AuditorMachine(
             world, membership, keys, timetable, day_ahead, recall, workers, lambda: log.breaks
@@ -58,6 +60,9 @@ class Auditor(Driver):
                 return self._log.newest()
             case jobs.AppendToLog(after, entries, end):
                 return self._log.append(after, entries, end)
-            case jobs.ReadPages(first, limit):
-                return self._log.read(first, limit)
+            case jobs.ReadRecords(first, limit):
+                logged = {
+                    page.interval: page.committed for page in self._log.read(first, limit) if page.committed
+                }
+                return self._mirrored(first, limit) | logged
         raise AssertionError(f"{job} is not an auditor's job")

@@ -21,6 +21,7 @@ import msgspec
 
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.names import Peer, Role
+from hushgrid.ledger.mirror import OFFER, Mirror
 from hushgrid.ledger.signer import Signer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import workers as w
@@ -142,10 +143,13 @@ class ReplicaRuntime(Runtime):
     ) -> dict[Role, Links | BrokerLinks | Pairs]:
         assert listener
         posts = KeptPosts(self._config, Signer.of_node(self._config, self.membership))
+        mirror = Mirror(self._config.data_dir, lambda: self.membership.directory)
         keeper = stack.enter_context(ThreadPoolExecutor(1, "posts"))  # so that they never hold up the log
 
         def keep(frame: bytes) -> asyncio.Future[bytes]:
-            return self._loop.run_in_executor(keeper, posts.take, frame)
+            return self._loop.run_in_executor(
+                keeper, mirror.take if frame.startswith(OFFER) else posts.take, frame
+            )
 
         links = ReplicaLinks(self._loop, self._config, self.membership, listener, self, self._doors, keep)
         return dict.fromkeys(get_args(Role), stack.enter_context(closing(links)))

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
+from hushgrid.ledger.mirror import Mirror
 from hushgrid.protocol.auditor.log import AuditLog, Newest
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.world import World
@@ -42,8 +43,18 @@ def serve(config: AuditorConfig) -> None:
         chain = runtime.membership.fleet.seed + runtime.membership.directory.label
         recall = recall_from(note, runtime, chain) if note else None
         membership, timetable = runtime.membership, config.timetable
+        mirror = Mirror(config.data_dir, lambda: membership.directory)
         auditor = Auditor(
-            runtime, membership, keys, timetable, audit_log, keys.problem, day_ahead, recall, workers=runtime
+            runtime,
+            membership,
+            keys,
+            timetable,
+            audit_log,
+            keys.problem,
+            day_ahead,
+            recall,
+            runtime,
+            mirror.read,
         )
         runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log, auditor.note_log).look)
         runtime.use_workers(keys, auditor.proofs)

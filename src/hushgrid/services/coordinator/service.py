@@ -20,6 +20,7 @@ from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
+from hushgrid.services.coordinator.mirroring import mirroring
 from hushgrid.services.coordinator.revocations import posting_revocations
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
@@ -50,6 +51,7 @@ def serve(
         stack.enter_context(posting_revocations(config.ledger, config.number, runtime.membership))
         store = CheckedStore(config, ledger, Signer.of_node(config, runtime.membership))
         stack.enter_context(store.keeping_posts())
+        stack.enter_context(mirroring(config, runtime.membership))
 
         meter = None
         if config.grid and config.grid.mqtt:
