@@ -159,7 +159,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             "--compromised-since",
             type=int,
             metavar="INTERVAL",
-            help="for an auditor's key: its outlooks from then on are void; default: the next to close",
+            help="for an auditor's key: its outlooks from then on are void; default: the next to close. "
+            "For a coordinator's superseded keys: all their posts are void",
         )
     for command in (revoke, revoke_keys, recover, change_chain):  # they accept it, and ignore it
         command.add_argument("--trust-clock", action="store_true", help=argparse.SUPPRESS)

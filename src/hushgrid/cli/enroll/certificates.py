@@ -67,6 +67,12 @@ def revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
         lines += _ended(register.servers.charter.record_keys[peer.number])
         if not arguments.superseded:
             lines.append("Prices and pending controls that were posted through it are void: post them again.")
+        elif arguments.compromised_since is not None:
+            lines.append("Prices and pending controls under its older keys are void: post them again.")
+        elif not revoked.keeps_its_key:
+            lines.append(
+                "Its posts stand. If an older key may be stolen, repeat this with --compromised-since."
+            )
         if deployment.settings.etcd and not deployment.settings.issues_ledger_keys:
             lines.append(
                 "It can still hold up the ledger, since coordinators share one key to etcd, or need none. "
