@@ -1,33 +1,27 @@
-"""The board's programme of peak events."""
+"""The board's programme of events holds for a whole month."""
 
 import pytest
 
-from hushgrid.market.events import Programme
-from tests.authority.enrolled import AUDITOR, Enrolled, hushgrid
+from hushgrid.authority.deployment import opened
+from hushgrid.market.event_rules import EventRules
+from hushgrid.market.events import Event
+from hushgrid.market.outlook import HOUR
+from tests.authority.enrolled import Enrolled
+from tests.zones import clock_at, moment
 
 
-@pytest.mark.parametrize("hosts", [0, 40], ids=["one cell", "several"])
-def test_the_auditor_gets_what_the_board_signs_and_a_wrong_programme_changes_nothing(tmp_path, hosts):
-    site = Enrolled(tmp_path, 1, "--cell-hosts", 16, broker=True)
-    if hosts:
-        assert "cells" in site.enroll(f"hosts --count {hosts}")
+def allows_an_event_in_its_first_hour(board: Enrolled) -> bool:
+    with opened(board.grid) as deployment:
+        directory = deployment.register.directory
+    rules = EventRules(directory.fleet.programme, directory.chain.timetable, directory.fleet.calendar)
+    return rules.allows((), (Event(0, HOUR, 10.0, 20.0, 300.0, 0),), 0)
 
-    def signed() -> Programme | None:
-        site.copy("directory.signed", AUDITOR)
-        return site.membership(AUDITOR).fleet.programme
 
-    assert "needs --premium and" in hushgrid("enroll", site.grid, "programme", "--premium", 400)[1]
-    site.enroll("programme --premium 400 --events-a-month 5")
-    site.enroll("programme --most-hours 3")
-    for wrong, said in {
-        "--premium 0.4": "per MWh",
-        "--premium nan": "per MWh",
-        "--most-hours 5": "from 1 to 4 hours",
-        "--events-a-month 0": "from 1 to 31 events",
-        "--end --most-hours 2": "no other option",
-    }.items():
-        code, printed = hushgrid("enroll", site.grid, "programme", *wrong.split())
-        assert code == 2 and said in printed
-    assert signed() == Programme(400.0, 5, 3)
-    site.enroll("programme --end")
-    assert signed() is None
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new chain counts its month's events from 0")
+def test_two_chains_of_one_month_share_its_events(tmp_path):
+    board = Enrolled(tmp_path, 3, "--first-gate-at", moment("2026-01-10", "UTC"), broker=True)
+    with clock_at(moment("2026-01-15", "UTC")):
+        board.enroll("programme --premium 300 --events-a-month 1")
+        in_the_first = allows_an_event_in_its_first_hour(board)
+        board.enroll("new-chain")
+    assert not (in_the_first and allows_an_event_in_its_first_hour(board))

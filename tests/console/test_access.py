@@ -145,3 +145,8 @@ def test_an_access_token_ends_with_its_time_or_its_client(site: Site, monkeypatc
     assert keyring.holder(keyring.grant(client)) is None
     keyring.tokens = tuple(token for token in keyring.tokens if token != client)
     assert keyring.holder(secrets[-1]) is None
+
+
+@pytest.mark.parametrize("error", ["_ssl.c:975: it timed out", "it timed out (_ssl.c:992)"])
+def test_a_refusal_does_not_quote_a_place_in_pythons_source(error: str) -> None:
+    assert b'"Not read: it timed out"' in access.refusal(424, f"Not read: {error}").body

@@ -117,5 +117,6 @@ def test_a_slot_is_held_while_sending_and_free_before_the_client_sees_the_end() 
         except HTTPException:
             free.append(False)
 
-    asyncio.run(LongResponse(chunks(), "text/csv", slots)({"type": "http"}, asyncio.Event().wait, send))
+    scope = {"type": "http", "state": {"is_allowed": lambda: True}}
+    asyncio.run(LongResponse(chunks(), "text/csv", slots)(scope, asyncio.Event().wait, send))
     assert free == [False, False, True]

@@ -68,6 +68,8 @@ def test_an_interval_that_waits_for_homes_that_are_gone_is_not_shown_as_fresh(tm
         page.shows("#import", "held, not cleared")
         site.commit()
         page.shows("#state", "Fresh")
+        site.report(leading=False, phase="following")
+        page.shows("#hosts-panel", "8 of 8 connected", "can lag", "leaves out 100 homes")
 
 
 def test_a_generator_that_is_brought_back_while_intervals_are_stale_is_not_called_lost(tmp_path):

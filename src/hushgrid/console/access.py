@@ -9,6 +9,7 @@
 
 import time
 from collections import Counter, deque
+from functools import partial
 from typing import NamedTuple
 
 from starlette.exceptions import HTTPException
@@ -93,7 +94,7 @@ def roles_for(path: str, method: str) -> tuple[Role, ...]:
 
 
 class Gate:
-    """ASGI middleware. It leaves the caller's token in `request.state.token`."""
+    """ASGI middleware. It leaves the caller's token in `request.state`, with a way to check it again."""
 
     def __init__(self, app: ASGIApp, keyring: Keyring, cookie: str, also_open: tuple[str, ...] = ()) -> None:
         self._open_paths = OPEN_PATHS + also_open
@@ -109,7 +110,7 @@ class Gate:
         async def receive_while_allowed() -> Message:
             """A client can hold back its body, or only its end, until long after its token is revoked."""
             message = await receive()
-            if message["type"] == "http.request" and self._keyring.holder(self._presented(request)) is None:
+            if message["type"] == "http.request" and not self._is_allowed(request):
                 self._keyring.refused[401] += 1
                 raise HTTPException(401, "This token is no longer valid.", {"WWW-Authenticate": "Bearer"})
             return message
@@ -129,8 +130,12 @@ class Gate:
         if linked is not None:
             return self._sign_in(request, linked.strip())
         request.state.token = token
+        request.state.is_allowed = partial(self._is_allowed, request)
         identify(request.scope, token.name)
         return None
+
+    def _is_allowed(self, request: Request) -> bool:
+        return self._keyring.holder(self._presented(request)) is not None
 
     def _presented(self, request: Request) -> str:
         scheme, _, secret = request.headers.get("authorization", "").partition(" ")

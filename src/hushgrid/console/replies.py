@@ -1,6 +1,7 @@
 """How answers leave: encoded once for all who ask, in one shape for errors, and within limits when long."""
 
 import asyncio
+import re
 import time
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
@@ -19,10 +20,12 @@ from hushgrid.protocol.timeouts import POST_STANDS_S
 
 _ANSWERS_KEPT = 32
 _LONGEST_S = 3600
+_TOKEN_CHECK_S = 0.3
+_PLACE_IN_SOURCE = re.compile(r"_ssl\.c:\d+: | \(_ssl\.c:\d+\)")
 
 
 def refusal(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
-    body = Refusal(title=HTTPStatus(status).phrase, status=status, detail=detail)
+    body = Refusal(title=HTTPStatus(status).phrase, status=status, detail=_PLACE_IN_SOURCE.sub("", detail))
     return Response(body.model_dump_json(), status, headers, "application/json")
 
 
@@ -84,7 +87,7 @@ class Wait:
 
 
 class LongResponse(StreamingResponse):
-    """Holds a slot while it is sent. It is cut off after an hour, so a client that stops reading frees it."""
+    """Holds a slot while it is sent. It is cut off after an hour or with its token, even if nobody reads."""
 
     def __init__(self, chunks: AsyncIterator[bytes], media_type: str, slots: Slots) -> None:
         super().__init__(chunks, media_type=media_type)
@@ -101,5 +104,19 @@ class LongResponse(StreamingResponse):
         with slot, suppress(TimeoutError):
             slot.enter_context(self._slots.take())
             slot.enter_context(protected(scope))
-            async with asyncio.timeout(_LONGEST_S):
-                await super().__call__(scope, receive, send_and_free)
+            async with asyncio.timeout(_LONGEST_S) as timeout:
+                watch = asyncio.create_task(_expire_with_its_token(timeout, scope["state"]["is_allowed"]))
+                try:
+                    await super().__call__(scope, receive, send_and_free)
+                finally:
+                    watch.cancel()
+
+
+async def _expire_with_its_token(timeout: asyncio.Timeout, is_allowed: Callable[[], bool]) -> None:
+    """An answer that is being read gets one more turn, in which it can end by itself."""
+    was_allowed = True
+    while was_allowed:
+        was_allowed = is_allowed()
+        await asyncio.sleep(_TOKEN_CHECK_S)
+    if not timeout.expired():
+        timeout.reschedule(0)

@@ -88,14 +88,15 @@ function named(state, numbers, count) {
   return element("p", "", element("b", state, `${number(count)} ${state === "slow" ? "slow or silent" : state}${some.length ? ": " : ""}`), some.join(", ") + more);
 }
 
-function notes(hosts, releases) {
+function notes(hosts, releases, newest) {
   const troubles = ["gone", "slow"].filter((state) => hosts.counts[state]);
   const lines = troubles.map((state) => named(state, hosts[state], hosts.counts[state]));
   const note = (text) => lines.push(element("p", "quiet", text));
   if (hosts.agents_missing) note(`Homes and generators on them: ${number(hosts.agents_missing)}`);
   if (cells.length) note("A square is a cell: amber if over 5% of its hosts are missing, red from half. Choose one to see its hosts.");
   if (releases) note(`Software releases: ${byRelease(releases)}`);
-  if (!hosts.slow) note("Only the leader's console knows which hosts are slow, and of any beyond cell 0.");
+  if (!hosts.slow && newest?.homes_left_out) note(`The newest record leaves out ${number(newest.homes_left_out)} homes.`);
+  if (!hosts.slow) note("This count can lag by a minute. Only the leader's console knows which hosts are slow, and of any beyond cell 0.");
   return lines;
 }
 
@@ -105,7 +106,7 @@ export function showHosts({ coordinator, newest }) {
   interval = newest?.interval;
   byId("hosts").parentNode.classList.toggle("wide", cells.length > MOST_LABELLED);
   fill(byId("hosts"), [cells.length ? cells : hosts], () => (cells.length ? eachSite() : hosts ? eachHost(hosts) : []));
-  fill(byId("hosts-in-trouble"), [hosts, releases, cells.length], () => (hosts ? notes(hosts, releases) : []));
+  fill(byId("hosts-in-trouble"), [hosts, releases, cells.length, newest?.homes_left_out], () => (hosts ? notes(hosts, releases, newest) : []));
   const inCells = cells.length ? `, in ${number(cells.length)} cells` : "";
   byId("hosts-note").textContent = hosts
     ? `${number(hosts.counts.up)} of ${number(sum(Object.values(hosts.counts)))} ${hosts.slow ? "up" : "connected"}${inCells}`
