@@ -138,7 +138,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         """The hosts of one cell that are left out or in trouble. An undivided fleet is cell 0."""
         if (listed := board.directory().cells.get(cell)) is None:
             raise HTTPException(404, f"The directory has no cell {cell}.")
-        return missing_hosts(cell, listed.roll, archive.recent(), board.live_report)
+        return missing_hosts(cell, listed.roll, board.records.recent, board.live_report)
 
     return router
 
