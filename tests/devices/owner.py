@@ -20,13 +20,13 @@ READINGS = {
 
 
 class Home:
-    def __init__(self, folder, tables=TABLES, main_fuse_kw=math.inf):
+    def __init__(self, folder, tables=TABLES, main_fuse_kw=math.inf, spares=()):
         self.devices = [parse_device(name, table, "test") for name, table in tables.items()]
         self.ports = {device.name: device.port for device in self.devices}
         for port in self.ports.values():
             for name in port.ranges:
                 port.report(name, READINGS[name])
-        self.choices = Choices(self.devices, folder / "choices.json")
+        self.choices = Choices(self.devices, folder / "choices.json", spares)
         self.household = Household(self.ports, 300, main_fuse_kw=main_fuse_kw)
 
     def must_kw(self, wall_s=EVENING):

@@ -2,6 +2,7 @@
 
 A choice is on disk before it counts, and changes only what the next bid is made from. So a device never
 leaves a setpoint that the market has balanced, and everything that keeps a bid safe still holds.
+It stands until its owner changes it. One that the home's file no longer allows is kept until it fits again.
 Beside the choices, it saves what each device's port keeps, such as the departure that a car is late for.
 
 Both files have a checksum. If either is damaged, the home is paused until its owner ends the pause, since
@@ -9,14 +10,12 @@ it no longer knows all of the limits that it must keep.
 """
 
 import datetime
-import logging
 import math
 import threading
-import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -27,18 +26,26 @@ from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.water_heater import WaterHeater
+from hushgrid.devices.saved_choices import SavedChoices, Value
+from hushgrid.system.checked_json import read_checked, with_checksum
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
 from hushgrid.system.kept_file import KeptFile
 
-Value = bool | float | str
-"""Of a switch, a number, or a time of day such as "07:30"."""
-
-T = TypeVar("T")
-
+DEFAULT = "default"
+"""This text takes a choice back, as an empty one does."""
 _KEPT_FILE = "devices.json"
+_OPT_OUT = "(opt out)/"
+"""An opt-out's key is this and its start. Its value is its end."""
 
-log = logging.getLogger(__name__)
+
+class Span(NamedTuple):
+    """A stretch of time, in Unix seconds."""
+
+    starts_at: int
+    ends_at: int
+
+    def overlaps(self, other: "Span") -> bool:
+        return self.starts_at < other.ends_at and other.starts_at < self.ends_at
 
 
 class Control(NamedTuple):
@@ -75,36 +82,52 @@ _CONTROLS: dict[type, tuple[Control, ...]] = {
 class Choices:
     """Any thread may call it."""
 
-    def __init__(self, devices: Sequence[Device], path: Path) -> None:
+    def __init__(self, devices: Sequence[Device], path: Path, spares: Sequence[Path] = ()) -> None:
+        """It keeps the choices in `path`, and a copy in each of the `spares`."""
         self._devices = {device.name: device for device in devices}
         self._configured = {device.name: device.port.model for device in devices}
-        self._path = path
         self._lock = threading.Lock()
         self.controls = {PAUSE.key: PAUSE}
         for name, model in self._configured.items():
             offered = next((each for kind, each in _CONTROLS.items() if isinstance(model, kind)), ())
             own = (control._replace(device=name) for control in offered)
             self.controls |= {control.key: control for control in own}
-        self._chosen: dict[str, Value] = {}
-        chosen_file = KeptFile(path)
-        chosen_file.load(self._restore)
+        self._saved = SavedChoices(path, spares)
         self._kept_file = KeptFile(path.with_name(_KEPT_FILE), private=True)
         self._kept_file.load(self._restore_kept)
-        self._saved = self._kept()
-        files = chosen_file, self._kept_file
-        self._damaged = [file.aside for file in files if file.was_damaged or file.aside.exists()]
+        self._last_kept = self._kept()
+        self._damaged = self._saved.set_aside + [self._kept_file.aside] * self._kept_file.is_in_doubt
         """The copies that were set aside. They keep the home paused through a restart."""
-        if self._damaged:
-            self._adopt(self._chosen | {PAUSE.key: True}, self._models(self._chosen))
+        self._chosen: dict[str, Value] = {}
+        """The choices that are in force."""
+        self.unused: list[str] = []
+        """A sentence for its owner on each choice that is kept, but is not in force."""
+        self._adopt()
 
     @property
     def problem(self) -> str | None:
         if not (names := " and ".join(aside.stem for aside in self._damaged)):
             return None
         return (
-            f"this home has paused itself, because its disk damaged {names}. "
+            f"this home has paused itself, because it found an old or damaged {names}. "
             "Check your choices, and then turn the pause off"
         )
+
+    @property
+    def opt_outs(self) -> list[Span]:
+        """Returns the hours of the peak events that its owner has opted out of."""
+        saved = self._saved.values
+        return [
+            Span(int(key.removeprefix(_OPT_OUT)), int(saved[key]))
+            for key in saved
+            if key.startswith(_OPT_OUT)
+        ]
+
+    def save_opt_outs(self, spans: Iterable[Span]) -> None:
+        """Replaces them all, or raises `BadInput`."""
+        with self._lock:
+            others = {key: value for key, value in self._saved.values.items() if not key.startswith(_OPT_OUT)}
+            self._saved.save(others | {f"{_OPT_OUT}{start}": end for start, end in sorted(spans)})
 
     def values(self) -> dict[str, Value]:
         """Of every control. A car that tells its own departure has an empty one."""
@@ -114,21 +137,15 @@ class Choices:
     def choose(self, texts: Mapping[str, str]) -> None:
         """All of them, or none and `BadInput`. An empty text goes back to the file's setting."""
         with self._lock:
-            chosen = self._with(texts)
-            for key in texts:
-                control = self.controls[key]
-                if control.name == "charge_now" and key in chosen and self._needed_kwh(control.device) == 0:
-                    raise BadInput(f"{control.device} is not plugged in, or has had all of its energy")
-            models = self._models(chosen)
-            try:
-                replace_file(self._path, _with_checksum(msgspec.json.encode(chosen)), private=True)
-                if PAUSE.key not in chosen:
-                    for aside in self._damaged:
-                        aside.unlink(missing_ok=True)
-                    self._damaged = []
-            except OSError as error:
-                raise BadInput(f"it can't be saved in {self._path}: {error.strerror}") from error
-            self._adopt(chosen, models)
+            changes = {key: self._parsed(key, text.strip()) for key, text in texts.items()}
+            self._models(_changed(self._chosen, changes))
+            self._saved.save(_changed(self._saved.values, changes))
+            if PAUSE.key in changes and changes[PAUSE.key] is None:
+                for aside in self._damaged:
+                    with suppress(OSError):  # then the next start pauses it again
+                        aside.unlink()
+                self._damaged = []
+            self._adopt()
 
     def tick(self, wall_s: float) -> None:
         """Call often. It counts down to departures, and ends "charge now" once a car needs no more."""
@@ -137,9 +154,9 @@ class Choices:
                 self._count_down(control, wall_s)
             if control.name == "charge_now" and control.key in self._chosen:
                 self._end_if_charged(control)
-        if (kept := self._kept()) != self._saved:
-            self._kept_file.save(_with_checksum(kept))
-            self._saved = kept
+        if (kept := self._kept()) != self._last_kept:
+            self._kept_file.save(with_checksum(kept))
+            self._last_kept = kept
         self._kept_file.retry()
 
     def _kept(self) -> bytes:
@@ -147,7 +164,7 @@ class Choices:
         return msgspec.json.encode(kept, order="sorted")
 
     def _restore_kept(self, path: Path) -> None:
-        saved = _checked(path, dict[str, dict[str, float]])
+        saved = read_checked(path, dict[str, dict[str, float]])
         for name, device in self._devices.items():
             device.port.kept = saved.get(name, {})
 
@@ -184,15 +201,15 @@ class Choices:
             return f"{charger.departure:%H:%M}" if charger else ""
         return False
 
-    def _with(self, texts: Mapping[str, str]) -> dict[str, Value]:
-        chosen = dict(self._chosen)
-        for key, text in texts.items():
-            if (control := self.controls.get(key)) is None:
-                raise BadInput(f"this home has no control called {key[:80]!r}")
-            chosen[key] = _parsed(control, text.strip()) if text.strip() else self._default(control)
-            if chosen[key] == self._default(control):
-                del chosen[key]
-        return chosen
+    def _parsed(self, key: str, text: str) -> Value | None:
+        """Returns None for a text that takes a choice back. A switch that is off is no choice either."""
+        if (control := self.controls.get(key)) is None:
+            raise BadInput(f"this home has no control called {key[:80]!r}")
+        if text.lower() in ("", DEFAULT) or (value := _value_of(control, text)) is False:
+            return None
+        if control.name == "charge_now" and self._needed_kwh(control.device) == 0:
+            raise BadInput(f"{control.device} is not plugged in, or has had all of its energy")
+        return value
 
     def _models(self, chosen: dict[str, Value]) -> dict[str, Model]:
         settings: dict[str, dict[str, Value]] = {}
@@ -217,46 +234,56 @@ class Choices:
             message = message.replace(control.name, f'"{control.label}"')
         return message
 
-    def _adopt(self, chosen: dict[str, Value], models: dict[str, Model]) -> None:
-        self._chosen = chosen
-        for name, device in self._devices.items():
-            device.port.model = models[name]
-            device.port.paused = PAUSE.key in chosen
+    def _adopt(self) -> None:
+        """Puts in force each saved choice that fits the home's file. Of two that clash, the newer wins."""
+        chosen: dict[str, Value] = {PAUSE.key: True} if self._damaged else {}
+        saved, unused = self._saved.values, []
+        by_device: dict[str, dict[str, Value]] = {}
+        for key in filter(self.controls.__contains__, reversed(list(saved))):
+            by_device.setdefault(self.controls[key].device, {})[key] = saved[key]
+        for own in by_device.values():
+            all_fit = not self._objection(own)
+            for key, value in own.items():
+                if all_fit or not (objection := self._objection(chosen | {key: value})):
+                    chosen[key] = value
+                else:
+                    choice = f'{as_text(value)} for "{self.controls[key].label}"'
+                    unused.append(
+                        f"your choice of {choice} is not in use, as it no longer fits ({objection})"
+                    )
+        self._chosen, self.unused = chosen, unused + self._left_behind()
+        for name, model in self._models(chosen).items():
+            self._devices[name].port.model = model
+            self._devices[name].port.paused = PAUSE.key in chosen
 
-    def _restore(self, path: Path) -> None:
-        """The home's file may have changed since. A device's choices go if they no longer fit it."""
-        saved = _checked(path, dict[str, Value])
-        by_device: dict[str, dict[str, str]] = {}
-        for key, value in saved.items():
-            by_device.setdefault(key.rpartition("/")[0], {})[key] = "on" if value is True else str(value)
-        for name, texts in by_device.items():
-            try:
-                chosen = self._with(texts)
-                self._adopt(chosen, self._models(chosen))
-            except BadInput as error:
-                log.warning("forgot what was chosen for %s: %s", name, error)
+    def _objection(self, chosen: dict[str, Value]) -> str | None:
+        try:
+            self._models(chosen)
+        except BadInput as error:
+            return str(error)
+        return None
+
+    def _left_behind(self) -> list[str]:
+        """Tells of each choice for a device that has gone from the file, if it may only have a new name."""
+        saved = self._saved.values
+        return [
+            f'your choice of {as_text(saved[key])} for "{control.label}" was for {key.rpartition("/")[0]}, '
+            f"which is no longer in your file. Choose it again for {control.device}"
+            for key in sorted(saved.keys() - self.controls.keys())
+            for control in self.controls.values()
+            if control.kind != "switch" and control.key not in saved and key.endswith(f"/{control.name}")
+        ]
 
 
-def _with_checksum(data: bytes) -> bytes:
-    """A list, so that no flipped bit makes it look like a file of an earlier release: a bare table."""
-    return b"[%d,%b]" % (zlib.crc32(data), data)
+def as_text(value: Value) -> str:
+    """Returns a number or a time as its owner would write it."""
+    return value if isinstance(value, str) else f"{value:g}"
 
 
-def _checked(path: Path, kind: type[T]) -> T:
-    """Raises `BadInput` if it is damaged. A file of an earlier release is given its checksum."""
-    whole = path.read_bytes()
-    is_old = whole.startswith(b"{")
-    data = whole if is_old else whole.partition(b",")[2][:-1]
-    if not is_old and whole != _with_checksum(data):
-        raise BadInput("its checksum is wrong")
-    try:
-        saved = msgspec.json.decode(data, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadInput(str(error)) from error
-    if is_old:
-        with suppress(OSError):  # the next save does it
-            replace_file(path, _with_checksum(data), private=True)
-    return saved
+def _changed(values: Mapping[str, Value], changes: Mapping[str, Value | None]) -> dict[str, Value]:
+    """Returns the values with the changed ones last. A change of None removes one."""
+    others = {key: value for key, value in values.items() if key not in changes}
+    return others | {key: value for key, value in changes.items() if value is not None}
 
 
 def next_time(time_of_day: datetime.time, wall_s: float) -> float:
@@ -265,7 +292,7 @@ def next_time(time_of_day: datetime.time, wall_s: float) -> float:
     return (today if today.timestamp() > wall_s else today + datetime.timedelta(days=1)).timestamp()
 
 
-def _parsed(control: Control, text: str) -> Value:
+def _value_of(control: Control, text: str) -> Value:
     with suppress(ValueError):
         if control.kind == "switch" and text.lower() in ("on", "off"):
             return text.lower() == "on"

@@ -4,6 +4,9 @@ import numpy as np
 
 from hushgrid.market.units import Index
 
+UNSTEERED = " (unsteered)"
+"""This ends the name of a device while it is bid as fixed load, as when it is paused or silent."""
+
 
 def shared_names(
     names: tuple[str, ...], others: tuple[str, ...], device: Index

@@ -27,6 +27,11 @@ class KeptFile:
         self._write = write or partial(replace_file, private=private)
         self._unsaved: bytes | None = None
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Says whether it was found damaged, now or at an earlier start whose copy is still set aside."""
+        return self.was_damaged or self.aside.exists()
+
     def load(self, read: Callable[[Path], T]) -> T | None:
         """None if there is no copy, or if `read` refuses it. Then it is set aside.
 

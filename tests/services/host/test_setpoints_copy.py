@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market.device_names import UNSTEERED
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
@@ -36,6 +37,17 @@ def test_neither_its_size_nor_its_bytes_tell_what_a_home_has():
     copies = [copier().sealed(home_of(devices), 1) for devices in (0, 1, 8, 8)]
     assert {len(copy) for copy in copies} == {512} and len({*copies}) == 4
     assert not any(part in copy for copy in copies for part in (b"battery", struct.pack("<d", 7.25)))
+
+
+@pytest.mark.parametrize("every", [1, 3])
+def test_its_size_does_not_tell_that_devices_are_paused_or_silent(every):
+    for devices in range(1, 33):
+        steered = home_of(devices)
+        names = [name + UNSTEERED * (place % every == 0) for place, name in enumerate(steered.names)]
+        copy = copier().sealed(replace(steered, names=tuple(names)), 1)
+        assert len(copy) == len(copier().sealed(steered, 1))
+        opened = copier().opened(copy)
+        assert [opened.names[device] for device in opened.device] == names
 
 
 def test_only_its_own_host_opens_it_whole_and_on_the_same_chain():

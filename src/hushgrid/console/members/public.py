@@ -16,7 +16,7 @@ from hushgrid.protocol.record import Record, header_of, parse_header
 from hushgrid.services.auditor.review import POLL_S, Reviewed
 from hushgrid.services.web.document import ASSETS, asset
 
-PATHS = (PATH, *(f"{PATH}/{name}" for name in ASSETS))
+PATHS = (PATH, f"{PATH}/", *(f"{PATH}/{name}" for name in ASSETS))
 _INTERVALS_READ = 2
 """The newest may have no record yet."""
 
@@ -61,6 +61,7 @@ def routes(page: PublicPage) -> APIRouter:
     assets = {name: asset(name) for name in ASSETS}
 
     @router.get("")
+    @router.get("/")
     async def members() -> HTMLResponse:
         return HTMLResponse(page.html)
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 from hushgrid.devices.adapters.settings import MqttConfig
-from hushgrid.devices.choices import Control
+from hushgrid.devices.choices import DEFAULT, Control
 
 _MEASURED = {"state_class": "measurement"}
 _PRICE = _MEASURED | {"unit_of_measurement": "/MWh"}
@@ -71,6 +71,8 @@ def _entity_of(config: MqttConfig, control: Control) -> _Entity:
     if control.kind == "switch":
         return "switch", key, f"'ON' if {value} else 'OFF'", shared
     if control.kind == "time":
-        return "text", key, value, shared | {"pattern": r"^(([01]?\d|2[0-3]):[0-5]\d)?$"}
+        or_default = "{{ value or '" + DEFAULT + "' }}"
+        text = {"pattern": r"^(([01]?\d|2[0-3]):[0-5]\d)?$", "command_template": or_default}
+        return "text", key, value, shared | text
     limits = {"min": control.low, "max": control.high, "step": control.step}
     return "number", key, value, {**shared, **limits, "unit_of_measurement": control.unit, "mode": "box"}

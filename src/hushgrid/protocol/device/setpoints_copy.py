@@ -2,14 +2,19 @@
 
 It is encrypted under a key that only the host can derive, and padded to a size that follows from how many
 agents the host has. So the cell learns nothing from it, and can do no more than withhold it or return an
-older one.
+older one. Which devices are unsteered is kept as a bit for each, since their longer names would show
+in its size.
 """
 
+from dataclasses import replace
+
 import msgspec
+import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hushgrid.fleet.exchange import derive_key
+from hushgrid.market.device_names import UNSTEERED, shared_names
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.cell.copies import copy_sizes
@@ -32,13 +37,14 @@ class SetpointsCopy:
 
     def sealed(self, setpoints: Setpoints, agents: int) -> bytes:
         """Returns the copy for a host of so many agents. It is empty if no cell would keep so much."""
-        data = setpoints.to_bytes()
+        plain, marks = _unmarked(setpoints)
+        data = plain.to_bytes()
         spare = _NONCE_BYTES + _TAG_BYTES + _LENGTH_BYTES
-        size = next((size for size in copy_sizes(agents) if size >= spare + len(data)), None)
+        size = next((size for size in copy_sizes(agents) if size >= spare + len(data) + len(marks)), None)
         if size is None:
             return b""
         nonce = self._context.entropy(_NONCE_BYTES)
-        padded = len(data).to_bytes(_LENGTH_BYTES) + data.ljust(size - spare, b"\0")
+        padded = len(data).to_bytes(_LENGTH_BYTES) + (data + marks).ljust(size - spare, b"\0")
         return nonce + self._cipher().encrypt(nonce, padded, self._chain)
 
     def opened(self, copy: bytes) -> Setpoints | None:
@@ -47,7 +53,8 @@ class SetpointsCopy:
             padded = self._cipher().decrypt(copy[:_NONCE_BYTES], copy[_NONCE_BYTES:], self._chain)
         except (InvalidTag, ValueError):
             return None
-        return Setpoints.from_bytes(padded[_LENGTH_BYTES:][: int.from_bytes(padded[:_LENGTH_BYTES])])
+        end = _LENGTH_BYTES + int.from_bytes(padded[:_LENGTH_BYTES])
+        return _marked(Setpoints.from_bytes(padded[_LENGTH_BYTES:end]), padded[end:])
 
     def _cipher(self) -> AESGCM:
         """An Ed25519 signature is the same each time, so one that is never sent is a secret of the key's."""
@@ -55,3 +62,21 @@ class SetpointsCopy:
         if self._key is None or self._key[0] != certificate:
             self._key = certificate, derive_key(self._membership.sign(_PURPOSE), _PURPOSE)
         return AESGCM(self._key[1])
+
+
+def _unmarked(setpoints: Setpoints) -> tuple[Setpoints, bytes]:
+    """Returns the setpoints under their devices' usual names, and a bit for each row that had the mark."""
+    has_mark = np.array([name.endswith(UNSTEERED) for name in setpoints.names], np.bool_)
+    usual = tuple(name.removesuffix(UNSTEERED) for name in setpoints.names)
+    names, device = shared_names((), usual, setpoints.device)
+    return replace(setpoints, names=names, device=device), np.packbits(has_mark[setpoints.device]).tobytes()
+
+
+def _marked(setpoints: Setpoints, marks: bytes) -> Setpoints:
+    """Undoes `_unmarked`. Bits that are missing count as zeros."""
+    bits = np.unpackbits(np.frombuffer(marks + b"\0", np.uint8), count=len(setpoints.device))
+    rows = np.flatnonzero(bits)
+    marked = tuple(setpoints.names[device] + UNSTEERED for device in setpoints.device[rows])
+    device = setpoints.device.copy()
+    names, device[rows] = shared_names(setpoints.names, marked, np.arange(len(rows), dtype=np.int32))
+    return replace(setpoints, names=names, device=device)

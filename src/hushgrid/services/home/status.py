@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from hushgrid.devices.choices import Value
 from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
+from hushgrid.devices.saved_choices import Value
 from hushgrid.market.bids import ROUNDING_KW, Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.units import Floats, Index

@@ -55,6 +55,21 @@ def local_clock(at: float) -> str:
     return f"<span data-at={at:.0f}>{clock(at)}</span>"
 
 
+def local_day(at: float) -> str:
+    """Returns the date as HTML, which the script treats as it does a `local_clock`."""
+    return f"<span data-day={at:.0f}>{time.strftime('%a %d %b', time.localtime(at))}</span>"
+
+
+def zone_name() -> str:
+    """Returns the short name of this machine's time zone, such as CET."""
+    return time.strftime("%Z")
+
+
+def zone_note() -> str:
+    """Returns HTML that names the zone of the page's times."""
+    return f"Times are in <span id=zone>{zone_name()}</span>."
+
+
 def ago(seconds: float) -> str:
     if seconds < 120:
         return "a minute ago" if seconds >= 60 else "less than a minute ago"

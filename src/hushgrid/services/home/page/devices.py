@@ -4,11 +4,12 @@ from collections.abc import Iterator, Sequence
 from html import escape
 
 from hushgrid.devices.adapters.port import Port
-from hushgrid.devices.choices import Control
+from hushgrid.devices.choices import Control, as_text
+from hushgrid.services.home.page.forms import SHOWN
 from hushgrid.services.home.page.words import AT_REST_KW, Seen, doing, needs_attention, why
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.web.chart import Bar, chart
-from hushgrid.services.web.document import ago, card, details, paragraph
+from hushgrid.services.web.document import ago, card, details, paragraph, zone_name
 
 OLD_AFTER_S = 75.0
 """A device should report every minute. The agent bids on older readings, but the page shows none as live."""
@@ -96,10 +97,10 @@ def _controls(status: HomeStatus, name: str, seen: Seen, controls: Sequence[Cont
         if control.kind == "switch":
             yield from _charge_now(control, bool(value), seen)
         elif control.kind == "time":
-            fields.append(_field(control, f'type=time value="{value}"'))
+            fields.append(_field(control, as_text(value), "type=time"))
         else:
             limits = f"min={control.low:g} max={control.high:g} step={control.step:g}"
-            fields.append(_field(control, f"type=number inputmode=decimal {limits} value={value:g}"))
+            fields.append(_field(control, as_text(value), f"type=number inputmode=decimal {limits}"))
     if fields:
         form = f'<form id="settings-{escape(name)}" method=post action="/choose">'
         yield f"{form}{''.join(fields)}<button>Save</button></form>"
@@ -117,9 +118,14 @@ def _charge_now(control: Control, is_on: bool, seen: Seen) -> Iterator[str]:
         yield switch(control, "on", control.label, "class=main" + " disabled" * (not can_charge))
 
 
-def _field(control: Control, attributes: str) -> str:
-    label = _LABELS.get(control.name, control.label) + f" ({control.unit})" * bool(control.unit)
-    return f'<label>{label}<input name="{escape(control.key)}" {attributes}></label>'
+def _field(control: Control, text: str, attributes: str) -> str:
+    """A time of day goes by the agent's clock, which may be in another zone than the reader's."""
+    unit = zone_name() if control.kind == "time" else control.unit
+    key, label = escape(control.key), f"{_LABELS.get(control.name, control.label)} ({unit})"
+    return (
+        f'<label id="field-{key}">{label}<input name="{key}" value="{text}" {attributes}>'
+        f'<input type=hidden name="{SHOWN}{key}" value="{text}"></label>'
+    )
 
 
 def switch(control: Control, value: str, label: str, attributes: str = "") -> str:

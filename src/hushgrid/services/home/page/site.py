@@ -23,6 +23,7 @@ from hushgrid.services.home.events import HomeEvents
 from hushgrid.services.home.page import views
 from hushgrid.services.home.page.access import SESSION_S, Sessions, is_at_home, is_own_name
 from hushgrid.services.home.page.events import OPT_OUT, TAKE_PART
+from hushgrid.services.home.page.forms import meant
 from hushgrid.services.home.page.server import Request, Response, Server
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.web.document import ASSETS, asset
@@ -31,6 +32,9 @@ from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 
 _COOKIE = "hushgrid_home"
+_SIGN_IN_FIRST = "Sign in first. Nothing was changed."
+_NOT_SAVED_PATH = "/not-saved"
+"""The page's script goes here when a choice is refused for want of a session."""
 _HEADERS = {
     "Content-Security-Policy": (
         "default-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
@@ -86,9 +90,12 @@ class Site:
     def _get(self, request: Request) -> Response:
         if kind := ASSETS.get(name := request.path.removeprefix("/")):
             return Response(HTTPStatus.OK, asset(name), _HEADERS | {"Content-Type": kind})
+        is_signed_in = self._sessions.is_open(_token(request))
+        if request.path == _NOT_SAVED_PATH and not is_signed_in:
+            return _html(HTTPStatus.OK, views.sign_in(_SIGN_IN_FIRST))
         if request.path != "/":
             return _to_the_page({})
-        if not self._sessions.is_open(_token(request)):
+        if not is_signed_in:
             return _html(HTTPStatus.OK, views.sign_in())
         return _html(HTTPStatus.OK, self._home())
 
@@ -96,7 +103,7 @@ class Site:
         if request.path == "/sign-in":
             return self._sign_in(request.client, form.get("password", ""))
         if not self._sessions.is_open(token := _token(request)):
-            return _html(HTTPStatus.FORBIDDEN, views.sign_in("Sign in first. Nothing was changed."))
+            return _html(HTTPStatus.FORBIDDEN, views.sign_in(_SIGN_IN_FIRST))
         if request.path == "/sign-out":
             self._sessions.close(token)
             return _to_the_page(self._cookie("", 0))
@@ -104,7 +111,7 @@ class Site:
             if self._events and (starts_at := form.get(OPT_OUT) or form.get(TAKE_PART)):
                 self._events.choose(starts_at, opts_out=OPT_OUT in form)
             else:
-                self._choices.choose(form)
+                self._choices.choose(meant(form, self._choices.values()))
         except BadInput as error:
             return _html(HTTPStatus.BAD_REQUEST, self._home(f"Nothing was changed: {error}."))
         return _to_the_page({})
