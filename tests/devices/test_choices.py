@@ -121,6 +121,7 @@ def test_home_assistant_is_offered_each_control_and_a_retained_command_is_ignore
         adapters.start()
         topic = eventually(lambda: peer.last_json(announced))["command_topic"]
         peer.client.publish(topic, "35.0")
+        peer.client.publish(topic, b"", retain=True)
         peer.client.publish(topic, b"\xff")
         assert b"from 0 to 99" in eventually(lambda: peer.last("hushgrid/home/refused"))
         offered = {

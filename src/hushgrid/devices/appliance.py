@@ -27,6 +27,7 @@ from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.timed_model import TimedCalls
 from hushgrid.devices.trace import Sample, Trace
+from hushgrid.market.device_names import UNSTEERED
 from hushgrid.market.rewriting import ON_OR_OFF
 
 _MAX_SEGMENTS = 64
@@ -141,7 +142,7 @@ class Appliance:
     @property
     def bid_label(self) -> str:
         """Fixed load goes under another name, so that no journal can hand our guess back as a setpoint."""
-        return self.label + " (unsteered)" * self.is_unsteered
+        return self.label + UNSTEERED * self.is_unsteered
 
     @property
     def bid_or_guess(self) -> list[Segment]:

@@ -5,6 +5,7 @@ Rules:
   would outlive us; they are repeated instead, for a device that has just connected.
 - Readings that may have waited through a pause, ours or the broker's, are dated from its start.
 - Retained commands are ignored too, or an old one would undo its owner's later choice at each restart.
+  So is an empty message, which is how a retained one is cleared.
 - Every setpoint says when it lapses, and our last will marks us offline.
 - A subscription that the broker refuses is reported, and asked for again until it is granted.
 - Without the broker we keep dialling, and its devices simply fall silent.
@@ -229,7 +230,7 @@ class Bridge:
                     report(reading, total.value, uptime() - total.at, part.at - total.at)
             if switch := self._switch_states.get(message.topic.value):
                 switch.hear(message.topic.value, message.payload, uptime())
-            if not message.retain and (key := self._controls.get(message.topic.value)):
+            if message.payload and not message.retain and (key := self._controls.get(message.topic.value)):
                 await self._choose(client, key, message.payload.decode(errors="replace"))
 
     def _miss_the_time(self, source: Source) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -103,7 +104,7 @@ class _Home:
         self._started_at = runtime.now()
         self._ports = ports
         self._reach = runtime.reach
-        self._choices = Choices(config.devices, config.host.data_dir / "choices.json")
+        self._choices = Choices(config.devices, config.host.data_dir / "choices.json", _spare_choices(config))
         self._costs = Costs(config.host.data_dir / "costs.json")
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
         self._events = HomeEvents(
@@ -341,6 +342,13 @@ class _Home:
             forecast=forecast,
             plans=plans,
         )
+
+
+def _spare_choices(config: HomeConfig) -> list[Path]:
+    """Returns a place beside the home's file, and one in memory, which no copy of the disk puts back."""
+    note = note_for(config.host.data_dir, config.host.timetable)
+    in_memory = [note.with_suffix(".choices.json")] if note else []
+    return [config.source.with_suffix(".choices.json"), *in_memory]
 
 
 def _saved_bids(journal: FileJournal, interval: int) -> Frozen | None:
