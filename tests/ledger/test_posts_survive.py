@@ -57,6 +57,16 @@ def test_a_coordinator_with_an_empty_disk_clears_nothing_until_the_auditor_has_g
     assert price_and_alarm(site) == (300, False)
 
 
+def test_an_auditor_that_hung_up_as_an_older_release_does_is_asked_again_at_the_gate(site, monkeypatch):
+    site.lose_disk(COORDINATOR)
+    leader = site.store()
+    with monkeypatch.context() as patch:
+        patch.setattr(site, "_answers_to", lambda _: [b""])
+        assert not leader.posts.deposit(1.0)
+        assert Posted.from_bytes(leader.notice("grid")).price_posts is None
+    assert Posted.from_bytes(leader.notice("grid")).wholesale_price(5) == 300
+
+
 def test_a_backup_from_before_a_change_of_key_brings_them_back_by_itself(site):
     backup = site.back_up()
     site.change_key()

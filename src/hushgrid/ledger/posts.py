@@ -84,8 +84,8 @@ class Posts:
         self._copy = copy_in(config)
         self._auditor = Deposits(config, signer.identity, signer.directory)
         self._has_heard = False
-        self._auditor_is_older = False
-        """A replica of release 0.3.0 keeps no posts, and refuses a record that has a mark."""
+        self.auditor_seems_older = False
+        """A replica has hung up, as one of release 0.3.0 does. That refuses a record which has a mark."""
         self._timetable = config.timetable
         self._lock = threading.Lock()
         self._seen: tuple[Signed, ...] = ()
@@ -99,7 +99,7 @@ class Posts:
     def for_the_leader(self, data: bytes) -> Posted:
         """Returns what is in force if the store holds `data`, and what a record's mark is made from."""
         stored, posted = self._view(data, self._kept())
-        if self._auditor_is_older:
+        if self.auditor_seems_older:
             return posted
         stolen_keys = len(self._signer.directory().charter.stolen_keys)
         return replace(posted, price_posts=PricePosts(tuple(stored.price_posts()), stolen_keys))
@@ -155,7 +155,7 @@ class Posts:
             if is_kept and not with_every_replica:
                 break
         if not all(answers) or len(answers) == len(self._auditor.replicas()):
-            self._auditor_is_older = not all(answers)
+            self.auditor_seems_older = not all(answers)
         self._has_heard = self._has_heard or bool(answers)
         return is_kept
 
