@@ -30,6 +30,18 @@ They also list some faults that have no file here.
 | [N292](N292-homes-that-sit-out-add-up.md) | homes that lack cover add up over an interval's openings, to more than 0.5% | open |
 | [N401](N401-large-packets-to-the-ledger.md) | a leader that could not get large packets to etcd kept the lead | partly fixed |
 | [T4](T4-starved-etcd-runs.md) | two tests with etcd fail on a machine that is three times overloaded | open |
+| [K9](K9-a-slow-clock-loses-a-control.md) | a slow clock lost a control while the ledger lacked its newest records | partly fixed |
+| [K12](K12-power-that-is-not-drawn.md) | the ledger counted power that a home did not draw | partly fixed |
+| [K13](K13-a-home-passes-its-fuse.md) | a home passed its fuse while its readings were ambiguous | partly fixed |
+| [K14](K14-a-word-that-comes-too-late.md) | a home that acted, and whose word was lost, is not paid | partly fixed |
+| [K19](K19-odd-devices-are-misread.md) | odd devices were misread | partly fixed |
+| [K20](K20-a-fresh-record-is-not-followed.md) | a fresh record is not followed, so supply and demand differ | open |
+| [K21](K21-the-cells-copy-was-only-in-memory.md) | a host that lost its disk got no setpoints, if its cell's process had restarted too | partly fixed |
+| [K50](K50-a-gate-before-the-auditors-first-start.md) | a gate that closed before the auditor first started is stale | open |
+| [K71](K71-a-chargers-wrong-clock.md) | a charger's wrong clock defeats its setpoint | open |
+| [N745](N745-number-given-twice.md) | after the board's machine was lost, two homes got one number | partly fixed |
+| [N749](N749-new-chain-forgets-events.md) | A new chain forgets its month's events | open |
+| [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | partly fixed |
 
 ## Closed
 
@@ -384,6 +396,45 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [Y5](Y5-generator-called-lost.md) | A generator that was brought back was called lost | fixed |
 | [Y6](Y6-target-in-force.md) | The page showed a target that was not in force | fixed |
 | [Y7](Y7-earlier-days-file.md) | The CSV was of the day shown before | fixed |
+| [C1](C1-not-acted-names-homes-that-acted.md) | after a restart, `not_acted` named homes that had acted | fixed |
+| [G5](G5-a-restored-console-answers-from-the-past.md) | after a restore, the API gave the backup's schedule as the one in force | fixed |
+| [I2](I2-ledger-shows-the-car.md) | the ledger showed when a tightly rated home's car was plugged in | fixed |
+| [J1](J1-new-broker-never-joins.md) | a new broker never joined its pair | fixed |
+| [J2](J2-revoked-token-keeps-streams.md) | A revoked token kept its streams | fixed |
+| [J3](J3-revoked-auditor-confirms-joins.md) | the authority still heeded a revoked replica of the auditor | fixed |
+| [J6](J6-restarted-service-holds-nothing-back.md) | a service that restarted passed on a change that had to wait (also N748) | fixed |
+| [J7](J7-renewal-during-a-hold.md) | a home that renewed its certificate during a hold dropped out | fixed |
+| [J8](J8-sites-count-revoked-servers.md) | the check on sites counted revoked servers | fixed |
+| [J9](J9-a-new-host-blocks-a-failover.md) | one new host that waited for its directory blocked a failover | fixed |
+| [K6](K6-records-that-only-a-backup-holds.md) | older records of a SQLite ledger were on one disk | fixed |
+| [N720](N720-meter-in-parts-is-misdated.md) | a meter in parts was dated by its slowest part | fixed |
+| [N721](N721-an-older-reading-wins.md) | an older meter reading replaced a newer one | fixed |
+| [N722](N722-whole-amps-cap-the-car.md) | rounding to whole amps was taken for a car's ceiling | fixed |
+| [N723](N723-blip-at-a-gate-frees-the-car.md) | a charger that reconnected near a gate was let go | fixed |
+| [N724](N724-join-ignores-the-meter-answer.md) | `join` overruled the owner's answer about a SunSpec meter | fixed |
+| [N726](N726-hold-passes-the-rating.md) | an agent that was left out for its rating held more than it | fixed |
+| [N727](N727-evcc-meter-lacks-the-chargers.md) | evcc's meter lacked its chargers | fixed |
+| [N743](N743-recover-loses-early-joiners.md) | after a restore, an invited leaver lost their credit | fixed |
+| [N747](N747-recover-applies-a-held-change.md) | `recover` let out a change that was waiting for its steps | fixed |
+| [N758](N758-new-chain-goes-back-a-protocol.md) | a new chain put cells back on their earlier protocol | fixed |
+| [N759](N759-printed-ledger-table-lacks-its-path.md) | the `[ledger]` table that `chain` printed lacked its `path` | fixed |
+| [Q1](Q1-second-load-is-not-seen.md) | after a cut, the next load was taken for the car | fixed |
+| [Q2](Q2-lost-device-is-cut-in-vain.md) | a device that was off the network was cut in vain | fixed |
+| [Q3](Q3-hybrid-with-a-late-battery.md) | a hybrid's battery that booted late was counted twice | fixed |
+| [Q4](Q4-ceiling-scales-up-a-cut.md) | a car's ceiling was learnt as a share, which doubled a cut | fixed |
+| [Q5](Q5-one-phase-fuse-ignores-amps.md) | a fuse on one phase ignored the meter's current | fixed |
+| [Q6](Q6-hybrid-at-noon.md) | a hybrid's strong sun was silently dropped | fixed |
+| [Q7](Q7-silent-unit-starves-the-rest.md) | one silent Modbus unit starved the others at its address | fixed |
+| [Q9](Q9-pump-draws-more-than-bid.md) | a pump on a relay that drew more than its file said was bid too low | fixed |
+| [Q10](Q10-queued-readings-count-twice.md) | a charger's queued readings were counted twice | fixed |
+| [Q11](Q11-cut-off-car-is-forgotten.md) | a car was forgotten if its charger was slow to stop | fixed |
+| [V1](V1-idle-battery-passes-the-fuse.md) | a battery with modes that gave nothing was counted on | fixed |
+| [V2](V2-summer-time-ends.md) | live readings were dropped as summer time ended | fixed |
+| [V3](V3-slow-car-is-late.md) | a car that drew less than it was told was late | fixed |
+| [V4](V4-stuck-generator-stays-bid.md) | a slow generator that was stuck was never reported | fixed |
+| [V5](V5-two-batteries-share-spare-room.md) | two batteries with modes took the same spare room | fixed |
+| [V7](V7-blueprint-leaves-a-charger-off.md) | the blueprint's later hand-backs left a charger off | fixed |
+| [V8](V8-small-tank-passes-its-limit.md) | a small tank was heated past `max_c` | fixed |
 
 ## Suspected, and tried without harm
 

@@ -71,6 +71,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Clocks](clocks.md) | The market's time is the middle of three clocks | in part, by [what-devices-are-told.md](what-devices-are-told.md) |
 | [A post starts at a gate](posts-start-at-a-gate.md) | | |
 | [Posts at the auditor, and keys that are only superseded](posts-at-the-auditor.md) | | |
+| [A mirror of a SQLite ledger at the auditor](a-mirror-at-the-auditor.md) | | |
 
 ## Cells, brokers and links
 
@@ -129,6 +130,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [More real devices: public reports that the rewrite had not seen](more-real-devices.md) | A second set of field reports | |
 | [Devices: who keeps them safe](devices.md) | Any power within a bid is safe | in part, by [limits-and-measured-bids.md](limits-and-measured-bids.md) |
 | [Real devices without glue](real-devices.md) | The first adapters, and their libraries | in part, by [chargers.md](chargers.md) and [sunspec.md](sunspec.md) |
+| [Only measured power counts](only-measured-power.md) | | |
 
 ## The market and the grid
 

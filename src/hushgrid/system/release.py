@@ -2,7 +2,7 @@
 
 import sys
 
-RELEASE = "0.3.0"
+RELEASE = "0.3.1"
 
 
 def needs_extra(extra: str) -> str:
