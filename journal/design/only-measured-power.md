@@ -35,7 +35,7 @@ So the command that is known to give the most is kept for that power, and a lowe
 
 ## What it gives, and costs
 
-`tests/devices/test_whole_houses.py` judges random houses by what they draw. CI plays 24 for the limits. Its first wide run also showed a battery with modes that stored another battery's output, 2.7 kW off with no report. That is now reported, and not prevented.
+`tests/devices/test_whole_houses.py` judges random houses by what they draw. CI plays 24 for the limits. Its first wide run also showed a battery with modes that stored another battery's output, 2.7 kW off with no report. That is now reported, and not prevented. It also showed a late car that ignored its cut and was never blamed, 8.5 kW off, since its duty excused it. A duty that was cut now excuses nothing.
 
 - In doubt a house is cut by more than it need be, for a minute.
 - A device that is weak in proportion draws too little in its first interval at a lower setpoint.

@@ -157,6 +157,11 @@ def test_and_at_its_next_stay_too():
     assert car.readings["needed_kwh"] == 0
 
 
+def test_a_late_car_that_ignores_its_cut_is_reported_and_bid_at_what_it_draws():
+    home = SimulatedHome(12, fuse_kw=17, includes=[], car=charger(40, leaves_in_h=1, does=lambda _: 11.04))
+    assert home.run(DEAR, 3)[-1].error_kw < 0.05 and "does not follow" in home.shown("car")
+
+
 def slow_generator(ramp_kw, follows):
     noise, state = random.Random(0), {"kw": -5000.0}
 

@@ -104,7 +104,8 @@ def test_a_lasting_gap_between_the_ledger_and_the_house_is_reported(seed):
     gaps_kw = [interval.error_kw for interval in house.run(house.draw.choice([CHEAP, DEAR]), 5)]
     blamed = {name for name, each in house.household.status().devices.items() if each.problem}
     assert blamed <= house.flaws.keys(), house.flaws
-    assert blamed or min(gaps_kw[1:]) < 0.4, (house.flaws, gaps_kw)
+    is_reported = blamed or any("off its setpoints" in house.shown(name) for name in house.devices)
+    assert is_reported or min(gaps_kw[1:]) < 0.4, (house.flaws, gaps_kw)
 
 
 @pytest.mark.slow

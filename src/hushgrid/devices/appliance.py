@@ -79,6 +79,8 @@ class Appliance:
     """The powers that the house has called for, from a battery whose mode follows it."""
     doubted_reading: Sample | None = None
     """Its latest reading, at a time when the house did not show that it had obeyed since."""
+    earlier_duty_kw: float = 0.0
+    """The least that its model asked to draw when it was last judged."""
     judged_through: float = -math.inf
     """The time of the last reading that was held against a command."""
     bidding: TimedCalls = field(default_factory=TimedCalls)
@@ -309,6 +311,7 @@ class Appliance:
             self.response = for_the_next_car(before)
         else:
             self.response = judged(before, self._seen(settle_s), _build_of(model))
+        self.earlier_duty_kw = max(0.0, float(limits_kw(self.own_bid)[0]))
         lessons.keep(self.port, self.response)
         if self.response.problem and not before.problem:
             log.warning("%s %s", self.name, self.response.problem)
@@ -317,7 +320,8 @@ class Appliance:
     def _seen(self, settle_s: float) -> Seen | None:
         """Its newest reading, unless those since the last gate are right on average.
 
-        A device may stop short at its own limits, as a car does when it is full.
+        A device may stop short at its own limits, as a car does when it is full. It may take up a new duty
+        too, but not one that its home's limits have cut.
         """
         samples = self.port.powers.after(self.judged_through)
         if not samples or self.held_kw is None or self.is_let_go or self.is_meter:
@@ -328,6 +332,8 @@ class Appliance:
         if isinstance(self.port.model, Generator):
             seen = self._by_its_progress(seen, samples[-1].at, settle_s)
         least_kw, most_kw = map(float, limits_kw(self.own_bid))
+        if self.earlier_duty_kw > max(0.0, seen.high_kw) + SAME_KW:
+            least_kw = seen.high_kw
         seen = seen._replace(low_kw=min(seen.low_kw, most_kw), high_kw=max(seen.high_kw, least_kw))
         alike = takewhile(
             lambda told: told.kw == seen.told_kw, reversed(self.commands(-math.inf, samples[-1].at))
