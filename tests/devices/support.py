@@ -124,6 +124,8 @@ class Wallbox:
         self.accepts_profiles = True
         self.status = "Charging"
         self.register_wh = 50_000.0
+        self.keeps_its_transaction = self.has_begun = False
+        """Otherwise it begins a new one each time it connects."""
         self._url = f"ws://127.0.0.1:{port}/{charger_id}"
         self._id, self._authorization = charger_id, build_authorization_basic(charger_id, password)
         self._closed = threading.Event()
@@ -178,7 +180,9 @@ class _ChargePoint(ChargePoint):
         box, now = self._box, datetime.datetime.now(datetime.UTC).isoformat()
         assert (await self.call(call.BootNotification("box", "tests"))).status == "Accepted"
         assert (await self.call(call.Authorize("tag"))).id_tag_info["status"] == "Accepted"
-        await self.call(call.StartTransaction(1, "tag", int(box.register_wh), now), suppress=False)
+        if not (box.keeps_its_transaction and box.has_begun):
+            await self.call(call.StartTransaction(1, "tag", int(box.register_wh), now), suppress=False)
+            box.has_begun = True
         while not closed.is_set():
             if box.status != self._told:
                 self._told = box.status

@@ -99,3 +99,12 @@ def test_a_file_of_the_last_release_gets_a_spare_and_is_not_trusted_over_a_later
     choices.choose({RESERVE: "95"})
     (box.data / "choices.json").write_bytes(RESERVE_OF_90_BY_0_3_0)
     assert box.start().ports["battery"].paused
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every copy of the choices is on the box")
+def test_a_box_that_boots_from_an_old_copy_of_its_whole_disk_does_not_steer_against_a_later_choice(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    choices = Box(disk).start().choices
+    shutil.copytree(disk, tmp_path / "backup")
+    choices.choose({RESERVE: "80"})
+    assert Box(tmp_path / "backup").start().must_kw()["battery"] >= 0

@@ -1,4 +1,4 @@
-"""A home that restarts remembers its heat pump's limits, and a departure that has passed."""
+"""A home that restarts remembers its heat pump's limits, a car's progress, and a missed departure."""
 
 import pytest
 
@@ -93,6 +93,35 @@ def test_so_does_one_on_a_charger_unless_it_is_another(tmp_path, restarts, deliv
     assert garage.hear(EVENING, [50, 50 + delivered_kwh]) == 0
     garage = Garage(tmp_path) if restarts else garage
     assert garage.hear(LATE, [50 + delivered_kwh], **news) == must_kw
+
+
+@pytest.mark.parametrize(
+    ("had_kwh", "back_at", "news", "needed_kwh"),
+    [
+        (15, EVENING + HOUR_S, {}, 4.5),
+        (20, EVENING + HOUR_S, {}, 0),
+        (15, EVENING + HOUR_S, {"transaction": 8}, 20),
+        (15, EVENING + HOUR_S, {"status": "Preparing", "transaction": None}, 20),
+        (20, LATE, {}, 20),
+    ],
+)
+def test_what_a_car_has_had_outlasts_restarts_unless_it_may_be_another(
+    tmp_path, had_kwh, back_at, news, needed_kwh
+):
+    Garage(tmp_path).hear(EVENING, [50, 50 + had_kwh])
+    for _ in range(2):
+        (garage := Garage(tmp_path)).hear(back_at, [50.5 + had_kwh], **news)
+        assert garage.ports["car"].latest("needed_kwh") == needed_kwh
+
+
+@pytest.mark.parametrize("text", ["07:00", ""])
+def test_a_departure_that_passed_while_another_was_chosen_was_not_missed(tmp_path, text):
+    garage = Garage(tmp_path)
+    garage.hear(EVENING, [50])
+    garage.choices.choose({"car/departure": "19:00"})
+    assert garage.hear(EVENING, [50]) == garage.hear(LATE, [50]) == 0
+    garage.choices.choose({"car/departure": text})
+    assert garage.hear(LATE, [50]) == 0
 
 
 def test_damaged_notes_do_not_stop_the_home(tmp_path):

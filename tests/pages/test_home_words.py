@@ -4,6 +4,7 @@ import pytest
 
 from hushgrid.devices.adapters.port import Command, Port
 from hushgrid.devices.household import Household
+from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.heat_pump import HeatPump
@@ -14,6 +15,7 @@ from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
 from hushgrid.services.home import reasons
 from hushgrid.services.home.costs import Costs, Timed, timed_of
+from hushgrid.services.home.page.costs import costs_card
 from hushgrid.services.home.page.devices import device_card
 from hushgrid.services.home.page.privacy import MEANINGS
 from hushgrid.services.home.page.words import Seen, why
@@ -118,6 +120,32 @@ def test_the_saving_is_against_the_days_mean_price_and_costs_of_an_earlier_relea
     so_far = costs.so_far(NOON)
     assert so_far.saved_today == so_far.saved_this_month == pytest.approx(7 * (0.17 - 0.07))
     assert so_far.month.cost == pytest.approx(3 + 8 * 0.07 + 0.27)
+
+
+@pytest.mark.parametrize(("every_s", "silent_from_s", "kwh"), [(10, 900, 5), (300, 1200, 5)])
+def test_a_meter_that_falls_silent_adds_nothing_but_a_slow_one_counts(tmp_path, every_s, silent_from_s, kwh):
+    costs = Costs(tmp_path / "costs.json")
+    for second in range(1201):
+        costs.count(NOON + second, 20.0, 100.0, 0.0, read_at=min(second - second % every_s, silent_from_s))
+    assert costs.is_counting == (silent_from_s == 1200)
+    costs.count(NOON + 1201, -3.0, 100.0, 0.0, read_at=1201)
+    assert costs.so_far(NOON).today.imported_kwh == pytest.approx(kwh)
+
+
+@pytest.mark.parametrize(
+    ("meters", "includes", "said"),
+    [
+        ([], {}, ["no meter"]),
+        (["base"], {}, ["twice", "the grid"]),
+        (["base"], {"base": ()}, ["the grid"]),
+    ],
+)
+def test_the_sums_say_what_they_lack(meters, includes, said):
+    ports = {name: Port(BaseLoad(), 600) for name in meters} | {"battery": Port(BATTERY, 600)}
+    status = HomeStatus(Household(ports, 300).status(), Traffic(Sent(), 0, 0), None, includes=includes)
+    assert [
+        words for words in ("no meter", "twice", "the grid") if words in costs_card(status, ports)
+    ] == said
 
 
 def test_a_battery_that_cycles_at_one_price_saves_less_than_nothing():

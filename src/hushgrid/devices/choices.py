@@ -175,17 +175,17 @@ class Choices:
 
     def _count_down(self, control: Control, wall_s: float) -> None:
         """A departure that passes while the car still needs charge stays passed, so the car hurries."""
-        name, departure = control.device, self._chosen.get(control.key)
-        port = self._devices[name].port
-        note = f"departure {departure}"
+        port = self._devices[name := control.device].port
+        time_of_day = port.departure
+        note = f"departure {time_of_day:%H:%M}" if time_of_day else ""
         noted_at = port.kept.get(note, math.inf)
         for key in list(port.kept):  # in place, since other threads keep other keys
             if key.startswith("departure "):
                 del port.kept[key]
-        if departure is None:
+        if time_of_day is None:
             port.given = {}
             return
-        leaves_at = next_time(datetime.time.fromisoformat(str(departure)), wall_s)
+        leaves_at = next_time(time_of_day, wall_s)
         if self._needed_kwh(name) != 0:  # the clock may have been fast when it was noted
             port.kept[note] = leaves_at = min(leaves_at, noted_at)
         port.given = {"leaves_in_h": max(0.0, leaves_at - wall_s) / 3600}
@@ -253,8 +253,10 @@ class Choices:
                     )
         self._chosen, self.unused = chosen, unused + self._left_behind()
         for name, model in self._models(chosen).items():
-            self._devices[name].port.model = model
-            self._devices[name].port.paused = PAUSE.key in chosen
+            port, departure = self._devices[name].port, chosen.get(f"{name}/departure")
+            port.model = model
+            port.paused = PAUSE.key in chosen
+            port.departure = datetime.time.fromisoformat(str(departure)) if departure else None
 
     def _objection(self, chosen: dict[str, Value]) -> str | None:
         try:

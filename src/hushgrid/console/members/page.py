@@ -5,7 +5,6 @@ nothing that names a home or says when one was away. Even a count would rise jus
 """
 
 from collections.abc import Iterator
-from datetime import datetime
 
 from hushgrid.console.views import forecast_of
 from hushgrid.fleet.directory.charter import Charter
@@ -14,7 +13,16 @@ from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.timeouts import RECORD_SLACK_S
-from hushgrid.services.web.document import card, details, document, live, local_clock, paragraph
+from hushgrid.services.web.document import (
+    card,
+    details,
+    document,
+    live,
+    local_clock,
+    local_day,
+    paragraph,
+    zone_note,
+)
 from hushgrid.services.web.prices import Tariff
 
 PATH = "/members"
@@ -67,9 +75,8 @@ def members_page(
 ) -> str:
     """`warned` has the codes of the last week's warnings. It is None while the log can't be read."""
     cards = [*_market(head, charter, timetable, now), _auditor(warned)]
-    zone = f"<span id=zone>Times are in {datetime.fromtimestamp(now).astimezone():%Z}.</span>"
     source = "This page is from the board's auditor. It shows nothing about any one home."
-    footer = f"<footer class=faint>{source} {zone}</footer>"
+    footer = f"<footer class=faint>{source} {zone_note()}</footer>"
     return document(title, live(cards, "This page can't be updated.", _REFRESH_S) + footer, PATH)
 
 
@@ -103,8 +110,7 @@ def _events(head: Record, tariff: Tariff, timetable: Timetable, now: float) -> I
         yield "<p><strong>None is announced</strong></p>"
     for event in events:
         starts_at, ends_at = (timetable.gate_at(interval) or now for interval in (event.first, event.end))
-        day = f"<span data-day={starts_at:.0f}>{datetime.fromtimestamp(starts_at):%a %d %b}</span>"
-        start = "Now until" if starts_at <= now else f"{day}, {local_clock(starts_at)} to"
+        start = "Now until" if starts_at <= now else f"{local_day(starts_at)}, {local_clock(starts_at)} to"
         yield f"<p><strong>{start} {local_clock(ends_at)}</strong></p>"
         premium = tariff.per_kwh(event.premium)
         yield paragraph(

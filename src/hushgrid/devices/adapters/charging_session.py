@@ -1,8 +1,8 @@
 """What a charger has told us, turned into a car's readings. No I/O.
 
 A session is one car's stay, and lasts across reconnections. We may not hear that a car has left, so anything
-that could mean another car starts a new one, as does our own start. The car may get more than it asked for,
-never less. But a reconnection or a restart does not put off the departure of a car that is still short,
+that could mean another car starts a new one. The car may get more than it asked for, never less. Our own
+restart counts as a reconnection, and neither puts off the departure of a car that is still short,
 unless the charger then shows that it has another. A transaction that ends under our limit of zero has been
 *cut off*: the stay goes on, as if the charger had only suspended it.
 """
@@ -11,7 +11,7 @@ import math
 import time
 
 from hushgrid.devices.adapters.charger_clock import QUEUE_EMPTIED_S, ChargerClock
-from hushgrid.devices.adapters.energy_count import EnergyCount, Moment
+from hushgrid.devices.adapters.energy_count import NOTE_PREFIXES, EnergyCount, Moment
 from hushgrid.devices.adapters.ocpp_fields import (
     CURRENT,
     ENERGY,
@@ -46,6 +46,9 @@ _RESUMING_S = 2.0
 """Its limit is sent again within that time. A cut for an earlier excess would stop it, again and again."""
 _STOPS_WITHIN_S = 60.0
 _CUT_OFF = "cut off"
+_COUNTED_IN = "counted in"
+"""Kept by the port: the transaction that its notes of the count are for."""
+_NOTED_EVERY_KWH = 0.1
 _OWNERS_REASONS = {"evdisconnected", "emergencystop", "unlockcommand", "remote"}
 
 
@@ -84,7 +87,16 @@ class ChargingSession:
         """Since then too: the uptime at which its power and its register last showed that it draws."""
         self._span_start: tuple[float, float] | None = None
         """The charger's time, and the energy delivered by then."""
-        self._count_afresh()
+        self._departure = port.departure or config.departure
+        self._leaves_at = port.kept.get("leaves_at", 0.0)
+        self._transaction = port.kept.get("transaction")
+        self._count = EnergyCount(config.energy_kwh, self._full_kw, Moment(uptime(), math.inf), 0.0)
+        self._noted: object = None
+        """How far the count had come when the port was last given notes of it."""
+        if self._transaction is not None and self._transaction == port.kept.get(_COUNTED_IN):
+            self._count.go_on_from(port.kept)
+        else:
+            self._forget_the_count()
 
     @property
     def transaction(self) -> int | None:
@@ -113,21 +125,41 @@ class ChargingSession:
 
     def _start_afresh(self, at_s: float = math.inf, meter_start_kwh: float = 0.0) -> None:
         self._port.kept.pop(_CUT_OFF, None)
-        self._keep_the_stay(is_short=False)
+        self._forget_the_stay()
         self._count_afresh(at_s, meter_start_kwh)
 
-    def _keep_the_stay(self, is_short: bool) -> None:
+    @property
+    def _is_short(self) -> bool:
+        return self._count.delivered_kwh(surely=True) < self._config.energy_kwh
+
+    def _keep_the_stay(self) -> None:
+        """Each change is written to disk, so the count is noted in steps."""
         kept = self._port.kept
-        if is_short:
-            kept["leaves_at"] = self._leaves_at
-        else:
-            kept.pop("leaves_at", None)
-        if is_short and self._transaction is not None:
-            kept["transaction"] = self._transaction
-        else:
+        kept["leaves_at"] = self._leaves_at
+        if self._transaction is None:
             kept.pop("transaction", None)
+        else:
+            kept["transaction"] = kept[_COUNTED_IN] = self._transaction
+        notes = self._count.notes()
+        progress = self._count.delivered_kwh(surely=True) // _NOTED_EVERY_KWH, self._is_short, len(notes)
+        if progress != self._noted:
+            kept.update(notes)
+            self._noted = progress
+
+    def _forget_the_stay(self) -> None:
+        for key in "leaves_at", "transaction":
+            self._port.kept.pop(key, None)
+
+    def _forget_the_count(self) -> None:
+        for key in list(self._port.kept):  # in place, since other threads keep other keys
+            if key.startswith(NOTE_PREFIXES):
+                del self._port.kept[key]
+        self._noted = None
 
     def _count_afresh(self, at_s: float = math.inf, meter_start_kwh: float = 0.0) -> None:
+        if not self._is_short:
+            self._forget_the_stay()
+        self._forget_the_count()
         self._leaves_at = 0.0
         self._transaction = self._port.kept.get("transaction")
         since = Moment(uptime(), at_s)
@@ -213,8 +245,7 @@ class ChargingSession:
 
         So does one that was lifted lately, since a charger takes a while to end its transaction.
         """
-        is_short = self._count.delivered_kwh(surely=True) < self._config.energy_kwh
-        return is_short and (self._held_from < math.inf or uptime() < self._lifted_at + _STOPS_WITHIN_S)
+        return self._is_short and (self._held_from < math.inf or uptime() < self._lifted_at + _STOPS_WITHIN_S)
 
     def read_register(self, register_kwh: float, meter: Meter = OUTLET, at_s: float | None = None) -> None:
         if self._has_car:
@@ -284,9 +315,12 @@ class ChargingSession:
 
     def _set_departure(self, wall_s: float) -> None:
         """Never later than the next, since the clock may have been fast when the car came."""
+        if (departure := self._port.departure or self._config.departure) != self._departure:
+            self._departure, self._leaves_at = departure, 0.0
+            self._port.kept.pop("leaves_at", None)
         if self._has_car:
             noted_at = self._leaves_at or self._port.kept.get("leaves_at", math.inf)
-            self._leaves_at = min(noted_at, next_time(self._config.departure, wall_s))
+            self._leaves_at = min(noted_at, next_time(self._departure, wall_s))
 
     def _average(self, delivered_kwh: float, at_s: float) -> None:
         """A register may count in coarse steps, so that a short span shows more than the charger can give."""
@@ -307,7 +341,7 @@ class ChargingSession:
             self._config.energy_kwh - self._count.delivered_kwh(surely=True) if self._has_car else 0.0
         )
         if self._has_car:
-            self._keep_the_stay(is_short=needed_kwh > 0)
+            self._keep_the_stay()
         if self.status not in OUT_OF_ORDER:  # which does not say whether the car has left
             self._port.report("needed_kwh", max(0.0, needed_kwh))
         self._port.report("leaves_in_h", max(0.0, self._leaves_at - wall_s) / 3600)

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from hushgrid.devices.models.model import METER_SLACK
 
 _COARSEST_KWH = 1.0  # of a register's steps
 _LONGEST_STEP_S = 300.0
+_READ, _DELIVERED = NOTE_PREFIXES = "register ", "delivered "
 
 
 class Moment(NamedTuple):
@@ -57,6 +59,24 @@ class EnergyCount:
             if (meter.location == OUTLET.location or not has_outlet) and (register.is_the_cars or not surely):
                 groups[meter.group] += register.delivered_kwh
         return max(groups.values(), default=0.0)
+
+    def notes(self) -> dict[str, float]:
+        """Returns where each of the car's registers stands, and how much it has counted."""
+        return {
+            f"{prefix}{meter.location}/{meter.phase}": kwh
+            for meter, register in self._registers.items()
+            for prefix, kwh in ((_READ, register.last_kwh), (_DELIVERED, register.delivered_kwh))
+            if register.is_the_cars
+        }
+
+    def go_on_from(self, notes: Mapping[str, float]) -> None:
+        """Takes up the `notes` from before a restart. The next readings add what the car has had since."""
+        since = self._counts_since
+        for name in (key.removeprefix(_READ) for key in notes if key.startswith(_READ)):
+            location, _, phase = name.rpartition("/")
+            last_kwh, delivered_kwh = notes[_READ + name], notes.get(_DELIVERED + name, 0.0)
+            register = _Register(last_kwh, last_kwh, since.uptime_s, since, True, delivered_kwh)
+            self._registers[Meter(location, phase)] = register
 
     def has_passed(self, register_kwh: float, meter: Meter, stamp_s: float) -> bool:
         """Says whether a reading is from before the latest, as those in a charger's queue may be.

@@ -4,6 +4,7 @@ Adapters write readings and watch the command from their own thread. The gate on
 never waits for a broker or a charger. Each field is replaced whole, which is all the locking it needs.
 """
 
+import datetime
 import math
 import time
 from collections.abc import Callable
@@ -116,6 +117,8 @@ class Port:
         """How much newer those may be than their stamps say, if the sensor's clock is slow."""
         self.given: dict[str, float] = {}
         """Readings that its owner's choices stand in for."""
+        self.departure: datetime.time | None = None
+        """When its owner has chosen that a car leaves."""
         self.kept: dict[str, float] = {}
         """What must outlast a restart. `Choices` saves it, and puts it back before the adapters are made."""
         self.slept_s = 0.0

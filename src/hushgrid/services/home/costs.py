@@ -2,11 +2,13 @@
 
 The saving is what the devices that store energy would have cost at the day's mean price, less what they added
 to the home's cost. Both figures are estimates, and no bill.
+
+A reading counts until the next, and only once that has come in good time. So a silent meter adds nothing.
 """
 
 import datetime
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -24,6 +26,8 @@ from hushgrid.system.kept_file import KeptFile
 _DAYS_KEPT = 62
 _LONGEST_STEP_S = 60.0
 """A longer one is a pause or a jump of the clock, in which nothing was metered."""
+OLD_AFTER_S = 75.0
+"""A device should report every minute. The agent bids on older readings, but shows none as live."""
 
 
 class Timed(NamedTuple):
@@ -80,35 +84,68 @@ def timed_of(ports: Iterable[Port]) -> Timed:
     return Timed(drawn_kw, drawn_kw - lost_kw)
 
 
+def metered_at(ports: Mapping[str, Port]) -> float:
+    """Returns when the oldest reading behind the home's power was taken. It is infinite if one is missing.
+
+    Those are the house's meters' readings or, with no meter, those of the devices that are heard.
+    """
+    meters = [port for port in ports.values() if isinstance(port.model, BaseLoad)]
+    heard = [port for port in ports.values() if port.latest("power_kw") is not None]
+    needed = [ports["base"]] if "base" in ports else meters or heard
+    times = (port.read_at()["power_kw"] if port in heard else -math.inf for port in needed)
+    return min(times, default=-math.inf)
+
+
+class _Stretch(NamedTuple):
+    """The time since a reading came."""
+
+    read_at: float = -math.inf
+    began_at: float = -math.inf
+    may_last_s: float = OLD_AFTER_S
+    spent: Spent = Spent()
+
+    def is_metered(self, wall_s: float) -> bool:
+        return math.isfinite(self.read_at) and wall_s - self.began_at <= self.may_last_s
+
+    def followed_by(self, read_at: float, wall_s: float) -> "_Stretch":
+        """A meter that always reports seldom gets twice the time that it took last."""
+        lasted_s = wall_s - self.began_at if math.isfinite(self.read_at) else 0.0
+        return _Stretch(read_at, wall_s, max(OLD_AFTER_S, 2 * lasted_s))
+
+
 class Costs:
     def __init__(self, path: Path) -> None:
         self._file = KeptFile(path, private=True)
         self._writer = ThreadPoolExecutor(1, "costs")
         self._days = self._file.load(_read) or {}
         self._counted_to: float | None = None
+        self._stretch = _Stretch()
+        self.is_counting = False
 
     def count(
-        self, wall_s: float, net_kw: float, price: float | None, fee: float, timed: Timed = _NOTHING_TIMED
+        self,
+        wall_s: float,
+        net_kw: float,
+        price: float | None,
+        fee: float,
+        timed: Timed = _NOTHING_TIMED,
+        read_at: float | None = None,
     ) -> None:
-        """Counts the time since the last call. Imports pay the fee too."""
+        """Counts the time since the last call. `read_at` is from `metered_at`, unless the power is new."""
         seconds = 0.0 if self._counted_to is None else wall_s - self._counted_to
         self._counted_to = wall_s
-        if price is None or not 0 < seconds <= _LONGEST_STEP_S:
-            return
-        hours, day = seconds / 3600, datetime.date.fromtimestamp(wall_s)
-
-        def cost_of(power_kw: float) -> float:
-            return power_kw * hours * (price + fee if power_kw > 0 else price) / 1000
-
-        self._days[day] = self._days.get(day, Spent()) + Spent(
-            cost=cost_of(net_kw),
-            imported_kwh=max(net_kw, 0.0) * hours,
-            exported_kwh=max(-net_kw, 0.0) * hours,
-            timed_kwh=timed.useful_kw * hours,
-            timed_cost=cost_of(net_kw) - cost_of(net_kw - timed.drawn_kw),
-            hours=hours,
-            cost_of_a_kw=cost_of(1.0),
-        )
+        stretch = self._stretch
+        if price is not None and 0 < seconds <= _LONGEST_STEP_S:
+            stretch = stretch._replace(
+                spent=stretch.spent + _spent(seconds / 3600, net_kw, price, fee, timed)
+            )
+        if read_at != stretch.read_at:
+            if stretch.is_metered(wall_s) and stretch.spent.hours:
+                day = datetime.date.fromtimestamp(wall_s)
+                self._days[day] = self._days.get(day, Spent()) + stretch.spent
+            stretch = stretch.followed_by(wall_s if read_at is None else read_at, wall_s)
+        self._stretch = stretch
+        self.is_counting = price is not None and stretch.is_metered(wall_s)
 
     def so_far(self, wall_s: float) -> CostsSoFar:
         date = datetime.date.fromtimestamp(wall_s)
@@ -120,6 +157,23 @@ class Costs:
         """On a thread of its own, so that a slow disk delays no setpoint."""
         newest = dict(list(self._days.items())[-_DAYS_KEPT:])
         return self._writer.submit(self._file.save, msgspec.json.encode(newest))
+
+
+def _spent(hours: float, net_kw: float, price: float, fee: float, timed: Timed) -> Spent:
+    """Returns what so many hours at that power come to. Imports pay the fee too."""
+
+    def cost_of(power_kw: float) -> float:
+        return power_kw * hours * (price + fee if power_kw > 0 else price) / 1000
+
+    return Spent(
+        cost=cost_of(net_kw),
+        imported_kwh=max(net_kw, 0.0) * hours,
+        exported_kwh=max(-net_kw, 0.0) * hours,
+        timed_kwh=timed.useful_kw * hours,
+        timed_cost=cost_of(net_kw) - cost_of(net_kw - timed.drawn_kw),
+        hours=hours,
+        cost_of_a_kw=cost_of(1.0),
+    )
 
 
 def _read(path: Path) -> dict[datetime.date, Spent]:

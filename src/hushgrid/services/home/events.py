@@ -1,22 +1,23 @@
 """The peak events that a home knows of, and its owner's choice to opt out of one.
 
 A home that has opted out sits out the event's intervals, so the records list it as left out. Nothing else
-leaves the house. Each choice is an empty file that is named after the event's start, so it can't be damaged.
+leaves the house. An opt-out is for the event's hours, so it holds for any event that overlaps them.
 """
 
-import os
+import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from hushgrid.devices.choices import Choices, Span
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Event, event_at, to_come
-from hushgrid.market.outlook import HOUR
+from hushgrid.market.outlook import DAY
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
 
 OPTED_OUT = "you have opted out of this peak event"
 
@@ -27,60 +28,65 @@ class HomeEvent(msgspec.Struct, frozen=True):
     """Both are Unix seconds."""
     is_running: bool
     opted_out: bool
+    may_be_moved: bool = False
+    """The home takes part, but its owner opted out of an event within a day of it that is now cancelled."""
 
 
 class HomeEvents:
     """Any thread may call it."""
 
-    def __init__(self, folder: Path, timetable: Timetable, newest: Callable[[], Record | None]) -> None:
-        self._folder = folder
+    def __init__(self, choices: Choices, timetable: Timetable, newest: Callable[[], Record | None]) -> None:
+        self._choices = choices
         self._time_of = EventRules(timetable=timetable).time_of
         self._newest = newest
+        self._choosing = threading.Lock()
 
     def to_come(self, wall_s: float) -> list[HomeEvent]:
-        times = (
-            (event, self._time_of(event.first), self._time_of(event.end))
-            for event in to_come(self._listed(), 0)
-        )
-        return [
-            HomeEvent(round(starts_at), round(ends_at), starts_at <= wall_s, self._has_opted_out(event))
-            for event, starts_at, ends_at in times
-            if wall_s < ends_at
-        ]
+        spans = [self._span(event) for event in to_come(self._listed(), 0)]
+        cancelled = [each for each in self._choices.opt_outs if not any(map(each.overlaps, spans))]
+        events = []
+        for span in spans:
+            opted_out = self._has_opted_out(span)
+            may_be_moved = not opted_out and any(map(self._with_a_day_around(span).overlaps, cancelled))
+            events.append(HomeEvent(*span, span.starts_at <= wall_s, opted_out, may_be_moved))
+        return [event for event in events if wall_s < event.ends_at]
 
     def sits_out(self, interval: int) -> bool:
         event = event_at(self._listed(), interval)
-        return event is not None and self._has_opted_out(event)
-
-    def has_sat_out_lately(self, interval: int) -> bool:
-        """Returns whether an opt-out explains prices that it missed in the hour up to that interval."""
-        lately = (
-            event
-            for event in self._listed()
-            if event.intervals and event.first <= interval < event.intervals.stop + HOUR
-        )
-        return any(map(self._has_opted_out, lately))
+        return event is not None and self._has_opted_out(self._span(event))
 
     def choose(self, starts_at: str, opts_out: bool) -> None:
-        """Saves the choice for the event that has that `starts_at`, or raises `BadInput`."""
-        listed = {self._file(event) for event in self._listed()}
-        if (file := self._folder / f"opt-out-{starts_at}") not in listed:
+        """Saves the choice for the event that has that `starts_at`, or raises `BadInput`.
+
+        Every other event keeps its choice. Opt-outs that ended over a day ago are dropped.
+        """
+        spans = {self._span(event) for event in to_come(self._listed(), 0)}
+        if (chosen := next((span for span in spans if str(span.starts_at) == starts_at), None)) is None:
             raise BadInput("this home knows of no such event")
-        try:
-            for other in set(self._folder.glob("opt-out-*")) - listed:
-                other.unlink(missing_ok=True)
-            if opts_out:
-                replace_file(file, b"", private=True)
-            else:
-                file.unlink(missing_ok=True)
-        except OSError as error:
-            raise BadInput(f"it can't be saved in {self._folder}: {error.strerror}") from error
+        a_day_ago = self._time_of(record.interval - DAY) if (record := self._newest()) else 0.0
+        with self._choosing:
+            others = {*self._choices.opt_outs, *filter(self._has_opted_out, spans)}
+            kept = [each for each in others if not each.overlaps(chosen) and each.ends_at > a_day_ago]
+            self._choices.save_opt_outs(kept + [chosen] * opts_out)
 
     def _listed(self) -> tuple[Event, ...]:
         return record.events if (record := self._newest()) else ()
 
-    def _has_opted_out(self, event: Event) -> bool:
-        return os.path.exists(self._file(event))  # noqa: PTH110, since `Path.exists` raises on a failing disk
+    def _span(self, event: Event) -> Span:
+        return Span(round(self._time_of(event.first)), round(self._time_of(event.end)))
 
-    def _file(self, event: Event) -> Path:
-        return self._folder / f"opt-out-{round(self._time_of(event.first))}"
+    def _with_a_day_around(self, span: Span) -> Span:
+        day_s = round(self._time_of(DAY) - self._time_of(0))
+        return Span(span.starts_at - day_s, span.ends_at + day_s)
+
+    def _has_opted_out(self, span: Span) -> bool:
+        return any(map(span.overlaps, self._choices.opt_outs))
+
+
+def migrate_opt_outs(folder: Path, choices: Choices) -> None:
+    """Release 0.3.0 kept each opt-out as an empty file that was named after the event's start."""
+    with suppress(BadInput, OSError):  # on a full disk, the next start tries again
+        for file in folder.glob("opt-out-*"):
+            if (start := file.name.removeprefix("opt-out-")).isdecimal():
+                choices.save_opt_outs([*choices.opt_outs, Span(int(start), int(start) + 1)])
+                file.unlink()

@@ -1,6 +1,7 @@
 """One home's agent, or one generator's: a host of one agent whose equipment is real."""
 
 import contextlib
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
@@ -15,7 +16,7 @@ from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.reports import HouseholdStatus
 from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids
-from hushgrid.market.outlook import FIRST_OUTLOOK
+from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, forecast_from
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
@@ -24,8 +25,8 @@ from hushgrid.protocol.timeouts import RECORD_SLACK_S
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.config import HomeConfig
-from hushgrid.services.home.costs import Costs, timed_of
-from hushgrid.services.home.events import OPTED_OUT, HomeEvents
+from hushgrid.services.home.costs import Costs, metered_at, timed_of
+from hushgrid.services.home.events import OPTED_OUT, HomeEvents, migrate_opt_outs
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import (
     STATUS_FILE,
@@ -107,11 +108,13 @@ class _Home:
         self._choices = Choices(config.devices, config.host.data_dir / "choices.json", _spare_choices(config))
         self._costs = Costs(config.host.data_dir / "costs.json")
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
-        self._events = HomeEvents(
-            config.host.data_dir, config.host.timetable, lambda: self.host.newest_record[0]
-        )
+        migrate_opt_outs(config.host.data_dir, self._choices)
+        self._events = HomeEvents(self._choices, config.host.timetable, lambda: self.host.newest_record[0])
         self._opted_out = False
         """Of the interval of the latest bid."""
+        self._last_sat_out = -math.inf
+        """The latest interval for which an opt-out made it refuse its bid."""
+        self._choices_at_gate = self._choices.values()
         self._page = (
             Site(config.page, self._choices, ports, lambda: self._status, self._events)
             if config.page
@@ -149,7 +152,10 @@ class _Home:
         self._awaits_record_since: float | None = None
         """Set while it hears the market, and yet a record is overdue."""
         self._shown: tuple[int | None, int] = None, 0
-        self._status = HomeStatus(self._household.status(), self.world.traffic, None)
+        self._status = HomeStatus(
+            self._household.status(), self.world.traffic, None, includes=config.includes
+        )
+        self._followed_choices = self._choices_at_gate
         self._summed_up: object = None
         """What the plans and the costs in `_status` were worked out for."""
 
@@ -168,6 +174,9 @@ class _Home:
         if not self.take_outlook:
             self._household.take_terms(self._membership.fleet.terms_at(interval))
         self._opted_out = self._events.sits_out(interval)
+        if self._opted_out:
+            self._last_sat_out = interval
+        self._choices_at_gate = self._choices.values()
         bids = self._household.bids(interval, agents)
         no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
         if no_gate_has_closed and not self._has_bid and self._household.has_a_problem and not self._is_paused:
@@ -178,7 +187,7 @@ class _Home:
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
-        self._note_expiry(setpoints)
+        self._note(setpoints)
         self.adapters.catch_up()
         left_s = self._left_s(setpoints.interval)
         if not self._has_bid:
@@ -204,7 +213,7 @@ class _Home:
             setpoints = replace(setpoints, expired=np.ones_like(setpoints.expired))
         lasts_s = self._until_next_gate_s() or _USUAL_PERIOD_S
         self._recall_gate(setpoints.interval)
-        self._note_expiry(setpoints)
+        self._note(setpoints)
         self._household.resume(setpoints, lasts_s)
 
     def close(self) -> None:
@@ -219,7 +228,11 @@ class _Home:
     def _objection(self, bids: Bids) -> str | None:
         return OPTED_OUT if self._opted_out else rating_problem(bids, self._membership.fleet.rating_of)
 
-    def _note_expiry(self, setpoints: Setpoints) -> None:
+    def _note(self, setpoints: Setpoints) -> None:
+        """Call before the household gets them. An opt-out lets the devices go, even if no record comes."""
+        self._household.awaits_fresh |= self._events.sits_out(setpoints.interval)
+        if setpoints.has_fresh_rows:
+            self._followed_choices = self._choices_at_gate
         last_fresh = setpoints.interval - int(setpoints.stale_for.max(initial=0))
         self._holds_until = self._timetable.gate_at(last_fresh + self._expire_after + 1)
 
@@ -270,7 +283,7 @@ class _Home:
         clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
         bid_problem = self.host.protocol_problem or self._household.bid_problem or self.host.outlook_problem
         record, fault = self.host.newest_record
-        has_sat_out = record is not None and self._events.has_sat_out_lately(record.interval)
+        has_sat_out = record is not None and record.interval <= self._last_sat_out + HOUR
         reach = self._reach()
         if not (reach and reach.hears_the_market and self._is_overdue(record)):
             self._awaits_record_since = None
@@ -292,7 +305,13 @@ class _Home:
             currency=self._membership.directory.charter.currency,
             choices=self._choices.values(),
             choices_problem=self._choices.problem,
+            unused_choices=self._choices.unused,
+            followed_choices=self._followed_choices,
+            market_price=record.price if record and not fault and self._is_live(record) else None,
         )
+
+    def _is_live(self, record: Record) -> bool:
+        return record.status == "fresh" and not self._is_overdue(record)
 
     def _reason(self, household: HouseholdStatus, own_problems: list[str]) -> str | None:
         if household.interval is not None and not household.stale_for:
@@ -312,8 +331,13 @@ class _Home:
             waited_s = now - (self._awaits_record_since or now)
             is_ignored = waited_s > _RECOVERY_S + 2 * (self._timetable.period_s or _USUAL_PERIOD_S)
             return reasons.without_a_record(reach, now - self._started_at, is_ignored)
-        is_over = record.interval < (self._timetable.interval_at(self.world.wall()) or 0)
-        return reasons.with_a_record(record, fault, agents, is_over)
+        present = self._timetable.interval_at(self.world.wall()) or 0
+        if self._is_live(record) and not fault:
+            if self._events.sits_out(present):
+                return reasons.SITS_OUT
+            if record.interval <= self._last_sat_out or self._events.sits_out(record.interval):
+                return reasons.SAT_OUT
+        return reasons.with_a_record(record, fault, agents, is_over=record.interval < present)
 
     def _is_overdue(self, record: Record | None) -> bool:
         """Says whether a newer record than this one should have come."""
@@ -324,7 +348,9 @@ class _Home:
         """Plans and costs are worked out anew only after a setpoint or a choice, to spare each pass."""
         wall_s = self.world.wall()
         timed = timed_of(self._ports.values())
-        self._costs.count(wall_s, self._household.net_kw(), status.household.price, status.fee, timed)
+        price = status.household.price if status.market_price is None else status.market_price
+        self._costs.count(wall_s, self._household.net_kw(), price, status.fee, timed, metered_at(self._ports))
+        status = msgspec.structs.replace(status, is_counting=self._costs.is_counting)
         if self._summed_up == (cause := (status.household.interval, status.choices)):
             return status
         self._summed_up = cause
@@ -339,9 +365,15 @@ class _Home:
             fee=outlook.fee,
             usual_price=outlook.usual_price,
             spread=outlook.spread,
-            forecast=forecast,
+            forecast=forecast or self._first_forecast(),
             plans=plans,
         )
+
+    def _first_forecast(self) -> list[ForecastHour]:
+        """Returns a forecast that is signed but not yet in force, as in a cooperative's first hour."""
+        record = self.host.newest_record[0]
+        hours = forecast_from(record.outlooks, record.interval) if record else []
+        return [ForecastHour(at, price) for first, price in hours if (at := self._timetable.gate_at(first))]
 
 
 def _spare_choices(config: HomeConfig) -> list[Path]:

@@ -12,6 +12,8 @@ from hushgrid.protocol.record import Record
 from hushgrid.transport.broker_links import Reach
 
 PAUSED = "You have paused it. Every device runs on its own, and the home bids what they draw."
+SITS_OUT = "You have opted out of this peak event."
+SAT_OUT = "You had opted out of a peak event. This home takes part again from the next price."
 RETIRED = "The cooperative has retired this home. Ask it to enrol you again."
 REVOKED = (
     "The cooperative refuses this home's token: it has expired, or this box has been revoked or replaced by "

@@ -1,9 +1,11 @@
 """What a home's agent shows its owner. It stays in the house: in a private file, its page and its broker."""
 
 from collections.abc import Callable
+from typing import Literal
 
 import msgspec
 
+from hushgrid.devices.choices import PAUSE
 from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
 from hushgrid.devices.saved_choices import Value
 from hushgrid.market.bids import ROUNDING_KW, Bids
@@ -11,12 +13,16 @@ from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.auditor.warnings import MANY_MISSED
 from hushgrid.services.home.costs import CostsSoFar
-from hushgrid.services.home.events import HomeEvent
-from hushgrid.services.home.reasons import Check
+from hushgrid.services.home.events import OPTED_OUT, HomeEvent
+from hushgrid.services.home.reasons import SAT_OUT, SITS_OUT, Check
 from hushgrid.services.home.traffic import Traffic
 from hushgrid.services.web.prices import Tariff
 
 STATUS_FILE = "home.json"
+MOVED = (
+    "a peak event that you opted out of was cancelled, and there is one at other hours. "
+    "Your home takes part in that, unless you opt out again"
+)
 
 
 class ForecastHour(msgspec.Struct, frozen=True):
@@ -53,6 +59,16 @@ class HomeStatus(msgspec.Struct, frozen=True):
     currency: str = ""
     usual_price: float = FIRST_OUTLOOK.usual_price
     spread: float = FIRST_OUTLOOK.spread
+    market_price: float | None = None
+    """The market's present price, whether or not this home took part. It is None if none is known."""
+    followed_choices: dict[str, Value] = {}
+    """The choices from which the latest fresh setpoints were bid."""
+    unused_choices: list[str] = []
+    """A sentence on each choice that the home's file no longer allows."""
+    includes: dict[str, tuple[str, ...]] = {}
+    """By meter, where the home's file says: the devices that it also measures."""
+    is_counting: bool = True
+    """It is false while `costs` stands still, for want of a reading or a price."""
 
     @property
     def tariff(self) -> Tariff:
@@ -62,6 +78,24 @@ class HomeStatus(msgspec.Struct, frozen=True):
     def has_a_price(self) -> bool:
         """It is true while the home holds a fresh setpoint."""
         return self.household.interval is not None and not self.household.stale_for
+
+    @property
+    def live_price(self) -> float | None:
+        """Returns the price that holds now, if the home follows it or only an opt-out keeps it from that."""
+        if self.has_a_price:
+            return self.household.price
+        return self.market_price if self.reason in (SITS_OUT, SAT_OUT) else None
+
+    @property
+    def control(self) -> Literal["paused", "on", "opted out", "waiting"]:
+        """Returns the state of smart control. An opt-out counts once it has let every device go."""
+        if self.choices.get(PAUSE.key):
+            return "paused"
+        if self.has_a_price:
+            return "on"
+        are_let_go = all(device.setpoint_kw is None for device in self.household.devices.values())
+        has_opted_out = any(event.is_running and event.opted_out for event in self.events)
+        return "opted out" if has_opted_out and are_let_go else "waiting"
 
 
 def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | None:
@@ -79,7 +113,7 @@ def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | No
 
 def sitting_out(bid_problem: str | None, clock_problem: str | None) -> list[str]:
     problems = ("is left out", bid_problem), ("sits out", clock_problem)
-    return [f"this home {how}: {problem}" for how, problem in problems if problem]
+    return [f"this home {how}: {problem}" for how, problem in problems if problem and problem != OPTED_OUT]
 
 
 def warnings(status: HomeStatus) -> list[str]:
@@ -92,6 +126,9 @@ def warnings(status: HomeStatus) -> list[str]:
         )
     if status.choices_problem and status.choices_problem != status.reason:
         found.append(status.choices_problem)
+    found += status.unused_choices
+    if any(event.may_be_moved for event in status.events):
+        found.append(MOVED)
     if status.broker_problem:
         found.append(status.broker_problem)
     return found

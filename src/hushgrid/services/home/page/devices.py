@@ -5,14 +5,13 @@ from html import escape
 
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.choices import Control, as_text
+from hushgrid.services.home.costs import OLD_AFTER_S
 from hushgrid.services.home.page.forms import SHOWN
 from hushgrid.services.home.page.words import AT_REST_KW, Seen, doing, needs_attention, why
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.web.chart import Bar, chart
 from hushgrid.services.web.document import ago, card, details, paragraph, zone_name
 
-OLD_AFTER_S = 75.0
-"""A device should report every minute. The agent bids on older readings, but the page shows none as live."""
 _READINGS = {
     "soc_percent": "{:.0f}% full",
     "indoor_c": "{:.1f} °C inside",
@@ -29,7 +28,15 @@ def device_card(status: HomeStatus, name: str, port: Port, controls: Sequence[Co
     readings = {reading: value for reading in recent if (value := port.latest(reading)) is not None}
     device = status.household.devices[name]
     is_cut_off = (port.fault or "").startswith("silent")
-    seen = Seen(port.model, device, {} if is_cut_off else readings)
+    followed = status.choices | status.followed_choices
+    seen = Seen(
+        port.model,
+        device,
+        {} if is_cut_off else readings,
+        price=status.household.price,
+        has_a_new_choice=any(status.choices[each.key] != followed[each.key] for each in controls),
+        includes=status.includes.get(name),
+    )
     parts = [
         *_now(seen, ages_s.get("power_kw")),
         paragraph("" if is_cut_off else why(seen, status.tariff, status.has_a_price)),

@@ -1,11 +1,10 @@
 """The card that lists the peak events to come, each with a button to opt out."""
 
 from collections.abc import Iterator
-from datetime import datetime
 
 from hushgrid.services.home.events import HomeEvent
 from hushgrid.services.home.status import HomeStatus
-from hushgrid.services.web.document import card, clock, paragraph
+from hushgrid.services.web.document import card, local_clock, local_day, paragraph
 
 OPT_OUT, TAKE_PART = "opt_out", "take_part"
 """The names of the two buttons. Each has an event's start as its value."""
@@ -23,9 +22,8 @@ def events_card(status: HomeStatus) -> str:
 
 
 def _parts(event: HomeEvent) -> Iterator[str]:
-    day = datetime.fromtimestamp(event.starts_at)
-    start = "Now" if event.is_running else f"{day:%A} {day.day} {day:%B}, {clock(event.starts_at)}"
-    yield f"<p><b>{start} until {clock(event.ends_at)}</b></p>"
+    start = "Now" if event.is_running else f"{local_day(event.starts_at)}, {local_clock(event.starts_at)}"
+    yield f"<p><b>{start} until {local_clock(event.ends_at)}</b></p>"
     if event.opted_out:
         yield paragraph(f"You have opted out, so {_WITHOUT}")
     else:

@@ -7,22 +7,18 @@ from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.choices import PAUSE, Control
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.car import Car
-from hushgrid.services.home.events import OPTED_OUT
+from hushgrid.services.home.page.costs import costs_card
 from hushgrid.services.home.page.devices import device_alert, device_card, switch
 from hushgrid.services.home.page.events import events_card
 from hushgrid.services.home.page.privacy import check_line, privacy_card
+from hushgrid.services.home.reasons import SITS_OUT
 from hushgrid.services.home.status import HomeStatus, warnings
-from hushgrid.services.web.document import card, clock, details, document, live, paragraph
+from hushgrid.services.web.document import card, details, document, live, local_clock, paragraph, zone_note
 
 _TITLE = "Your home"
 _REFRESH_S = 2
 _NO_MQTT = "The link to your devices is not working properly. Check your smart-home hub, if you have one."
 _IF_LOST = "Check that you are on your home's network, and that its hushgrid box is on."
-_HOW_SAVED = (
-    "It is what the devices under smart control would have cost at the day's average price, less what they "
-    "cost at the times that were chosen. A battery's losses count against it. It is an estimate from your "
-    "devices' readings, and not a bill."
-)
 
 
 def sign_in(error: str = "") -> str:
@@ -47,10 +43,11 @@ def home(status: HomeStatus, controls: Sequence[Control], ports: Mapping[str, Po
         events_card(status),
         _price(status),
         *devices,
-        _costs(status),
+        costs_card(status, ports),
         privacy_card(status),
     ]
-    footer = '<footer><form method=post action="/sign-out"><button>Sign out</button></form></footer>'
+    sign_out = '<form method=post action="/sign-out"><button>Sign out</button></form>'
+    footer = f"<footer><p class=faint>{zone_note()}</p>{sign_out}</footer>"
     body = live(cards, "The home does not answer.", _REFRESH_S, _IF_LOST)
     return document(_TITLE, body + footer, error=error)
 
@@ -61,14 +58,15 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
     has_a_car = any(isinstance(port.model, Car) for port in ports.values())
     alone = "each device follows its own settings, whatever power costs."
     alone += " A car that is waiting starts to charge, as fast as it may." * has_a_car
-    is_paused = bool(status.choices.get(PAUSE.key))
+    is_paused = status.control == "paused"
+    trouble = "" if status.has_a_price or status.reason == SITS_OUT else paragraph(status.reason or "")
     if is_paused:
         title, style = "Smart control is paused", "unwell"
-        parts = [paragraph(status.choices_problem or f"You have paused it, so {alone}")]
-    elif status.bid_problem == OPTED_OUT:
-        title, style = "Smart control is off for this peak event", "well"
-        parts = [paragraph(f"You have opted out, so until it ends {alone}")]
-    elif status.has_a_price:
+        parts = [paragraph(status.choices_problem or f"You have paused it, so {alone}"), trouble]
+    elif status.control == "opted out":
+        title, style = "Smart control is off for this peak event", "unwell" if trouble else "well"
+        parts = [paragraph(f"You have opted out, so until it ends {alone}"), trouble]
+    elif status.control == "on":
         title, style = "Smart control is on", "well"
         parts = [
             paragraph("Your devices use power when it is cheap, within the limits that you set"),
@@ -80,7 +78,7 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
         title, style = "Smart control is waiting for a price", "unwell"
         is_holding = any(device.setpoint_kw is not None for device in steered)
         parts = [
-            paragraph(status.reason or ""),
+            trouble,
             _without_a_price(status.holds_until if is_holding else None, alone),
         ]
         if status.link_problem:
@@ -106,46 +104,21 @@ def _without_a_price(holds_until: float | None, alone: str) -> str:
     """Says what devices do then. `alone` is what they do once they hold no setpoint."""
     if holds_until is None:
         return paragraph(f"Until a price comes, {alone}")
-    return paragraph(
-        "Your devices carry on as they were, within your limits. "
-        f"If no price has come by about {clock(holds_until)}, {alone}"
+    return (
+        "<p>Your devices carry on as they were, within your limits. "
+        f"If no price has come by about {local_clock(holds_until)}, {escape(alone)}</p>"
     )
 
 
 def _price(status: HomeStatus) -> str:
-    price, tariff = status.household.price, status.tariff
+    live_price, tariff = status.live_price, status.tariff
+    price = status.household.price if live_price is None else live_price
     expected = status.forecast[0].price if status.forecast else None
     parts = [
         "<p class=old><strong>No price now</strong></p>"
         if price is None
-        else tariff.headline(price, status.has_a_price, expected),
+        else tariff.headline(price, live_price is not None, expected),
         check_line(status),
         tariff.forecast((hour.starts_at, hour.price) for hour in status.forecast),
     ]
     return card("market", "Price now", parts)
-
-
-def _costs(status: HomeStatus) -> str:
-    costs = status.costs
-
-    def money(amount: float) -> str:
-        return escape(status.tariff.money(amount))
-
-    def row(title: str, today: str, month: str) -> str:
-        return f"<tr><th>{title}<td>{today}<td>{month}"
-
-    both = costs.today, costs.month
-    rows = [
-        "<tr><th><th>Today<th>This month",
-        row("Saved", money(costs.saved_today), money(costs.saved_this_month)),
-        row("Cost", *(money(spent.cost) for spent in both)),
-        row("From the grid", *(f"{spent.imported_kwh:,.1f} kWh" for spent in both)),
-        row("To the grid", *(f"{spent.exported_kwh:,.1f} kWh" for spent in both)),
-    ]
-    outcome = "saved today" if round(costs.saved_today, 2) >= 0 else "above the average price so far today"
-    parts = [
-        f"<p><strong>{money(abs(costs.saved_today))}</strong> {outcome}</p>",
-        f"<table>{''.join(rows)}</table>",
-        details("saving", "How the saving is worked out", paragraph(_HOW_SAVED)),
-    ]
-    return card("costs", "Savings and cost", parts)

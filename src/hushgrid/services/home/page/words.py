@@ -1,5 +1,6 @@
 """What a device is doing and why, for someone who has never heard of a bid or a setpoint. No I/O."""
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -16,6 +17,9 @@ from hushgrid.services.web.prices import Tariff
 
 AT_REST_KW = 0.05
 _NEARLY_PERCENT = 1.0
+_SAME_PRICE = 0.5
+"""Prices per MWh that are this close look the same on the page."""
+_AS_AGREED = "It keeps to what was agreed with the last price, within your home's limits."
 
 
 class Verbs(NamedTuple):
@@ -70,6 +74,12 @@ class Seen(NamedTuple):
     status: DeviceStatus
     readings: Mapping[str, float]
     """Only those that are recent, and make sense."""
+    price: float | None = None
+    """The market's price for its setpoint, without the fee."""
+    has_a_new_choice: bool = False
+    """Its owner has chosen something since its setpoint was bid."""
+    includes: tuple[str, ...] | None = None
+    """The devices that a meter also measures, if the home's file says."""
 
     @property
     def verbs(self) -> Verbs:
@@ -99,10 +109,7 @@ def why(seen: Seen, tariff: Tariff, has_a_price: bool) -> str:
     """Explains what it was told to do. If its readings show something else, it says that first."""
     told_kw, power_kw = seen.status.setpoint_kw, seen.readings.get("power_kw")
     if isinstance(seen.model, BaseLoad):
-        return (
-            "This meter might not include the other devices on this page. "
-            "Smart control never switches your lights or appliances."
-        )
+        return f"{_what_it_measures(seen.includes)} Smart control never switches your lights or appliances."
     if seen.is_an_idle_car:
         return "It is unplugged, or has had all the charge that it needs."
     if seen.status.paused:
@@ -122,6 +129,17 @@ def why(seen: Seen, tariff: Tariff, has_a_price: bool) -> str:
     return f"It should be {asked[0].lower()}{asked[1:]}. {reason}"
 
 
+def _what_it_measures(includes: tuple[str, ...] | None) -> str:
+    if includes is None:
+        return "This meter might not include the other devices on this page."
+    names = ", ".join(name.replace("_", " ") for name in includes)
+    return (
+        f"This meter also measures: {names}."
+        if names
+        else "This meter measures no other device on this page."
+    )
+
+
 def _direction(power_kw: float) -> int:
     return (power_kw >= AT_REST_KW) - (power_kw <= -AT_REST_KW)
 
@@ -136,6 +154,8 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
             if is_turned_down
             else "It is free to make all that it can from the sun."
         )
+    if seen.has_a_new_choice:
+        return "It goes by your new choice from the next price."
     if isinstance(model, Car) and model.charge_now and least_kw >= AT_REST_KW:
         return 'You chose "Charge now", so it charges at any price until it is done or unplugged.'
     if least_kw >= AT_REST_KW and told_kw < least_kw + AT_REST_KW:
@@ -147,10 +167,24 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
     if sells := [start for _, low_kw, start, _ in moving if low_kw < 0]:
         rules.append(f"supplies power if a kWh costs over {tariff.per_kwh(min(sells))}")
     rule = f" For now, it {', and '.join(rules)}." if rules else ""
-    if direction := _direction(told_kw):
-        return ("Power is cheap enough." if direction > 0 else "Power is expensive, so that pays.") + rule
+    if _direction(told_kw) > 0:
+        return _why_it_draws(seen.price, max(buys, default=-math.inf), tariff) + rule
+    if _direction(told_kw) < 0:
+        pays = seen.price is None or seen.price + tariff.fee >= min(sells, default=math.inf) - _SAME_PRICE
+        return ("Power is expensive, so that pays." if pays else _AS_AGREED) + rule
     promise = seen.verbs.promise if buys and not seen.status.notes else ""
     return f"{_why_at_rest(seen, bool(buys), bool(sells))}{rule} {promise}".rstrip()
+
+
+def _why_it_draws(price: float | None, most: float, tariff: Tariff) -> str:
+    """`most` is the most that it would pay. The home's own power bears no fee."""
+    if price is None or price + tariff.fee <= most + _SAME_PRICE:
+        return "Power is cheap enough."
+    if price <= most + _SAME_PRICE:
+        return (
+            f"It uses your home's own power, which would earn only {tariff.per_kwh(price)} a kWh if exported."
+        )
+    return _AS_AGREED
 
 
 def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:

@@ -1,6 +1,6 @@
 // Keeps a page of cards up to date, greys it whenever it can't, and sends choices without losing the reader's place.
 
-const ANSWER_MS = 12000;
+const ANSWER_MS = 60000;
 const PATIENCE_MS = 5000;
 const DOUBLE_TAP_MS = 800;
 const main = document.querySelector("[data-live]");
