@@ -201,6 +201,8 @@ def test_the_programs_unit_holds_unless_the_event_gives_its_own(rig):
     limit = {"payloadType": "IMPORT_CAPACITY_LIMIT"}
     rig.vtn.program["payloadDescriptors"] = [limit | {"units": "PERCENT"}]
     assert rig.recorded(rig.event(6, 80)) == [] and "in PERCENT" in rig.alarm
+    rig.vtn.program = None
+    assert rig.recorded(rig.event(6, 80)) == [] and "in PERCENT" in rig.alarm
     assert rig.recorded(rig.event(6, 80, payloadDescriptors=[limit | {"units": "KW"}])) == [(6, 7, 80)]
 
 

@@ -27,6 +27,7 @@ class Supplier:
         trusted = ssl.create_default_context(cafile=folder / config.ca_file if config.ca_file else None)
         self._client = httpx.Client(base_url=config.url, verify=trusted, timeout=_PATIENCE_S)
         self._token: str | None = None
+        self._program: Object = {}
 
     def events(self) -> list[Object]:
         """Returns all of the program's, or raises `httpx.HTTPError` or `ValueError`.
@@ -41,14 +42,16 @@ class Supplier:
         return self._all("events", query)
 
     def program(self) -> Object:
-        """Returns the program, or an empty one if the server hides it from this client. Raises likewise."""
+        """Returns the program, as it was last seen if the server hides it. Raises likewise."""
         try:
             programs = self._all("programs", {})
         except httpx.HTTPStatusError as error:
             if error.response.status_code not in _NOT_OFFERED or error.request.method != "GET":
                 raise
-            return {}
-        return next((each for each in programs if each.get("id") == self._config.program_id), {})
+            return self._program
+        own = (each for each in programs if each.get("id") == self._config.program_id)
+        self._program = next(own, self._program)
+        return self._program
 
     def _all(self, path: str, query: Object) -> list[Object]:
         """A server may give fewer than it is asked for, so only an empty page is the last."""
