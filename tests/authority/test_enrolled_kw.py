@@ -53,3 +53,11 @@ def test_a_change_near_a_months_end_falls_in_the_month_of_the_zone_that_pays(tmp
         for kw, local in (5, "2026-01-20"), (6, "2026-02-01T00:10"), (7, "2026-03-31T23:50"):
             member.enter(kw, moment(local, zone))
         assert member.paid_kw(*[] if is_signed else ["--zone", zone]) == [5, 6, 7]
+
+
+def test_a_figure_given_for_a_month_outlasts_a_correction_of_the_month_before(tmp_path):
+    member, now = Member(tmp_path, "UTC"), moment("2026-02-20", "UTC")
+    member.enter(5, now)
+    member.enter(5, now, "--kw-from", "2026-02")
+    member.enter(3, now, "--kw-from", "2026-01")
+    assert member.paid_kw() == [3, 5, 5]

@@ -157,6 +157,19 @@ def two_lanes_and_no_home_between(network):
     return lanes * 20
 
 
+def two_lanes_beside_a_solar_farm(network):
+    pp.create_sgen(network, LOW, 0.06)
+    return two_lanes_and_no_home_between(network)
+
+
+def a_lane_between_two_streets(network):
+    other, lane = pp.create_bus(network, 0.4), pp.create_bus(network, 0.23)
+    pp.create_transformer(network, HIGH, other, "0.25 MVA 20/0.4 kV")
+    for street in LOW, other:
+        pp.create_transformer_from_parameters(network, street, lane, 0.4, 0.4, 0.23, 1, 4, 0, 0)
+    return [lane] * 80
+
+
 def at_the_end_of_a_cable(network):
     end = pp.create_bus(network, 0.4)
     pp.create_line(network, LOW, end, 0.3, "NAYY 4x150 SE")
@@ -171,6 +184,8 @@ def at_the_end_of_a_cable(network):
         spur_at_a_higher_voltage,
         homes_further_down,
         two_lanes_and_no_home_between,
+        two_lanes_beside_a_solar_farm,
+        a_lane_between_two_streets,
         at_the_end_of_a_cable,
     ],
 )
@@ -182,6 +197,7 @@ def test_homes_at_their_envelopes_fill_the_fullest_transformer_and_no_more(tmp_p
     _, *envelopes_kw = np.loadtxt(tmp_path / "out.csv", delimiter=",", skiprows=1).T
     loads = pp.create_loads(street, buses, 0.0)
     for sign, own_kw in zip((1, -1), envelopes_kw, strict=True):
+        street.sgen["in_service"] = sign < 0
         street.load.loc[loads, "p_mw"] = sign * np.minimum(own_kw, 11) / 1000
         pp.runpp(street, numba=False)
         assert 85 < street.res_trafo.loading_percent.max() <= 100

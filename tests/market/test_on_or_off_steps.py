@@ -35,3 +35,18 @@ def test_it_keeps_both_limits_whatever_the_order_of_their_prices(sizes_kw):
 
 def test_of_two_at_one_price_one_runs_if_there_is_room_for_one():
     assert sorted(powers_kw(home(0, (2, 150), (2, 150)), 50)) == [0, 0, 2]
+
+
+def test_no_step_is_ever_cut_in_two():
+    draw, names = (
+        np.random.default_rng(1),
+        (f"a{ON_OR_OFF}", f"b{ON_OR_OFF}", f"c{ON_OR_OFF}", "solar", "car"),
+    )
+    agent, device = (each.astype(np.int32) for each in np.divmod(np.arange(20_000), len(names)))
+    size_kw, price = draw.integers(1, 8, len(agent)).astype(float), draw.choice([0.0, 100.0], len(agent))
+    most_kw = np.where(device == 3, 0, size_kw)
+    bids = Bids(names, agent, device, most_kw, most_kw - size_kw, price, price + 50 * (device == 4))
+    cut = clipped(bids, *(draw.integers(2, 8, agent[-1] + 1).astype(float)[agent] for _ in "ie"), LIMITS)
+    for at in -50, 50, 120, 300:
+        share = (cut.power_kw(at) / size_kw)[device < 3]
+        assert np.allclose(share, share.round())

@@ -31,6 +31,7 @@ def forecast(folder, header, rows):
         pytest.param("starts_at,price", lambda n: f"{at(n)},{50 + n}\n{at(n)},{50 + n}", id="each row twice"),
         pytest.param("starts_at,Price (EUR/kWh)", lambda n: f"{at(n)},0.05{n}", id="per kWh"),
         pytest.param("starts_at,price,unit", lambda n: f"{at(n)},5.{n},ct/kWh", id="in cents"),
+        pytest.param("starts_at,price,Einheit", lambda n: f"{at(n)},5.{n},ct/kWh", id="another title"),
         pytest.param("Starts at (UTC);Price", lambda n: f"01.01.1970 {n}:00;5{n},00", id="German"),
     ],
 )

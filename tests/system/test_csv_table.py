@@ -1,5 +1,6 @@
 """A file as people and spreadsheets save it reads as the clean one does, or its message names the cause."""
 
+import itertools
 import math
 from datetime import datetime
 
@@ -191,3 +192,10 @@ def test_a_column_of_periods_is_read_by_their_starts(tmp_path):
     assert times(tmp_path, periods, "at (Europe/Berlin)") == starts
     with pytest.raises(BadInput, match="give its time zone"):
         times(tmp_path, periods)
+
+
+@pytest.mark.parametrize(("day", "edges"), [("2027-03-28", (0, 1, 3, 4)), ("2027-10-31", (1, 2, 2, 3))])
+def test_so_it_is_when_the_clocks_change(tmp_path, day, edges):
+    periods = [f"{day} 0{start}:00-0{end}:00" for start, end in itertools.pairwise(edges)]
+    seconds = times(tmp_path, periods, "at (Europe/Berlin)")
+    assert [at - seconds[0] for at in seconds] == [0, 3600, 7200]

@@ -238,3 +238,11 @@ def test_an_init_that_was_cut_short_can_be_run_again_but_none_replaces_keys_in_u
     timestamp.unlink()
     code, printed = hushgrid("release", releases.folder, "init")
     assert code == 2 and "has keys already" in printed
+
+
+def test_an_earlier_release_that_is_tried_again_is_still_the_way_back(tmp_path):
+    releases = Releases(tmp_path / "releases")
+    for version in "1.0", "2.0":
+        releases.give(tiny_release(tmp_path, version))
+    assert "10% of the boxes run 1.0, and the others 2.0" in releases.do("plan", "1.0", "--share", "10%")
+    assert "all boxes run 1.0" in releases.do("plan", "2.0", "--share", 0)

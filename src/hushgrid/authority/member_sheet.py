@@ -89,7 +89,10 @@ def enter(register: Register, sheet: Sheet, month: str | None) -> Entered:
     if any(row.agent is not None for row in sheet.rows):
         entered = _with_named_homes(register, sheet, entered)
         accounts.put(entered)
-    changed = sum(old.enrolled_kw != new.enrolled_kw for old, new in zip(before, entered, strict=True))
+    changed = sum(
+        old.kw_in(start.month, calendar) != new.kw_in(start.month, calendar)
+        for old, new in zip(before, entered, strict=True)
+    )
     with_later = sum(max(each.kw_from(calendar)) > start.month for each in known.values())
     return Entered(entered, start.month, changed, with_later)
 
@@ -100,10 +103,15 @@ def _opened(row: Row, month: str | None) -> Account:
 
 
 def _updated(account: Account, row: Row, start: Figure, calendar: Calendar) -> Account:
-    """A row with no month is no news if it repeats a figure that is yet to begin."""
-    given = {account.kw_in(start.month, calendar)}
+    """A row with no month is no news if it repeats a figure that is in force, or is yet to begin.
+
+    One with a month is kept even so, or a correction of an earlier month would change it.
+    """
+    by_month = account.kw_from(calendar)
+    given = {by_month.get(start.month)}
     if start.entered_at is not None:
-        given.update(kw for month, kw in account.kw_from(calendar).items() if month > start.month)
+        given.add(account.kw_in(start.month, calendar))
+        given.update(kw for month, kw in by_month.items() if month > start.month)
     added = () if row.enrolled_kw in given else (start._replace(kw=row.enrolled_kw),)
     name = account.name if row.name is None else row.name
     bus = account.bus if row.bus is None else row.bus

@@ -24,6 +24,8 @@ class Zone(NamedTuple):
     feeding: list[Transformer]
     behind: list[int]
     """Its own buses, and all that are supplied only through it."""
+    below: list[int]
+    """Its own buses, and all that it helps to supply."""
 
 
 def zones_of(network: Any) -> list[Zone]:
@@ -39,11 +41,20 @@ def zones_of(network: Any) -> list[Zone]:
             graph.add_edge(zone_of[one], zone_of[other], (table, int(index)))
     through = networkx.immediate_dominators(graph.to_directed(), _SUPPLY)
     tree = networkx.DiGraph([(above, zone) for zone, above in through.items() if zone != _SUPPLY])
+    depth = networkx.shortest_path_length(graph, _SUPPLY)
+    downhill = networkx.DiGraph(
+        [(one, other) for one in depth for other in graph[one] if depth[other] > depth[one]]
+    )
+
+    def buses_of(zones: set[int]) -> list[int]:
+        return [bus for each in zones for bus in parts[each]]
+
     zones = []
     for zone in [*networkx.dfs_postorder_nodes(tree, _SUPPLY)][:-1]:
         behind = {zone, *networkx.descendants(tree, zone)}
         feeding = {key for _, other, key in graph.edges(zone, keys=True) if other not in {*behind, _SUPPLY}}
-        zones.append(Zone([*parts[zone]], sorted(feeding), [bus for each in behind for bus in parts[each]]))
+        below = {zone, *networkx.descendants(downhill, zone)}
+        zones.append(Zone([*parts[zone]], sorted(feeding), buses_of(behind), buses_of(below)))
     return zones
 
 

@@ -33,10 +33,10 @@ class WorstCase:
         self._homes_behind: dict[Transformer, list[int]] = {}
         near_homes: set[int] = set()
         for zone in zones_of(network):
-            homes = np.flatnonzero(np.isin(home_bus, zone.behind))
+            homes = np.flatnonzero(np.isin(home_bus, zone.below))
             for transformer in zone.feeding:
                 self._homes_behind.setdefault(transformer, []).extend(homes.tolist())
-            if np.isin(home_bus[homes], zone.buses).any():
+            if zone.feeding and len(homes):
                 near_homes.update(zone.behind)
         Unsteered(network).put_peak_in(self._network, [*near_homes], sign)
         buses, self._load_of_home = np.unique(home_bus, return_inverse=True)

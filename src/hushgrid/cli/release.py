@@ -97,7 +97,7 @@ def _described(repository: Repository) -> Iterator[str]:
     plan, targets = repository.plan, repository.targets
     before = plan.before or "what their owners installed"
     yield f"Releases: {', '.join(plan.wheels) or 'none'}."
-    if 0 < plan.share < 1:
+    if 0 < plan.share < 1 and plan.release != plan.before:
         yield f"The plan: {100 * plan.share:g}% of the boxes run {plan.release}, and the others {before}."
     else:
         yield f"The plan: all boxes run {plan.release if plan.share else before}."

@@ -56,14 +56,23 @@ def clipped(bids: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) ->
 
 
 def _with_steps_settled(rows: Bids, import_kw: Floats, export_kw: Floats, limits: Limits) -> Bids:
-    """Fixes each on-or-off step that a limit touches, off if in doubt. The other devices make up for that.
+    """Fixes on-or-off steps until no limit touches one. The other devices make up for that.
 
-    Steps at one price take turns, so that a limit touches only one of them. If the home would then give too
-    much, steps that fit are switched on again.
+    At first, steps at one price take turns, so that a limit touches only one of them.
     """
+    turn = _Homes(rows).turns(_is_on_or_off(rows))
+    nudge = turn * _NUDGE * np.maximum(np.abs(rows.price_lo), 1) * np.where(rows.price_lo > limits[0], -1, 1)
+    for shift in (nudge, *[0 * nudge] * int(turn.max())):
+        rows = _with_touched_steps_fixed(rows, shift, import_kw, export_kw, limits)
+    return rows
+
+
+def _with_touched_steps_fixed(
+    rows: Bids, nudge: Floats, import_kw: Floats, export_kw: Floats, limits: Limits
+) -> Bids:
+    """A step is off if in doubt. If the home would then give too much, those that fit are switched on."""
     homes, is_whole = _Homes(rows), _is_on_or_off(rows)
     turn = homes.turns(is_whole)
-    nudge = turn * _NUDGE * np.maximum(np.abs(rows.price_lo), 1) * np.where(rows.price_lo > limits[0], -1, 1)
     in_turn = replace(rows, price_lo=rows.price_lo + nudge, price_hi=rows.price_hi + nudge)
     high_kw, low_kw, *_ = _cut(in_turn, import_kw, export_kw, limits)
     is_off = is_whole & (high_kw < rows.p_max_kw - _NOISE_KW)

@@ -70,7 +70,8 @@ def _without_ends(cells: list[str], has_a_zone: bool) -> list[str]:
     """Returns the starts of a column of periods such as 17:00-18:00, whose ends would pass for offsets."""
     periods = [found for found in map(_PERIOD.fullmatch, cells) if found]
     minutes = [60 * (int(each[4]) - int(each[2])) + int(each[5]) - int(each[3]) for each in periods]
-    are_periods = len(periods) == len(cells) and all(0 < each % (24 * 60) <= 60 for each in minutes)
+    usual = sum(0 < each % (24 * 60) <= 60 for each in minutes)  # one in which the clocks change is not
+    are_periods = len(periods) == len(cells) and 2 * usual > len(cells)
     are_no_offsets = has_a_zone or len({each.group(4, 5) for each in periods}) > 1
     return [each[1] for each in periods] if are_periods and are_no_offsets else cells
 

@@ -24,8 +24,8 @@ class Plan(msgspec.Struct, frozen=True):
     """What the other boxes run. None is whatever each box's owner installed."""
     wheels: dict[FileName, list[FileName]] = msgspec.field(default_factory=dict)
     """By release, for every kind of box."""
-    earlier: tuple[FileName, ...] = ()
-    """Those that were given to all ahead of `before`, and not taken back. The newest is last."""
+    given_to_all: tuple[FileName, ...] = ()
+    """Those that have not been taken back since, with the newest last. Plans of 0.3.0 list none."""
 
     def release_for(self, host: int) -> str | None:
         """Each release has its own lot. A box that is within a share is within every larger one."""
@@ -38,8 +38,12 @@ class Plan(msgspec.Struct, frozen=True):
         Taking a release back moves only the boxes that run it.
         """
         is_staged = 0 < self.share < 1 and release != self.release
-        given = [*self.earlier, self.before, self.release if self.share == 1 else None]
-        others = [each for each in given if each and each != release]
+        given = [
+            *(self.given_to_all or filter(None, (self.before, self.release if self.share == 1 else None)))
+        ]
+        is_an_earlier_one = release in given[:-1]
+        kept = [each for each in given if each != release or (is_an_earlier_one and 0 < share < 1)]
+        kept += [release] * (share == 1)
         if is_staged and share == 0:
             assert self.release
             release, share = self.release, self.share
@@ -48,8 +52,10 @@ class Plan(msgspec.Struct, frozen=True):
                 f"{100 * self.share:g}% of the boxes run {self.release}, and this would move them all. To "
                 f"bring some back, lower the share of {self.release}. To bring all back, give it a share of 0"
             )
-        before, earlier = others[-1] if others else None, tuple(others[:-1])
-        return replace(self, number=number, release=release, share=share, before=before, earlier=earlier)
+        before = next((each for each in reversed(kept) if each != release or share < 1), None)
+        return replace(
+            self, number=number, release=release, share=share, before=before, given_to_all=tuple(kept)
+        )
 
 
 def target_of(release: str, wheel: str) -> str:

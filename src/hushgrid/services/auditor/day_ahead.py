@@ -7,6 +7,7 @@ used costs only accuracy: the last good one stays, and hours without a price get
 import contextlib
 import logging
 import math
+import re
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -27,6 +28,7 @@ from hushgrid.system.unit_names import factor_to_mwh
 log = logging.getLogger(__name__)
 
 _HOUR_S = 3600
+_PER_ENERGY = re.compile(r"^\D*[km]wh\D*$", re.IGNORECASE)
 _KEPT_FILE = "day-ahead.json"
 
 
@@ -95,13 +97,18 @@ class DayAheadFile:
 def _per_mwh(table: CsvTable) -> list[float]:
     """Returns the prices in the market's unit. The file's is in a `unit` column, or in the title."""
     prices = table.numbers_or_nan("price").tolist()
-    units = table.cells.get("unit", [""] * len(prices))
+    units = table.cells.get("unit") or _units_under_another_title(table) or [""] * len(prices)
     factors = [_factor(table, row, unit) for row, unit in enumerate(units)]
     if not any(factors) and look_per_kwh([price for price in prices if math.isfinite(price)]):
         table.refuse(0, "the prices look per kWh: name their column `price (per kWh)` or `price (per MWh)`")
     if len(set(factors)) > 1 and None in factors:
         table.refuse(factors.index(None), "give its unit, such as EUR/MWh, as other rows do")
     return [price * (factor or 1.0) for price, factor in zip(prices, factors, strict=True)]
+
+
+def _units_under_another_title(table: CsvTable) -> list[str] | None:
+    """Returns a column whose cells name units of price, whatever it is called."""
+    return next((cells for _, cells in table.other_columns if any(map(_PER_ENERGY.search, cells))), None)
 
 
 def _factor(table: CsvTable, row: int, unit: str) -> float | None:
