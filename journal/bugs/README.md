@@ -435,6 +435,27 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [V5](V5-two-batteries-share-spare-room.md) | two batteries with modes took the same spare room | fixed |
 | [V7](V7-blueprint-leaves-a-charger-off.md) | the blueprint's later hand-backs left a charger off | fixed |
 | [V8](V8-small-tank-passes-its-limit.md) | a small tank was heated past `max_c` | fixed |
+| [I1](I1-pause-shows-in-message-size.md) | a pause showed in the size of a home's message | fixed |
+| [N771](N771-unchanged-kw-not-kept.md) | correcting December's kW changed January's pay | fixed |
+| [N772](N772-periods-read-as-offsets.md) | periods were read as offsets on the days when clocks change | fixed |
+| [N773](N773-way-back-forgotten.md) | a release that was tried again was forgotten as the way back | fixed |
+| [N774](N774-plant-makes-room-upstream.md) | a solar farm made room in a substation | fixed |
+| [N775](N775-step-cut-after-another.md) | R6's fix let an on-or-off step be cut in two | fixed |
+| [N776](N776-units-column-dropped.md) | a column `Units` was dropped | fixed |
+| [V6](V6-choices-are-dropped.md) | confirmed choices were dropped in three ways | fixed |
+| [V9](V9-lost-disk-drops-choices.md) | a home with an empty or old `data_dir` steered against its owner's choices | fixed |
+| [Z1](Z1-second-phone-undoes-a-choice.md) | a second phone undid a choice | fixed |
+| [Z2](Z2-opt-out-lost-when-event-moves.md) | an opt-out was lost when its event moved | fixed |
+| [Z3](Z3-double-tap-undoes-itself.md) | a double tap undid itself | fixed |
+| [Z4](Z4-old-departure-comes-back.md) | a departure that had been replaced came back as missed | fixed |
+| [Z5](Z5-opt-out-in-an-outage.md) | an opt-out let nothing go in an outage, and hid the outage | fixed |
+| [Z6](Z6-sums-count-a-silent-meter.md) | the sums counted a silent meter | fixed |
+| [Z7](Z7-sums-do-not-say-what-they-lack.md) | the sums did not say what they lacked | fixed |
+| [Z8](Z8-restart-forgets-a-cars-progress.md) | a restart forgot what a car had had | fixed |
+| [Z9](Z9-cancelled-charge-now-is-misexplained.md) | a cancelled "Charge now" was put down to the departure | fixed |
+| [Z10](Z10-cheap-enough-above-the-limit.md) | power was "cheap enough" at a price above the device's limit | fixed |
+| [Z11](Z11-times-have-no-zone.md) | the home's page gave times in an unnamed zone | fixed |
+| [Z12](Z12-opt-out-looks-like-a-fault.md) | an opt-out looked like a fault | fixed |
 
 ## Suspected, and tried without harm
 

@@ -131,6 +131,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Devices: who keeps them safe](devices.md) | Any power within a bid is safe | in part, by [limits-and-measured-bids.md](limits-and-measured-bids.md) |
 | [Real devices without glue](real-devices.md) | The first adapters, and their libraries | in part, by [chargers.md](chargers.md) and [sunspec.md](sunspec.md) |
 | [Only measured power counts](only-measured-power.md) | | |
+| [Lasting choices](lasting-choices.md) | | |
 
 ## The market and the grid
 
