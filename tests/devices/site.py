@@ -64,8 +64,10 @@ class Site(contextlib.ExitStack):
             "prices": [price],
             "per": "MWh",
         }
-        while (answer := self._api.post("/api/prices", json=body)).status_code == 424:
-            continue  # a gate closed as it was stored, so it is to be sent again
+        for _ in range(5):
+            answer = self._api.post("/api/prices", json=body)
+            if "closed as these prices were stored" not in answer.text:
+                break
         answer.raise_for_status()
 
     def told_kw(self, device: str) -> float:
