@@ -17,6 +17,7 @@ class Tour:
         self.cooperative, self.market = cooperative, cooperative.market
         urls = cooperative.console_url, cooperative.home_url, cooperative.members_url
         self.console, self.home, self.members = (BothScreens(browser, url, pictures) for url in urls)
+        self.members.phone.browser.get(f"{cooperative.members_url}/")  # as some type it
 
     def sign_in(self) -> None:
         self.console.type("token", "hg_wrong\n")
