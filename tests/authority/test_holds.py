@@ -60,3 +60,23 @@ def test_a_certificate_from_a_hold_goes_with_the_directory_that_its_host_can_get
     assert named_as_revoked() == {0}
     board.enroll("hand-over")
     assert named_as_revoked() == {1}
+
+
+def test_nothing_says_to_hand_out_a_held_directory_before_the_auditors_key(board, tmp_path):
+    board.enroll(f"backup --out {tmp_path / 'backup'}")
+    board.enroll("replace-auditor-key")
+    restore(board.grid, tmp_path / "backup")
+    printed = board.enroll("recover") + board.enroll("rules --min-share 0.5")
+    assert "auditor.key" in printed and "First copy" not in printed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the register knows of the service")
+def test_a_change_waits_though_the_backup_is_from_before_the_service_first_ran(tmp_path):
+    board = Board(tmp_path, 2, broker=True)
+    with PretendAuditor(board).answering():
+        board.enroll(f"backup --out {tmp_path / 'backup'}")
+        assert next_index(board.grid, ())
+        restore(board.grid, tmp_path / "backup")
+        board.enroll("recover")
+        board.enroll("replace-auditor-key")
+        assert next_index(board.grid, ()) is None

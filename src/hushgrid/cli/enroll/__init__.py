@@ -206,7 +206,8 @@ def _change(arguments: argparse.Namespace) -> int:
             deployment.folders.write_for_members()
         if saves and action != "migrate":  # for which the nodes are stopped
             witnesses.tell_auditor(deployment)
-        is_held_back = bool(deployment.held_back) and deployment.is_served
+        follows_the_hold = action == "recover" or deployment.held_back < register.version
+        is_held_back = bool(deployment.held_back) and (deployment.is_served or follows_the_hold)
         to_do = [*overview.left_to_do(deployment)]
     actions = action, *(change.action for change in cut_short)
     if changed and "replace-auditor-key" not in actions and not is_held_back:  # those need another order

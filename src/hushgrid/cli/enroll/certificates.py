@@ -122,6 +122,11 @@ def recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
         lines.append(
             f"The auditor's key was revoked. Copy each replica the new {AUDITOR_KEY_FILE} in its folder."
         )
+    if deployment.held_back:
+        lines.append(
+            "A change still waits for its steps, so hand out no directory before you have taken them. "
+            f"If it gave the auditor a new key, first copy each replica the {AUDITOR_KEY_FILE} in its folder."
+        )
     if forgotten:
         lines.append(f"No directory has {peer_names(forgotten)}. Each is revoked: enrol or invite it anew.")
     if cut_off:
