@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from contextlib import closing
 
 import pytest
 
@@ -9,12 +10,14 @@ from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Newcomer, Register
 from hushgrid.fleet.identity import Identity, read_certificate
 from hushgrid.fleet.invitations import draw_number
+from hushgrid.fleet.ledger_access import COORDINATORS_FILE, LEDGER_KEY_FILE, revoked_in
 from hushgrid.fleet.names import parse_peer
 from hushgrid.ledger.signer import Signer
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.transport.config import load_config
 from hushgrid.transport.peers import objection
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.ledger.support import Cluster
 from tests.support import eventually, free_port
 
 CONCENTRATOR = "concentrator-0"
@@ -175,3 +178,24 @@ def test_every_file_counts_when_an_option_is_given_twice(enrolled):
     older = enrolled.grid / "directory.signed"
     assert "no certificate" not in enrolled.enroll(f"{recover} --directory {older} {given} --drop-unknown")
     assert len(_revoked(enrolled)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd refuses only the keys that are listed")
+def test_a_coordinators_forgotten_key_to_the_ledger_is_revoked_with_it(tmp_path):
+    with closing(Cluster(tmp_path / "etcd")) as cluster:  # no member is started
+        etcd = [f"--etcd={url}" for url in cluster.ledger.endpoints] + [f"--etcd-ca={cluster.ledger.ca_file}"]
+    enrolled = Enrolled(tmp_path, 1, "--ledger=etcd", *etcd)
+    shutil.copytree(enrolled.grid, tmp_path / "backup")
+    lost = _forget_a_renewal(enrolled, COORDINATOR, "--new-key")
+    enrolled.enroll(f"revoke {COORDINATOR}")
+    serial = read_certificate(lost / "nodes" / COORDINATOR / LEDGER_KEY_FILE).serial_number
+    assert f"{serial:x}" in revoked_in((enrolled.grid / COORDINATORS_FILE).read_bytes())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="brokers end tokens by serial number, not by date"
+)
+def test_the_token_of_a_forgotten_certificate_is_revoked_with_its_node(enrolled):
+    lost = _forget_a_renewal(enrolled, "host-1")
+    enrolled.enroll("revoke host-1")
+    assert read_certificate(lost / "nodes/host-1/node.crt").serial_number in _revoked(enrolled)

@@ -252,3 +252,17 @@ def test_a_node_refuses_a_higher_version_that_has_forgotten_a_change(board):
     with pytest.raises(ConflictingDirectory):
         coordinator.adopt((board.grid / "directory.signed").read_bytes())
     assert "was not made from" in coordinator.conflict and coordinator.fleet.min_share == 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sheet that is given again counts as news")
+def test_giving_the_sheets_again_in_order_does_not_undo_a_backdated_kw(board, monkeypatch):
+    with clock_at(moment("2026-02-05", "UTC")):
+        with monkeypatch.context() as too_large:
+            too_large.setattr("hushgrid.authority.account_rows.MOST_NOTED_BYTES", 10)
+            enter(board, "A,5,1")
+        enter(board, "A,8,1", "--kw-from", "2026-01")
+        restore(board.grid, board.backup)
+        board.enroll("recover")
+        enter(board, "A,5,1")
+        enter(board, "A,8,1", "--kw-from", "2026-01", "--restored")
+    assert paid(board, "2026-02")[0] == {"A": 80}

@@ -78,3 +78,15 @@ def test_terms_keep_their_start_through_another_zone_and_a_new_chain(tmp_path):
 def test_init_signs_its_machines_zone_unless_it_is_given_one(tmp_path, machines, signed):
     with machine_in(machines), opened(deployed(tmp_path).grid) as deployment:
         assert deployment.register.directory.fleet.calendar.zone == signed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="terms from before a first gate lose their date"
+)
+def test_terms_keep_their_start_if_a_new_chains_first_gate_is_corrected(tmp_path):
+    board, start = deployed(tmp_path, "--zone", "UTC"), moment("2026-03-01", "UTC")
+    with clock_at(moment("2026-02-01T12:00", "UTC")):
+        board.enroll("terms --fee 20 --from 2026-03-01")
+        for day in "2026-04-02", "2026-02-02":
+            board.enroll(f"new-chain --first-gate-at {moment(day, 'UTC')}")
+    assert in_force(board, [start - 1, start]) == [(0,), (20,)]

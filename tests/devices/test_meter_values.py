@@ -188,3 +188,17 @@ def test_readings_that_a_charger_kept_and_gives_after_its_present_one_change_not
 
 def test_but_a_clock_that_goes_back_stops_no_count():
     assert needed_kwh([[sample(100 + kwh)] for kwh in (0, 0.5, 1)], every_s=-60) == pytest.approx(19)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a small change of register looks like a charge"
+)
+def test_a_small_change_of_register_does_not_leave_the_car_short():
+    """The car has had 1.5 kWh. The charger goes over to a register that stands 0.5 kWh higher."""
+    readings = [[sample(kwh)] for kwh in (0.5, 1, 1.5 + 0.5, 2 + 0.5)]
+    assert needed_kwh(readings, 0.5, every_s=300) >= 18.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step after a long silence is not counted")
+def test_a_car_gets_no_more_than_its_energy_from_a_charger_that_meters_hourly():
+    assert needed_kwh([[sample(kwh)] for kwh in (6, 9, 12)], 3, every_s=3600) == pytest.approx(11)

@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from hushgrid_etcd import rules
@@ -83,3 +84,8 @@ def test_members_restart_for_a_revocation_one_at_a_time():
     assert turns("verifying", "serving", "serving", done=1) == [1]
     assert turns("serving", "serving", "serving", done=2) == [2]
     assert turns(None, "serving", "serving") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a founding waits for every member")
+def test_two_members_with_whole_disks_go_on_while_the_third_is_down():
+    assert founders(member(0, last=(4, 9)), member(1, last=(4, 9)), None) == [0]

@@ -147,3 +147,10 @@ def test_a_column_that_comes_twice_is_refused_by_name(tmp_path, name, parquet):
 @in_both_formats
 def test_one_that_is_not_read_costs_nothing(tmp_path, parquet):
     assert not len(bids_with(tmp_path, "note,note", parquet).unsound_agents())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row with no check shows no damage")
+def test_a_flipped_digit_in_a_file_with_no_checks_gives_nobody_another_bid(tmp_path):
+    whole = file_of(ORDERS["by agent"])
+    read(tmp_path, whole)
+    assert set(read(tmp_path, whole.replace("21,car,7", "21,car,3")).values()) <= {12.0}

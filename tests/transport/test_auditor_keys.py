@@ -133,3 +133,13 @@ def test_agreed_keys_that_are_damaged_are_agreed_again(made, damage):
     file = config_of(made, AUDITOR).data_dir / "agreed-keys/cell-0"
     file.write_bytes(damage(file.read_bytes()))
     assert auditor_keys(made).secrets().seal_key(0) == shared
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica keeps only its newest key")
+def test_a_pass_can_be_ended_after_a_restart_with_a_new_key(made):
+    first, key = made.directory.fleet.version, Ed25519PrivateKey.generate()
+    shared = auditor_keys(made).secrets().seal_key(0)
+    write_auditor_key(config_of(made, AUDITOR).keys, key)
+    made.publish(next_version(made.directory, auditor=made.directory.auditor.with_key(key)))
+    kept = auditor_keys(made).kept(first)
+    assert kept and kept[1].seal_key(0) == shared

@@ -246,3 +246,15 @@ def test_an_earlier_release_that_is_tried_again_is_still_the_way_back(tmp_path):
         releases.give(tiny_release(tmp_path, version))
     assert "10% of the boxes run 1.0, and the others 2.0" in releases.do("plan", "1.0", "--share", "10%")
     assert "all boxes run 1.0" in releases.do("plan", "2.0", "--share", 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the web server tells of a newer plan"
+)
+def test_a_web_server_cannot_hide_a_newer_plan(board, tmp_path):
+    old = shutil.copytree(board.releases.public, tmp_path / "old")
+    board.releases.give(tiny_release(tmp_path, "1.0"))
+    board.enroll(f"updates {board.releases.url} --releases {board.releases.folder}")
+    board.copy("directory.signed", "host-0")
+    serve_instead(board, old)
+    refuses(board, "plan")

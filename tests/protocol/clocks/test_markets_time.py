@@ -216,3 +216,14 @@ def test_leader_and_auditor_are_not_believed_if_too_few_hosts_have_ever_answered
         story.restart_the_leader()
     story.play_to(2.95)
     assert len(story.ledger.records) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clocks that agree are believed")
+def test_a_power_cut_after_which_most_clocks_are_ahead_uses_up_no_interval(monkeypatch):
+    clocks = Clocks(monkeypatch, 12)
+    cluster = clocks.cluster
+    clocks.play_to(gate_s(0.2))
+    clocks.step(cluster.auditors, 10 * PERIOD_S)
+    clocks.restart(cluster.coordinators + cluster.hosts[:-1], 10 * PERIOD_S)
+    clocks.play_to(gate_s(1.9))
+    assert cluster.interval <= 2

@@ -69,3 +69,15 @@ def test_acts_are_not_lost_with_an_auditor_that_dies_as_soon_as_it_has_signed():
 def test_an_agent_that_has_told_two_cells_has_acted():
     cells = [np.array(runs, np.int64) for runs in ([0, 3, 7, 9], [2, 5, 8, 9], [], [5, 6, 11, 12])]
     assert agent_runs.union(cells).tolist() == [0, 6, 7, 9, 11, 12]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="receipts pass through the concentrator alone")
+def test_a_concentrator_cannot_have_agents_listed_that_have_acted():
+    story = Story("concentrators")
+
+    def withhold(_, state):
+        return replace(state, health=state.health and replace(state.health, acted=b"", receipts=m.Receipts()))
+
+    lie_about_cells(story, withhold)
+    story.play_to(2.95)
+    assert story.ledger.records[2].not_acted.tolist() == []

@@ -78,3 +78,11 @@ def test_homes_that_each_round_their_own_bid_alike_show_no_imbalance(load_kw, ra
     (record,) = cluster.ledger.records
     assert (record.status, audit(cluster)) == ("fresh", [])
     assert abs(record.total_lo_kw) <= most_rounding_kw(25)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the totals can't tell its balance from rounding"
+)
+def test_a_flat_market_in_which_next_to_nothing_flows_is_cleared():
+    cluster = played(HOMES, 0.0, Row(1, "ev", 0.5, 0.5, 0.0, 0.0), must_run(0.5), fleet={})
+    assert cluster.ledger.records[0].reason is None

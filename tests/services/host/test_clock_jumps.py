@@ -179,3 +179,11 @@ def test_so_it_is_with_a_jump_after_the_setpoints_are_worked_out(monkeypatch, ha
     assert machines.finish() == []
     assert told()[0] == (1, "stale")
     assert machines.taken_too_late == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host can't tell a step from a suspension")
+def test_a_step_of_a_hosts_clock_in_mid_clearing_costs_it_nothing(monkeypatch):
+    machines = Machines(monkeypatch, 3)
+    once_at(machines.cluster, "sending Branch", 1, lambda: machines.step([HOST], 3600))
+    machines.finish()
+    assert fresh_intervals(machines) == [0, 1, 2]

@@ -7,8 +7,10 @@ from hushgrid.authority.deployment import opened
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import HomeTerms
 from hushgrid.services.host.past_envelopes import past_envelopes
+from hushgrid_testbed.scenario.markets import Market
 from tests.authority.enrolled import BID_HEADER
 from tests.devices.site import CHEAP, Site
+from tests.protocol.simulated.support import cluster_for
 from tests.support import eventually
 
 
@@ -60,3 +62,13 @@ def test_a_real_gateway_is_scheduled_at_its_duty_and_no_more_and_is_told_until_i
         site.bid("0,ev,3,3,0,0", "0,pump,3,0,50,90")
         site.expect(0.5 + 4)
         eventually(lambda: not problems.exists())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host can't cut what is bid at any price")
+def test_a_gateways_home_keeps_its_envelope_whatever_it_bids():
+    rows = [Row(0, "unit", 0, -50, 0, 100), Row(1, "ev", 7, 7, 0, 0)]
+    rows += [Row(home, "base", 1, 1, 0, 0) for home in range(2, 8)]
+    terms = HomeTerms().with_envelopes(*[np.where(np.arange(8) == 1, 4.0, np.inf)] * 2)
+    cluster = cluster_for(Market(("generator",) + ("home",) * 7, [rows]), fleet={"terms": (terms,)})
+    cluster.run()
+    assert sum(each.setpoint_kw[each.agent == 1].sum() for each in cluster.setpoints(0)) <= 4

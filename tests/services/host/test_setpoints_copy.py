@@ -111,3 +111,8 @@ def test_a_large_host_sends_its_copy_only_after_it_has_said_that_it_acted(homes)
     assert later and all(
         replace(each, acted_at=first.acted_at).to_bytes() == first.to_bytes() for each in later
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy is padded for about eight devices")
+def test_its_size_does_not_tell_that_a_home_has_many_devices():
+    assert len(copier().sealed(home_of(16), 1)) == len(copier().sealed(home_of(1), 1))
