@@ -87,3 +87,12 @@ def test_hosts_that_come_back_between_two_passes_cost_nobody_else_a_place(hosts_
     sets = [each.homes for each in cluster.audit_log.entries if isinstance(each, SetFixed)]
     assert sets[:2] == [5000 - len(agents)] * 2
     assert (outcomes(cluster), audit(cluster)) == ([("fresh", set(down)), ("fresh", set())], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the auditor only warns of it")
+def test_a_price_that_earlier_openings_have_ruled_out_is_not_opened():
+    """A search that has gone up twice has no use for a price below its first."""
+    auditor = Replica(FLEET)
+    announce = auditor.announce()
+    replies = [auditor.open(announce, EVERYONE, column) for column in (10, 20, 25, 0)]
+    assert [bool(refused(reply)) for reply in replies] == [False, False, False, True]
