@@ -4,6 +4,7 @@ import hashlib
 import os
 import shutil
 import signal
+import socket
 import sqlite3
 import subprocess
 import time
@@ -307,9 +308,7 @@ def test_the_log_outlives_a_paused_member_a_wiped_one_and_a_blackout(cluster, op
 
 @pytest.mark.processes
 @pytest.mark.parametrize("how", ["not at all", "key by key", "with the members' disks"])
-def test_a_replica_counts_a_break_if_a_write_that_it_never_saw_is_undone(cluster, opened, monkeypatch, how):
-    post = Gateway._post  # on a loaded machine, an attempt that is given up would be a break too
-    monkeypatch.setattr(Gateway, "_post", lambda gateway, url, body, _: post(gateway, url, body, 60.0))
+def test_a_replica_counts_a_break_if_a_write_that_it_never_saw_is_undone(cluster, opened, how):
     away, other = opened(cluster.ledger), opened(cluster.ledger)
     add(other, entries_of(0))
     before, breaks, key = away.newest(), away.breaks, encoded(f"{cluster.ledger.prefix}audit/newest")
@@ -327,22 +326,43 @@ def test_a_replica_counts_a_break_if_a_write_that_it_never_saw_is_undone(cluster
             cluster.swap_disk(number, copies[number])
         cluster.heal()
     is_undone = how != "not at all"
+    with pytest.raises((Conflict, Unavailable)):  # as if it had been paused between its read and its write
+        away.append(before, entries_of(2))
+    eventually(away.newest)
     assert (away.newest() == before, away.breaks > breaks) == (is_undone, is_undone)
 
 
-@pytest.mark.processes
-def test_an_append_whose_connection_is_lost_is_not_sent_again(cluster, opened, monkeypatch):
-    def reset_once(*_):
-        monkeypatch.undo()
-        raise ConnectionResetError
+def hang_up(log):
+    log._store._gateway.connection.get_extra_info("socket").shutdown(socket.SHUT_RDWR)
 
+
+@pytest.mark.processes
+def test_an_append_whose_connection_is_lost_is_not_sent_again(cluster, opened):
     log = opened(cluster.ledger)
     add(log, entries_of(0))
     before = log.newest()
-    monkeypatch.setattr(Gateway, "_post", reset_once)
+    hang_up(log)
     with pytest.raises(Unavailable):
         log.append(before, entries_of(1))
     assert log.newest() == before
+
+
+@pytest.mark.processes
+def test_new_connections_and_other_replicas_writes_are_no_break(unsupervised, opened):
+    log, other = opened(unsupervised), opened(unsupervised)
+    add(log, entries_of(0))
+    breaks, where = log.newest().breaks, {"key": encoded(f"{unsupervised.prefix}audit/newest")}
+    hang_up(log)
+    for entry in entries_of(1):
+        add(other, [entry])
+    assert log.newest().breaks == breaks
+    with connect(unsupervised) as client:
+        gateway = Gateway(client, unsupervised.endpoints)
+        head = msgspec.msgpack.decode(only_value(gateway.call("kv/range", where))[32:])
+        fields_of_0_3_0 = "created_at", "interval", "page_checksum", "end"
+        body = msgspec.msgpack.encode({name: head[name] for name in fields_of_0_3_0})
+        gateway.call("kv/put", where | {"value": encoded(hashlib.sha256(body).digest() + body)})
+    assert log.newest().breaks == breaks
 
 
 def test_only_a_log_that_replicas_can_share_counts_the_time_before_a_start_as_a_break(config, opened):

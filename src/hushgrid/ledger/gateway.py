@@ -23,6 +23,7 @@ from hushgrid.system.files import Watch
 
 _PAUSE_BETWEEN_LAPS_S = 0.05
 _WRITES = ("kv/txn", "kv/put", "lease/grant")
+_FIRST_ATTEMPT_S = 0.4
 _SLOWEST_WRITE_S = 2.0
 _FAILURES = httpx.HTTPError, OSError, ValueError, msgspec.DecodeError
 _FINAL_CODES = {3, 5, 7, 8, 9, 16}
@@ -80,13 +81,20 @@ class Gateway:
 
     def __init__(self, client: httpx.Client, endpoints: Sequence[str], first: int = 0) -> None:
         self._client = client
-        self._endpoints = [url.rstrip("/") for url in endpoints]
+        self.endpoints = [url.rstrip("/") for url in endpoints]
         self._preferred = first % len(endpoints)
         self._write_patience_s = 0.0
         self.connection: object = None
         """The one that brought the last answer."""
 
-    def call(self, method: str, request: object, *, within_s: float = 4.0, attempt_s: float = 0.4) -> Any:
+    @property
+    def member(self) -> str:
+        """The endpoint that last answered, which is asked first."""
+        return self.endpoints[self._preferred]
+
+    def call(
+        self, method: str, request: object, *, within_s: float = 4.0, attempt_s: float = _FIRST_ATTEMPT_S
+    ) -> Any:
         """`method` is a path under /v3/, such as "kv/range". Raises `Unavailable`."""
         deadline = time.monotonic() + within_s
         body = msgspec.json.encode(request)
@@ -95,9 +103,9 @@ class Gateway:
             attempt_s = max(attempt_s, self._write_patience_s)
         while True:
             start, anyone_there = self._preferred, False
-            for step in range(len(self._endpoints)):
-                at = (start + step) % len(self._endpoints)
-                url, left_s = self._endpoints[at], deadline - time.monotonic()
+            for step in range(len(self.endpoints)):
+                at = (start + step) % len(self.endpoints)
+                url, left_s = self.endpoints[at], deadline - time.monotonic()
                 if left_s <= 0:
                     if is_write:
                         self._write_patience_s = _SLOWEST_WRITE_S
@@ -107,7 +115,7 @@ class Gateway:
                 except _FAILURES as error:
                     problems[url] = str(error) or type(error).__name__
                     anyone_there |= not isinstance(error, httpx.ConnectError)
-                    self._preferred = (at + 1) % len(self._endpoints)
+                    self._preferred = (at + 1) % len(self.endpoints)
                 else:
                     self._preferred = at
                     if is_write:
@@ -120,20 +128,36 @@ class Gateway:
             time.sleep(_PAUSE_BETWEEN_LAPS_S)
 
     def write_once(self, transaction: object) -> Any:
-        """Makes one attempt, on the member that last answered. Raises `Unavailable`."""
-        url = self._endpoints[self._preferred]
+        """Makes one attempt, on the open connection to the member that last answered.
+
+        So it can't reach a process that has started since. Raises `Unavailable`.
+        """
+        url, body = self.member, msgspec.json.encode(transaction)
         try:
-            return self._post(f"{url}/v3/kv/txn", msgspec.json.encode(transaction), _SLOWEST_WRITE_S)
+            response = self._client.post(
+                f"{url}/v3/kv/txn", content=body, timeout=_SLOWEST_WRITE_S, extensions={"trace": _never_dial}
+            )
+            return self._answer_in(response)
         except _FAILURES as error:
             self.pass_over()
             raise _no_answer({url: str(error) or type(error).__name__}) from error
 
+    def metrics(self, url: str) -> str:
+        """Returns a member's page of metrics. It is patient only with the member that last answered."""
+        timeout_s = _SLOWEST_WRITE_S if url == self.member else _FIRST_ATTEMPT_S
+        try:
+            return self._client.get(f"{url}/metrics", timeout=timeout_s).text
+        except _FAILURES as error:
+            raise _no_answer({url: str(error) or type(error).__name__}) from error
+
     def pass_over(self) -> None:
         """Asks another member next time."""
-        self._preferred = (self._preferred + 1) % len(self._endpoints)
+        self._preferred = (self._preferred + 1) % len(self.endpoints)
 
     def _post(self, url: str, body: bytes, timeout_s: float) -> Any:
-        response = self._client.post(url, content=body, timeout=timeout_s)
+        return self._answer_in(self._client.post(url, content=body, timeout=timeout_s))
+
+    def _answer_in(self, response: httpx.Response) -> Any:
         answer = msgspec.json.decode(response.content, type=dict) if response.content[:1] == b"{" else None
         if answer is None:
             raise ValueError(f"HTTP {response.status_code}, not from etcd's JSON gateway")
@@ -143,6 +167,11 @@ class Gateway:
         if answer.get("code") in _FINAL_CODES:
             raise Refused(f"etcd refused: {answer.get('message')}")
         raise ValueError(str(answer.get("message") or answer.get("error")))
+
+
+def _never_dial(event: str, _: object) -> None:
+    if event == "connection.connect_tcp.started":
+        raise ConnectionResetError("the connection has ended")
 
 
 def _no_answer(problems: dict[str, str]) -> Unavailable:

@@ -88,9 +88,7 @@ class Replica:
         self.fleet = fleet
         self.clock = twin.clock if twin else Clock()
         self.log = twin.log if twin else SharedAuditLog(self.clock.wall, created_at=0.0)
-        self.machine = AuditorMachine(
-            self.clock, self, FixedAuditorKeys(), timetable, recall=recall, log_breaks=lambda: self.log.breaks
-        )
+        self.machine = AuditorMachine(self.clock, self, FixedAuditorKeys(), timetable, recall=recall)
         if not self.checks_totals:
             take_any_totals(self.machine)
         self._timetable = timetable

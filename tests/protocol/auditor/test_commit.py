@@ -1,5 +1,7 @@
 """The auditor signs one record for each interval, in order, for one leader at a time."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -250,18 +252,39 @@ def test_what_allowed_a_terms_first_record_allows_no_second_on_a_copy_of_the_log
     assert refused(away.sign(stale_after(reason="second"), term, witnessed=witnessed)) == "not_leading"
 
 
-@pytest.mark.parametrize(("before_the_gate_s", "refusal"), [(60, None), (5, "not_leading")])
-def test_a_break_costs_no_term_if_it_is_over_before_the_gate_by_any_replicas_clock(
-    before_the_gate_s, refusal
-):
-    auditor = OneOfTwo()
-    term = auditor.term().number
-    first = parse_record(auditor.sign(stale_after(), term).record)
-    auditor.clock.time = TIMETABLE.gate_at(1) - before_the_gate_s
-    auditor.log.breaks += 1
-    auditor.machine.note_log(auditor.log.newest())
-    auditor.clock.time = TIMETABLE.gate_at(1)
-    assert refused(auditor.sign(stale_after(first), term)) == refusal
+def test_a_replica_whose_clock_is_behind_signs_no_second_record_either(put_back):
+    other, term, first = put_back
+    other.log.put_back(1)
+    other.clock.time = TIMETABLE.gate_at(1) - 60
+    other.machine.note_log(other.log.newest())
+    other.clock.time = TIMETABLE.gate_at(1)
+    assert refused(other.sign(stale_after(first, reason="second"), term)) == "not_leading"
+
+
+def test_showing_one_of_two_lost_records_does_not_end_a_replicas_doubt():
+    asked = OneOfTwo()
+    asked.clock.time = TIMETABLE.gate_at(2)
+    away = OneOfTwo(twin=asked)
+    asked.term()
+    term, witnessed, copy = away.term().number, away.witnessed(), list(asked.log.ends)
+    first = parse_record(asked.sign(stale_after(), term).record)
+    assert not refused(asked.sign(stale_after(first), term))
+    asked.log.put_back(0)
+    asked.log.ends = copy
+    away.term(term)
+    away.term(term, head=first)
+    assert refused(away.sign(stale_after(first, reason="second"), term, witnessed=witnessed)) == "not_leading"
+
+
+def test_a_break_costs_no_term_once_a_replica_that_had_none_has_signed():
+    asked = OneOfTwo()
+    asked.clock.time = TIMETABLE.gate_at(2)
+    standby = OneOfTwo(twin=asked)
+    standby.term()
+    term = asked.term().number
+    standby.machine.note_log(dataclasses.replace(standby.log.newest(), breaks=1))
+    first = parse_record(asked.sign(stale_after(), term).record)
+    assert not refused(standby.sign(stale_after(first), term))
 
 
 def just_upgraded():

@@ -6,8 +6,8 @@ Keys, under the configured prefix:
     audit/pages/<interval, 12 digits>   that interval's page
     audit/parts/<interval>-<SHA-256>    part of a large entry, which the page names in its place
 
-A swap is one transaction, which compares the head's value. No head is ever written twice, so a request that
-arrives late or twice changes nothing. A part is written only once, and if it does not fit in that
+A swap is one transaction, which compares the head's revision too. So it changes nothing if it arrives late,
+even if an old head has been written back. A part is written only once, and if it does not fit in that
 transaction, then before it.
 """
 
@@ -16,20 +16,22 @@ import hashlib
 import itertools
 import time
 from collections.abc import Callable
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, TypeVar
 
 import msgspec
 
+from hushgrid.ledger.audit.restarts import Restarts
 from hushgrid.ledger.audit.store import Fetch, Page
 from hushgrid.ledger.etcd_store import REPORTS, EtcdStore, holds, only_value, put, value_of
 from hushgrid.ledger.gateway import encoded
-from hushgrid.protocol.ledger import Damaged
+from hushgrid.protocol.ledger import Damaged, Unavailable
 
 T = TypeVar("T")
 
 _DIGITS = 12
 _PAGES_AT_ONCE = 32
+_MOST_HEADS_TRACED = 64
 _LARGE_ENTRY_BYTES = 1 << 14
 _PART_BYTES = 1 << 19
 _IN_PARTS = b"hushgrid page in parts\0"
@@ -41,13 +43,18 @@ class EtcdAuditStore(EtcdStore):
     head_name = "audit/newest"
     _written: tuple[bytes, frozenset[str]] = b"", frozenset()
     """The last head that it wrote, and the keys of that page's parts."""
+    _traced: Any = None
+    """What etcd said of the head where the last trace ended, or what this store has since made of it."""
+
+    @cached_property
+    def _restarts(self) -> Restarts:
+        return Restarts(self._gateway)
 
     def snapshot(self, read: Callable[[bytes, Fetch], T]) -> T:
         return self._from_an_intact_member(lambda head, revision: read(head, partial(self._fetch, revision)))
 
     def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
         """It is never sent again, since the log may have been put back to `before` meanwhile."""
-        read_on = self._gateway.connection
         steps, parts = [put(self._head_key, head)], dict[str, bytes]()
         if page:
             value, by_digest = _in_parts(page)
@@ -55,17 +62,48 @@ class EtcdAuditStore(EtcdStore):
             steps += [put(self._page_key(page.interval), value), *self._write_ahead(before, parts)]
         for key_of in (self._page_key, self._part_key) if first_kept > 0 else ():
             steps.append({"request_delete_range": {"key": key_of(0), "range_end": key_of(first_kept)}})
-        if self._gateway.connection is not read_on:
+        self._note_restarts()
+        if (traced := self._traced) is None:
             return False
-        transaction = {"compare": [holds(self._head_key, before)], "success": steps}
-        if has_succeeded := bool(self._gateway.write_once(transaction).get("succeeded")):
+        unwritten = {"key": self._head_key, "target": "MOD", "mod_revision": traced.get("mod_revision", 0)}
+        transaction = {"compare": [holds(self._head_key, before), unwritten], "success": steps}
+        answer = self._gateway.write_once(transaction)
+        if has_succeeded := bool(answer.get("succeeded")):
             self._written = head, frozenset(parts)
+            revision, version = answer["header"]["revision"], _version(traced) + 1
+            self._traced = {"value": encoded(head), "mod_revision": revision, "version": version}
         return has_succeeded
 
-    def view(self, writes: int) -> object:
-        """A restore ends every connection, and an old head that is written back lags etcd's own count."""
-        uncounted = int(self._head_read.get("version", 0)) - writes
-        return self._gateway.connection, self._head_read.get("create_revision"), uncounted
+    def trace(self) -> list[bytes] | None:
+        """A member that has kept running has every head in its history, unless that is compacted."""
+        self._note_restarts()
+        first, last = self._traced, self._head_read
+        if first is None:
+            self._traced = last
+            return None
+        heads = self._history(first, last)
+        self._note_restarts()
+        if self._traced is None:
+            raise Unavailable("an etcd member restarted while the log was read")
+        self._traced = last
+        return heads
+
+    def _history(self, first: Any, last: Any) -> list[bytes] | None:
+        was_deleted = 0 < int(first.get("mod_revision", 0)) < int(last.get("create_revision", 0))
+        if was_deleted or not 0 <= _version(last) - _version(first) <= _MOST_HEADS_TRACED:
+            return None
+        found = [last]
+        while _version(found[-1]) > _version(first) + 1:
+            request = {"key": self._head_key, "revision": int(found[-1]["mod_revision"]) - 1}
+            try:
+                found += self._gateway.call("kv/range", request).get("kvs", [{}])
+            except Unavailable:
+                return None
+        return [value_of(each) for each in (first, *reversed(found))]
+
+    def _note_restarts(self) -> None:
+        if self._restarts.may_have_restarted():
+            self._traced = None
 
     def _write_ahead(self, before: bytes, parts: dict[str, bytes]) -> list[dict[str, object]]:
         """Writes the new parts that do not fit in one transaction, and returns the steps for the others."""
@@ -131,6 +169,11 @@ def _in_parts(page: Page) -> tuple[bytes, dict[str, bytes]]:
                 outline.append((digest,))
                 parts[digest] = piece
     return _IN_PARTS + msgspec.msgpack.encode(outline) if parts else page.data, parts
+
+
+def _version(found: Any) -> int:
+    """Returns how often the key has been written since it was created."""
+    return int(found.get("version", 0))
 
 
 def _page(found: Any) -> Page:

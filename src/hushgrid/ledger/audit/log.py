@@ -7,6 +7,7 @@ The rules read only the newest page. If that or the head is damaged, or a write 
 begun. That is as safe as a wiped disk: the interval in progress loses its token, and its seals stay shut.
 """
 
+import dataclasses
 import hashlib
 import logging
 import time
@@ -53,8 +54,6 @@ class _Head(msgspec.Struct, frozen=True):
     interval: int | None = None
     page_checksum: bytes = b""
     end: ChainEnd = ChainEnd()
-    writes: int = 0
-    """How many appends it has had."""
     claim: _Claim | None = None
 
 
@@ -126,35 +125,31 @@ class StoredAuditLog(AuditReader):
         self._timetable = timetable
         self._known: _State | None = None
         """The last that was read or written. While the head is the same, no page need be read."""
-        self._view: object = None
         self.breaks = 0
 
     def newest(self) -> Newest:
         self._known = self._look() or self._look()
         if self._known is None:
             raise Unavailable("the store does not keep the new log that it is given")
-        view = self._store.view(_checked(self._known.head, _Head, "the log's head").writes)
-        self.breaks += view != self._view
-        self._view = view
         if self._timetable and (audit := self._known.newest.log):
             _check_chain(audit, self._timetable)
-        return self._known.newest
+        return dataclasses.replace(self._known.newest, breaks=self.breaks)
 
     def append(self, after: Newest, entries: list[Entry], end: ChainEnd | None = None) -> None:
         before, newest, page = self._head_of(after), after.extended(entries, end or after.end), None
         head = _checked(before, _Head, "the log's head")
-        head = msgspec.structs.replace(head, end=newest.end, writes=head.writes + 1, claim=None)
+        head = msgspec.structs.replace(head, end=newest.end, claim=None)
         if entries and newest.log:
             encoded = [msgspec.Raw(msgspec.msgpack.encode(entry)) for entry in newest.log.entries]
             page = Page(newest.log.interval, _with_checksum(encoded), tuple(map(len, encoded)))
-            head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end, head.writes)
+            head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end)
         self._replace(before, _State(_with_checksum(head), newest), page)
 
     def _head_of(self, after: Newest) -> bytes:
         if self._known is None or self._known.newest != after:
             self.newest()
         assert self._known is not None
-        if self._known.newest != after:
+        if self._known.newest != after or self.breaks != after.breaks:
             raise Conflict(_CHANGED)
         return self._known.head
 
@@ -168,8 +163,10 @@ class StoredAuditLog(AuditReader):
         try:
             state = self._store.snapshot(self._read_unless_known)
         except Damaged as error:
+            self._note_breaks()
             self._begin_anew(error)
             return None
+        self._note_breaks()
         if state is None:
             self._swap(b"", _stamped(_Head()))
         elif state.newest.created_at > time.time():  # by a clock that was ahead: it would serve no gate
@@ -177,6 +174,10 @@ class StoredAuditLog(AuditReader):
         else:
             return state
         return None
+
+    def _note_breaks(self) -> None:
+        heads = self._store.trace()
+        self.breaks += heads is None or not _only_go_forward(heads)
 
     def _swap(self, before: bytes, head: bytes, page: Page | None = None) -> bool:
         """Some damage shows only to a write, such as that to SQLite's list of free space."""
@@ -223,6 +224,16 @@ def _read_state(head: bytes, fetch: Fetch) -> _State | None:
     if not pages or not pages[0].data.startswith(parsed.page_checksum):
         raise Damaged(f"the page of interval {parsed.interval} is not the last that was written")
     return _State(head, Newest(parsed.created_at, _parse(pages[0]), end))
+
+
+def _only_go_forward(heads: list[bytes]) -> bool:
+    """Returns whether none has an earlier term, record or page than the one before it."""
+    try:
+        parsed = [_checked(head, _Head, "the log's head") if head else _Head() for head in heads]
+        places = [(head.end.place, -1 if head.interval is None else head.interval) for head in parsed]
+    except (Damaged, BadRecord):
+        return False
+    return places == sorted(places)
 
 
 def _has_forgotten(now: Newest, before: Newest) -> bool:

@@ -41,8 +41,8 @@ class SqliteStore:
                 database.execute("DELETE FROM pages WHERE interval < ?", (first_kept,))
         return True
 
-    def view(self, writes: int) -> None:
-        return None
+    def trace(self) -> list[bytes]:
+        return []
 
     def set_aside(self) -> bytes:
         self._file.close()

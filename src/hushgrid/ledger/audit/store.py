@@ -39,10 +39,10 @@ class Store(Protocol):
     def swap(self, before: bytes, head: bytes, page: Page | None = None, first_kept: int = 0) -> bool:
         """If the head is still `before`, durably write both, and delete older pages. False if it is not."""
 
-    def view(self, writes: int) -> object:
-        """Returns what changes between two snapshots if another replica's write may have been undone.
+    def trace(self) -> list[bytes] | None:
+        """Returns every head in turn, from the last trace or swap to the last snapshot. None if it can't.
 
-        `writes` is the last snapshot's own count. It is None if no other replica can write.
+        A store to which no other replica can write lists no heads. Call it between a snapshot and a swap.
         """
 
     def set_aside(self) -> bytes:

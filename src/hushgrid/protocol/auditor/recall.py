@@ -4,8 +4,9 @@ A copy from the middle of an interval has that interval's token, but not all tha
 lack records. So the replica keeps a note where no backup reaches. The note outlasts the process, but not the
 machine's next boot.
 
-It can't note what another replica signs while it has lost sight of the log, and the log may be put back
-before it looks again. So it vouches for no interval whose gate had closed by the end of such a break.
+It can't note what another replica signs between two of its reads. So it believes a shared log only as far as
+it can trace every write since its last read. After a *break* in that, it does not vouch for the end that it
+finds. The next term has the hosts' word, and the next record that of a replica that had no break.
 """
 
 import hashlib
@@ -80,12 +81,18 @@ class Sight(msgspec.Struct, frozen=True):
     """What the breaks in a replica's sight of the log may hide from it."""
 
     breaks: int = 0
-    """As `AuditLog.breaks` last was."""
-    hidden_through: int = -1
-    """The last interval that may have got a record in one. A later term's hosts answer for it."""
+    """The highest `Newest.breaks` so far."""
+    found: tuple[int, int] | None = None
+    """The place of the end that it found after the last break. A record may have followed that."""
 
-    def after(self, breaks: int, newest_gate: int) -> "Sight":
-        return self if breaks == self.breaks else Sight(breaks, max(newest_gate, self.hidden_through))
+    def after(self, newest: Newest) -> "Sight":
+        return Sight(newest.breaks, newest.end.place) if newest.breaks > self.breaks else self
+
+    def may_have_missed_a_record(self, end: ChainEnd) -> bool:
+        """A later record that a leader has only shown settles nothing, since another may have followed it."""
+        if self.found is None or end.term > self.found[0]:
+            return False
+        return not (end.is_whole and end.place > self.found)
 
 
 def _mark(log: IntervalLog, entries: int) -> tuple[int, int, bytes]:

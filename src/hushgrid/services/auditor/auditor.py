@@ -37,9 +37,7 @@ class Auditor(Driver):
         self._log = log
         self._mirrored = mirrored
         self._key_problem = key_problem
-        machine = AuditorMachine(
-            world, membership, keys, timetable, day_ahead, recall, workers, lambda: log.breaks
-        )
+        machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall, workers)
         self.proofs = machine.proofs
         self.note_log = machine.note_log
         super().__init__(world, membership, machine, self._run_job)
