@@ -177,7 +177,8 @@ def test_replicas_that_are_never_asked_get_a_new_directory_too(monkeypatch):
 def test_new_homes_whose_boxes_have_yet_to_start_cost_no_interval(monkeypatch):
     market = steady(40, 2)
     host = np.arange(len(market.roles)) // 11
-    setup = {"host": host, "fleet": {"active": host < 2, "min_share": 0.75}, "timetable": PERIODIC}
+    founders = (host < 2) | (np.arange(len(host)) % 11 == 0)  # the simulator has no host without an agent
+    setup = {"host": host, "fleet": {"active": founders, "min_share": 0.75}, "timetable": PERIODIC}
     cluster, publish = publishing(monkeypatch, lambda: cluster_for(market, **setup))
     for new in cluster.hosts[2:]:
         cluster.kill(new, down_s=1000)
