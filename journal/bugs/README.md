@@ -42,6 +42,9 @@ They also list some faults that have no file here.
 | [N745](N745-number-given-twice.md) | after the board's machine was lost, two homes got one number | partly fixed |
 | [N749](N749-new-chain-forgets-events.md) | A new chain forgets its month's events | open |
 | [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | partly fixed |
+| [N770](N770-sheets-given-again-undo-a-kw.md) | Giving the sheets again after a restore undoes a member's kW | open |
+| [N777](N777-a-hold-is-lost-in-a-restore.md) | After a restore, a held change of the auditor's key stops the market | open |
+| [N778](N778-a-second-new-chain-starts-terms-early.md) | Correcting a new chain's first gate starts pending terms early | open |
 
 ## Closed
 
