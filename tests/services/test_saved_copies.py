@@ -28,6 +28,17 @@ def test_a_home_that_loses_its_disk_as_the_leader_restarts_keeps_its_setpoints(m
     assert told_kw and (street.told_kw(HOME), street.stale_for(HOME)) == (told_kw, {0})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy is on one machine")
+def test_so_does_one_whose_cell_has_moved_to_another_machine(monkeypatch):
+    street = Street(monkeypatch)
+    street.play_to(gate_s(1) + 5)
+    told_kw = street.told_kw(HOME)
+    street.cluster.kill(LEADER, down_s=0.1)
+    restart_with(street, {})
+    street.play_through(1)
+    assert street.told_kw(HOME) == told_kw
+
+
 @pytest.mark.parametrize("damaged", [b"", b"\x81\x01", b"\x81\xa1\xff\x01"])
 def test_a_damaged_file_stops_no_node(tmp_path, damaged):
     (tmp_path / COPIES_FILE).write_bytes(damaged)

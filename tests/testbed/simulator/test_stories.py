@@ -87,6 +87,7 @@ def known_issue(seed, flags, symptom):
     [
         known_issue(300684, "", "a generator that has lost its bid holds up to a watt from its line"),
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
+        known_issue(7200107, "--grid", "heavy crashes and loss outlast a deadline of 15 s"),
     ],
 )
 def test_stories_that_still_fail(seed, flags):
