@@ -5,6 +5,7 @@ import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
+from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER
@@ -145,3 +146,13 @@ def test_the_judge_sees_what_a_generator_without_grace_costs(monkeypatch, terms)
     )
     (finding,) = audit(street.cluster, awaits_generators=True)
     assert "would differ with generator 0" in finding
+
+
+def test_a_generator_that_had_no_bid_at_one_gate_still_has_its_grace_at_the_next():
+    street = Street(homes=HOMES, intervals=2, deadline_s=29.0)
+    cluster = street.cluster
+    street.alter(
+        GENERATOR, m.HandIn, lambda said: said if cluster.interval else m.Refusal(said.plan, "no_bids")
+    )
+    once_at(cluster, "sending Begin", 1, lambda: cut_off(cluster, GENERATOR, 7.5))
+    assert street.outcomes == [("shortage", {GENERATOR.number}), ALL_IN]

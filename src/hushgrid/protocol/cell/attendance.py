@@ -38,7 +38,7 @@ class Attendance:
         self.route = route
         self.connected: set[int] = set()
         self.given_up: set[int] = set()
-        """The hosts that the last plan went without, and that have not said hello since."""
+        """The hosts that were waited for in vain, and have neither answered a pass nor said hello since."""
         self.copies = copies
         self._unanswered: dict[int, _Summons] = {}
         self._answered: set[int] = set()

@@ -169,7 +169,9 @@ class CellSumming:
                     self.planner.preparation.doubt(host)
             self._do_without_small_generators(played)
             yield from self.planner.prepare(self.roster.hosts_with_generators())
-            self._attendance.given_up = self._numbers(self.roster.hosts() - played.present | played.lost)
+            silent = {host for host in played.lost if self.roster.complaints[host] == "silent"}
+            self._attendance.given_up -= self._numbers(setting.hosts)
+            self._attendance.given_up |= self._numbers(silent)
             hurry_at = self._put_off(hurry_at, due_at)
             if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
                 hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again
