@@ -61,6 +61,14 @@ def test_a_reading_that_is_sent_again_replaces_none_that_was_taken_later(site: S
     assert (filed.json()["late"], site.posted().reading.import_kw) == (True, 140)
 
 
+def test_a_reading_that_is_dated_ahead_keeps_out_no_later_one(site: Site) -> None:
+    site.commit()
+    meter = site.client(site.board(), "meter")
+    for import_kw, ahead_s in (900, 3600), (140, 1):
+        meter.post("/api/meter", json={"import_kw": import_kw, "at": time.time() + ahead_s})
+    assert site.posted().reading.import_kw == 140
+
+
 def test_an_interval_takes_the_price_that_covers_its_gate(tmp_path: Path) -> None:
     first_gate_at = int(time.time())
     site = Site(tmp_path, Timetable(first_gate_at=first_gate_at))

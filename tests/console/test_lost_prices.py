@@ -113,3 +113,26 @@ def test_a_slow_clock_and_an_empty_ledger_put_no_order_before_a_recorded_one(
     auditor.extend(away)
     wiped.ledger.append(site.ledger.head())
     assert gate(wiped).generators_out == (HOMES, HOMES + 1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="any newer post that ends later bears the mark out"
+)
+def test_nor_do_later_prices_hide_their_loss(site):
+    post_price(site, 300, first_interval=3)
+    clear(site)
+    site.lose_posts()
+    post_price(site, 70, first_interval=15)
+    assert clear(site, 3)[-1] is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a hang-up passes for a release that takes no mark"
+)
+def test_nor_does_an_auditor_that_hangs_up_once(priced, monkeypatch):
+    priced.lose_posts()
+    with monkeypatch.context() as patch:
+        patch.setattr(Deposits, "replicas", lambda _: {0: "auditor"})
+        patch.setattr(Deposits, "answers_to", lambda *_: [b""])
+        clear(priced)
+    assert clear(priced) == [None]

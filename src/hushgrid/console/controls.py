@@ -203,7 +203,8 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             if is_from_before(interval, taken_at, board.timetable):
                 raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
             terms = terms_in_force(grid.terms, controls_to_come(board, posted, head))
-            reading = Reading(interval, body.import_kw, came_at=came_at, taken_at=taken_at)
+            dated = taken_at and min(taken_at, came_at)
+            reading = Reading(interval, body.import_kw, came_at=came_at, taken_at=dated)
             is_late = reading.is_late(board.timetable) or not reading.replaces(posted.reading)
             is_plausible = terms.is_plausible(body.import_kw)
             filed.append(FiledReading(interval=interval, plausible=is_plausible, late=is_late))
