@@ -45,6 +45,8 @@ They also list some faults that have no file here.
 | [N770](N770-sheets-given-again-undo-a-kw.md) | Giving the sheets again after a restore undoes a member's kW | open |
 | [N777](N777-a-hold-is-lost-in-a-restore.md) | After a restore, a held change of the auditor's key stops the market | open |
 | [N778](N778-a-second-new-chain-starts-terms-early.md) | Correcting a new chain's first gate starts pending terms early | open |
+| [N760](N760-later-prices-hide-a-loss.md) | a post of later prices hides the loss of those that wait | open |
+| [N761](N761-hang-up-ends-prices-lost.md) | a closed connection to the auditor ends `prices_lost` | open |
 
 ## Closed
 
@@ -459,6 +461,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [Z10](Z10-cheap-enough-above-the-limit.md) | power was "cheap enough" at a price above the device's limit | fixed |
 | [Z11](Z11-times-have-no-zone.md) | the home's page gave times in an unnamed zone | fixed |
 | [Z12](Z12-opt-out-looks-like-a-fault.md) | an opt-out looked like a fault | fixed |
+| [N762](N762-future-reading-blocks-true-ones.md) | a reading that was dated ahead kept out the true ones | fixed |
+| [N780](N780-no-bid-cost-a-generator-its-grace.md) | a generator that had no bid at one gate had no grace at the next | fixed |
 
 ## Suspected, and tried without harm
 
