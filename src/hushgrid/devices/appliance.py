@@ -32,6 +32,7 @@ from hushgrid.market.rewriting import ON_OR_OFF
 
 _MAX_SEGMENTS = 64
 _COMMANDS_KEPT = 256
+_NO_PEAK = Sample(0.0, -math.inf)
 
 Switched = SwitchedHeatPump | WaterHeater
 """It draws `max_kw` or nothing."""
@@ -83,6 +84,8 @@ class Appliance:
     """The least that its model asked to draw when it was last judged."""
     judged_through: float = -math.inf
     """The time of the last reading that was held against a command."""
+    stay_peak: Sample = _NO_PEAK
+    """The most that a car has drawn since it was last idle, and the time of the last reading looked at."""
     bidding: TimedCalls = field(default_factory=TimedCalls)
     planning: TimedCalls = field(default_factory=TimedCalls)
     """Apart, so that a late plan costs no bid."""
@@ -263,11 +266,11 @@ class Appliance:
             if beyond_kw > METER_NOISE_KW:
                 self.doubted_reading = sample
 
-    def seen_now(self, now: float, settle_s: float) -> Seen | None:
-        """Returns its last reading beside its commands. That of a doubted device stands for the present."""
+    def last_seen(self, settle_s: float) -> Seen | None:
+        """Returns its last reading beside the commands that it had at that time."""
         if (sample := self.port.powers.last) is None:
             return None
-        return self.expected(sample._replace(at=now) if self.is_doubted else sample, settle_s)
+        return self.expected(sample, settle_s)
 
     def expected(self, sample: Sample, settle_s: float, called_since: float = math.inf) -> Seen | None:
         """What that reading should be. None if the device was on its own, up to `settle_s` before.
@@ -307,8 +310,11 @@ class Appliance:
     def judge(self, settle_s: float) -> bool:
         """Call once an interval, with `own_bid` up to date. Returns whether its reach has changed."""
         before, model = self.response, self.port.model
+        for sample in self.port.powers.after(self.stay_peak.at):
+            self.stay_peak = Sample(max(self.stay_peak.value, sample.value), sample.at)
         if self.is_an_idle_car:
-            self.response = for_the_next_car(before)
+            self.response = for_the_next_car(before, self.stay_peak.value)
+            self.stay_peak = self.stay_peak._replace(value=0.0)
         else:
             self.response = judged(before, self._seen(settle_s), _build_of(model))
         self.earlier_duty_kw = max(0.0, float(limits_kw(self.own_bid)[0]))

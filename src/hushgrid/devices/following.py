@@ -138,9 +138,12 @@ def _does_better(seen: Seen, miss: Seen) -> bool:
     return has_moved and (seen.did_kw > miss.did_kw) == (miss.told_kw > miss.did_kw)
 
 
-def for_the_next_car(response: Response) -> Response:
-    """The next car may be another, so it is bid in full. In case it is the same, it starts as early."""
-    return Response(draws=Reach(most_kw=response.draws.most_kw, is_lifted=True))
+def for_the_next_car(response: Response, peak_kw: float) -> Response:
+    """The next car may be another, so it is bid in full. In case it is the same, it starts as early.
+
+    A car tapers as it fills, so plans count on `peak_kw`, the most that it drew in its stay.
+    """
+    return Response(draws=Reach(most_kw=max(response.draws.most_kw, peak_kw), is_lifted=True))
 
 
 def _borne_out(reach: Reach, seen: Seen) -> Reach:

@@ -177,11 +177,10 @@ class Guard:
         """Takes off what devices do beyond their commands, and notes those that do much more.
 
         A loose device already counts at its reading, so only a small error of it is taken off.
+        A reading is never held against a later command, or each cut would call for another.
         """
         for device in self._bidder.counted:
-            if not (device in steered or device in loose) or not (
-                seen := device.seen_now(now, self._settle_s)
-            ):
+            if not (device in steered or device in loose) or not (seen := device.last_seen(self._settle_s)):
                 continue
             usual_kw = USUAL_ERROR * abs(seen.did_kw)
             excesses_kw = [

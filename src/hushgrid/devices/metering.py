@@ -179,7 +179,7 @@ class Meter:
         if not samples or not device.port.knows_power:
             return device.port.fixed_kw(), device.port.fixed_kw()
         powers_kw = [sample.value for sample in samples]
-        for told in () if device.is_doubted else device.commands(samples[0].at, self._latest(at)):
+        for told in device.commands(samples[0].at, self._latest(at)):
             if told.at > samples[-1].at - self._lag_s or 0 == told.low_kw < told.high_kw:
                 powers_kw += [told.low_kw, told.high_kw]
         return min(powers_kw), max(powers_kw)

@@ -2,7 +2,8 @@
 
 The guard's first cut is a best guess, which takes every device to obey. These rules mend a wrong guess:
 - If the readings stay beyond a limit for as long as a device may take to obey, then each device that has not
-  shown its cut is *doubted*. It counts at its last reading until it gives another.
+  shown its cut is *doubted*. It counts at its last reading until it gives another. For the fuse, a device
+  behind a meter is doubted only if that meter has been read after that time.
 - If the meter stays beyond the fuse for that long, or passes it again, the meter is read in the worst way:
   all that might be the rest of the house is taken to be so.
 """
@@ -37,12 +38,18 @@ class Overloads:
         devices_kw = sum(device.port.fixed_kw() for device in self._bidder.counted)
         for direction, sign in enumerate(SIGNS):
             fuse_left_kw = min(limit.room[direction] for limit in metered.limits)
-            if min(fuse_left_kw, envelope[direction] - sign * devices_kw) >= -METER_NOISE_KW:
+            keeps_the_envelope = envelope[direction] - sign * devices_kw >= -METER_NOISE_KW
+            if keeps_the_envelope and fuse_left_kw >= -METER_NOISE_KW:
                 self._beyond_since.pop(sign, None)
-            elif now - self._beyond_since.setdefault(sign, now) >= self._settle_s:
+            elif now >= (due_at := self._beyond_since.setdefault(sign, now) + self._settle_s):
                 for device in steered:
-                    device.doubt_if_beyond_its_command(sign, now)
+                    if not (keeps_the_envelope and self._awaits_its_meter(device, due_at)):
+                        device.doubt_if_beyond_its_command(sign, now)
             self._watch_the_fuse(sign, fuse_left_kw < -METER_NOISE_KW, now)
+
+    def _awaits_its_meter(self, device: Appliance, due_at: float) -> bool:
+        is_metered = any(device in meter.included for meter in self._bidder.meters.values())
+        return is_metered and self._bidder.metered_at() < due_at
 
     def _watch_the_fuse(self, sign: int, is_passed: bool, now: float) -> None:
         last = self._overloads[sign]

@@ -1,0 +1,13 @@
+# N790: the heating is off until a car that was cut reports
+
+Status: open
+
+**Found by.** An independent test of the fuse's guard, on real processes.
+
+**How it showed.** Beside a car that reports every 30 s, a heat pump was off for 34 s over two cuts. Before [the first fix](N790-one-cut-is-repeated.md) it was 79 s.
+
+**Cause.** If the meter does not include the car, nothing tells one that has obeyed from one that is lost. After 10 s the others make the room.
+
+**Fix.** None yet. Waiting for the car's next reading would leave the fuse passed for that long when it is lost.
+
+**Test.** `test_the_heating_stays_on_while_a_car_beside_the_meter_has_yet_to_show_its_cut` in `tests/devices/test_obedient_devices.py`.

@@ -1,0 +1,53 @@
+"""A device that obeys loses nothing by reporting seldom, or by tapering as it fills."""
+
+import pytest
+
+from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump
+from tests.devices.whole_house import House, wallbox
+
+
+@pytest.mark.parametrize("oven_at", [100, 120, 140])
+@pytest.mark.parametrize("make", [wallbox, battery])
+def test_a_device_beside_the_meter_is_cut_only_once(make, oven_at):
+    house = House(inside=[], it=make(reports_every_s=60))
+    house.run(CHEAP, at={oven_at: house.switch(22)})
+    assert house.over_s == 1 and min(house.fullest_amps[oven_at:]) > 39.5
+
+
+@pytest.mark.parametrize("oven_at", [100, 110, 120])
+def test_the_heating_has_its_room_back_as_soon_as_the_car_shows_its_cut(oven_at):
+    house = House(50, inside=[], car=wallbox(32, 1, 30, 8, reports_every_s=30), pump=heat_pump(17))
+    house.run(CHEAP, at={oven_at: house.switch(19)})
+    assert house.over_s == 1 and min(house.fullest_amps[oven_at + 32 :]) > 49.5
+
+
+@pytest.mark.parametrize("shows_amps", [False, True])
+@pytest.mark.parametrize("oven_at", [255, 270, 280])
+def test_a_gate_keeps_a_cut_that_only_a_slow_meter_has_shown(oven_at, shows_amps):
+    house = House(shows_amps=shows_amps, car=wallbox(reports_every_s=80))
+    house.meter_every_s = 15
+    house.run(CHEAP, at={oven_at: house.switch(16)})
+    over_s = house.over_s
+    assert house.run(CHEAP)[0].error_kw < 0.1 and house.over_s == over_s
+
+
+def test_a_taper_does_not_hurry_the_next_stay():
+    car = charger(10, leaves_in_h=1)
+    home = SimulatedHome(includes=[], car=car)
+    home.run(CHEAP)
+    car.does = lambda kw: min(kw, 1.0)
+    home.run(CHEAP, 4)
+    car.readings["needed_kwh"], car.does = 0, lambda _: 0.0
+    home.run(CHEAP, 2)
+    car.does = lambda kw: kw
+    car.readings.update(needed_kwh=40, leaves_in_h=12)
+    assert not any(kw for interval in home.run(DEAR, 3) for kw in interval.devices_kw)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="beside the meter, a car that has yet to report may be lost"
+)
+def test_the_heating_stays_on_while_a_car_beside_the_meter_has_yet_to_show_its_cut():
+    house = House(50, inside=[], car=wallbox(32, 1, 30, 8, reports_every_s=30), pump=heat_pump(17))
+    house.run(CHEAP, at={120: house.switch(19)})
+    assert min(house.fullest_amps[120:]) > 49.5
