@@ -181,6 +181,7 @@ def test_every_file_counts_when_an_option_is_given_twice(enrolled):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd refuses only the keys that are listed")
+@pytest.mark.processes
 def test_a_coordinators_forgotten_key_to_the_ledger_is_revoked_with_it(tmp_path):
     with closing(Cluster(tmp_path / "etcd")) as cluster:  # no member is started
         etcd = [f"--etcd={url}" for url in cluster.ledger.endpoints] + [f"--etcd-ca={cluster.ledger.ca_file}"]
