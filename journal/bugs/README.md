@@ -47,6 +47,10 @@ They also list some faults that have no file here.
 | [N778](N778-a-second-new-chain-starts-terms-early.md) | Correcting a new chain's first gate starts pending terms early | open |
 | [N760](N760-later-prices-hide-a-loss.md) | a post of later prices hides the loss of those that wait | open |
 | [N761](N761-hang-up-ends-prices-lost.md) | a closed connection to the auditor ends `prices_lost` | open |
+| [N704](N704-a-fork-past-records-under-an-ended-key.md) | After the auditor's key was ended, the ledger forked past a host in reach | open |
+| [N705](N705-a-true-ledger-taken-for-forged.md) | A true ledger under an ended key was taken for forged | open |
+| [N790](N790-heating-waits-for-a-reading.md) | the heating is off until a car that was cut reports | open |
+| [N800](N800-a-member-that-slept-hides-a-restore.md) | a plain etcd that is put back behind a paused member gets a thief a second record | open |
 
 ## Closed
 
@@ -463,6 +467,16 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [Z12](Z12-opt-out-looks-like-a-fault.md) | an opt-out looked like a fault | fixed |
 | [N762](N762-future-reading-blocks-true-ones.md) | a reading that was dated ahead kept out the true ones | fixed |
 | [N780](N780-no-bid-cost-a-generator-its-grace.md) | a generator that had no bid at one gate had no grace at the next | fixed |
+| [K3](K3-a-forged-head-after-an-upgrade.md) | Whoever could write to the store could replace the history just after an upgrade | fixed |
+| [K4](K4-a-replica-that-was-away.md) | A replica that was away signed a second record once the log was put back | fixed |
+| [N701](N701-slow-disks-end-every-term.md) | Slow disks under the replicas' log ended term after term | fixed |
+| [N702](N702-paused-between-read-and-write.md) | A replica that was paused between its read and its write signed a second record | fixed |
+| [N703](N703-a-slow-clock-hid-a-break.md) | A replica whose clock was behind signed a second record | fixed |
+| [N746](N746-mixed-replicas-end-every-term.md) | An upgraded replica beside one of ead538d1 ended every term | fixed |
+| [N790](N790-one-cut-is-repeated.md) | one cut was repeated until an obedient car was off | fixed |
+| [N791](N791-a-gate-lifts-a-cut.md) | a gate just after a cut misread the house, and lifted the cut | fixed |
+| [N792](N792-a-taper-hurries-the-next-stay.md) | a taper hurried a car's next stay | fixed |
+| [N793](N793-a-cut-reverses-a-battery.md) | a small cut made a charging battery discharge | fixed |
 
 ## Suspected, and tried without harm
 

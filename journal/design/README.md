@@ -72,6 +72,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A post starts at a gate](posts-start-at-a-gate.md) | | |
 | [Posts at the auditor, and keys that are only superseded](posts-at-the-auditor.md) | | |
 | [A mirror of a SQLite ledger at the auditor](a-mirror-at-the-auditor.md) | | |
+| [A replica believes a shared log only as far as it can trace it](tracing-the-shared-log.md) | | |
 
 ## Cells, brokers and links
 
