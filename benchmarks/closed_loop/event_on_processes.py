@@ -129,7 +129,7 @@ def _deploy(folder: Path, etcd: Cluster, ven: dict, period_s: int) -> tuple[Enro
         else:
             config["day_ahead"] = "prices.csv"
             rows = "".join(f"{first},{price}\n" for first, price in _DAY_AHEAD.items())
-            path.with_name("prices.csv").write_text(f"interval,price\n{rows}")
+            path.with_name("prices.csv").write_text(f"interval,price (per MWh)\n{rows}")
         path.write_text(tomlkit.dumps(config))
         if name in _COORDINATORS:
             secret = hushgrid("token", path, "ana", "--role", "operator")[1].split()[0]

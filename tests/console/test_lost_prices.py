@@ -1,5 +1,6 @@
 """If every copy of a confirmed price is gone, its interval is not cleared at another."""
 
+import random
 import time
 from pathlib import Path
 
@@ -70,7 +71,8 @@ def test_an_older_backups_price_does_not_clear_but_the_newest_does(priced):
 
 def test_the_mark_is_hashed_stored_and_exported(priced):
     head = priced.ledger.head()
-    assert head.price_mark.end == 12 and not head.later_fields and b"prices" in head.header
+    assert [each[:2] for each in head.price_mark.stretches()] == [(1, 12)]
+    assert not head.later_fields and b"prices" in head.header
     assert [*from_jsonl(jsonl_lines([head]))] == [head]
 
 
@@ -115,20 +117,14 @@ def test_a_slow_clock_and_an_empty_ledger_put_no_order_before_a_recorded_one(
     assert gate(wiped).generators_out == (HOMES, HOMES + 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="any newer post that ends later bears the mark out"
-)
 def test_nor_do_later_prices_hide_their_loss(site):
     post_price(site, 300, first_interval=3)
     clear(site)
     site.lose_posts()
     post_price(site, 70, first_interval=15)
-    assert clear(site, 3)[-1] is None
+    assert clear(site, 15) == [TARIFF] * 2 + [None] * 12 + [70]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a hang-up passes for a release that takes no mark"
-)
 def test_nor_does_an_auditor_that_hangs_up_once(priced, monkeypatch):
     priced.lose_posts()
     with monkeypatch.context() as patch:
@@ -136,3 +132,18 @@ def test_nor_does_an_auditor_that_hangs_up_once(priced, monkeypatch):
         patch.setattr(Deposits, "answers_to", lambda *_: [b""])
         clear(priced)
     assert clear(priced) == [None]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_interval_is_stale_exactly_if_its_confirmed_price_is_gone(site, seed):
+    draw, confirmed, held = random.Random(seed), {}, {}
+    for interval in range(24):
+        if draw.random() < 0.15:
+            site.lose_posts()
+            held.clear()
+        for _ in range(draw.choice([0, 0, 0, 1, 2])):
+            first, price = interval + draw.randrange(12), draw.randrange(200, 900)
+            post_price(site, price, first)
+            for prices in confirmed, held:
+                prices |= dict.fromkeys(range(first, first + 12), price)
+        assert clear(site) == [held.get(interval) if interval in confirmed else TARIFF]

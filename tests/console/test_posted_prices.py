@@ -51,6 +51,16 @@ def test_prices_that_look_per_kwh_need_their_unit(tmp_path):
     assert client.post("/api/prices", json=body | {"per": "kWh", "prices": [1e8]}).status_code == 400
 
 
+@pytest.mark.parametrize("prices", [[8.5, 12.1, 24.0], [9.5], [0.12]])
+def test_so_do_prices_that_could_be_in_cents(site, prices):
+    client, body = site.client(site.board()), {"first_interval": 0, "prices": prices}
+    for unit in {}, {"per": "EUR"}, {"per": "therm"}:
+        refused = client.post("/api/prices", json=body | unit)
+        assert refused.status_code == 400 and "ct/kWh" in refused.text
+    assert client.post("/api/prices", json=body | {"per": "ct/kWh"}).is_success
+    assert client.get("/api/controls").json()["wholesale_price"] == pytest.approx(10 * prices[0])
+
+
 def test_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_path):
     site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
     site.commit(2)

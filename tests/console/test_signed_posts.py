@@ -160,7 +160,8 @@ def test_unsigned_posts_are_adopted_once_at_the_upgrade(sites, has_run_before):
         leader.store().posts.keep()
 
     start()
-    assert other.posted() == (earlier if has_run_before else Posted(was_damaged=True))
+    adopted = msgspec.structs.replace(other.posted(), price_posts=None)
+    assert adopted == (earlier if has_run_before else Posted(was_damaged=True))
     leader.ledger.post(Posted(wholesale=(Span(1, 99, 900.0),), priced_at=2e9).to_bytes(), "grid")
     start()
     assert price(leader) == (55 if has_run_before else GRID.wholesale_price)

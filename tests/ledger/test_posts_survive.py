@@ -63,7 +63,7 @@ def test_an_auditor_that_hung_up_as_an_older_release_does_is_asked_again_at_the_
     with monkeypatch.context() as patch:
         patch.setattr(site, "_answers_to", lambda _: [b""])
         leader.posts.deposit(1.0)
-        assert Posted.from_bytes(leader.notice("grid")).price_posts is None
+        assert not Posted.from_bytes(leader.notice("grid")).price_posts.auditor_takes_marks
     assert Posted.from_bytes(leader.notice("grid")).wholesale_price(5) == 300
 
 

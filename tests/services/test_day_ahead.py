@@ -64,7 +64,7 @@ def test_prices_that_look_per_kwh_need_their_unit(tmp_path, caplog):
         *((unit, 85) for unit in ("c€/kWh", "ct./kWh", "Eurocent/kWh", "GBp/kWh", "snt/kWh", "gr/kWh")),
         *((unit, 85) for unit in ("€ct/kWh", "per kWh, in cents", "öre/kWh excl. VAT")),
         *((unit, 8500) for unit in ("€/kWh", "GBP/kWh", "zł per kWh")),
-        *((unit, 8.5) for unit in ("EUR", "A$/MWh", "in €/MWh")),
+        *((unit, 8.5) for unit in ("A$/MWh", "in €/MWh")),
         ("ct/MWh", 0.085),
     ],
 )
@@ -109,6 +109,15 @@ def test_the_last_good_file_outlasts_a_restart_but_not_its_timetable(tmp_path):
     assert at_a_start() == {0: 50} and at_a_start(first_gate_at=900.0) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="prices with no unit are taken as per MWh")
 def test_cents_per_kwh_with_no_unit_are_not_taken_for_a_tenth(tmp_path):
     assert forecast(tmp_path, "starts_at,price", [f"{at(n)},5.{n}" for n in range(4)]) in ({}, PLAIN)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such numbers are ordinary prices per MWh too")
+def test_nor_are_they_on_a_day_of_high_prices(tmp_path):
+    assert forecast(tmp_path, "starts_at,price", [f"{at(0)},45.5"]) in ({}, {0: 455})
+
+
+def test_a_currency_alone_is_no_unit(tmp_path):
+    assert forecast(tmp_path, "starts_at;price (EUR)", [f"{at(0)};8,5"]) == {}
+    assert forecast(tmp_path, "starts_at;price (EUR)", [f"{at(0)};85"]) == {0: 85}

@@ -138,7 +138,7 @@ def _wait_for(paths: list[Path], running: list) -> None:
 def _open_gate(folder: Path, posts: Posts, seed: int, interval: int, metered_kw: float | None) -> None:
     if interval % HOUR == 0:
         rows = "".join(f"{first},{price}\n" for first, price in day_ahead_at(interval, seed).items())
-        replace_file(folder / _DAY_AHEAD_FILE, f"interval,price\n{rows}".encode(), durable=False)
+        replace_file(folder / _DAY_AHEAD_FILE, f"interval,price (per MWh)\n{rows}".encode(), durable=False)
     reading = None if metered_kw is None else Reading(interval - 1, metered_kw)
     price = Span(interval, interval + 1, float(wholesale_prices(seed)[interval]))
     add_all(posts, Posted(reading=reading, wholesale=(price,)))

@@ -14,7 +14,7 @@ import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 from fastapi import APIRouter, HTTPException, Path, Request
@@ -42,7 +42,7 @@ from hushgrid.market.controls import (
 )
 from hushgrid.market.following import Gate
 from hushgrid.market.posts import Post
-from hushgrid.market.price_lists import first_interval_priced, look_per_kwh
+from hushgrid.market.price_lists import first_interval_priced, need_a_unit
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.ledger import Unavailable
@@ -86,8 +86,8 @@ class NewPrices(Body):
     ]
     step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] | None = None
     """How long each price lasts. Up to 25 prices may go without it, and then each lasts an hour."""
-    per: Literal["MWh", "kWh"] | None = None
-    """What the prices are for. Without it they are per MWh, and are refused if they look per kWh."""
+    per: Annotated[str, Field(max_length=40)] | None = None
+    """Their unit, such as `MWh`, `kWh` or `ct/kWh`. Only prices that are plainly per MWh may go without."""
     starts_at: AwareDatetime | None = None
     first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
 
@@ -232,8 +232,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
     @router.post("/prices", responses=refusals(409, 424, 429), response_model_exclude_defaults=True)
     async def post_prices(body: NewPrices, request: Request) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
-        connection(board)
-        spans = _spans(body, board.timetable)
+        spans = _spans(body, board.timetable, connection(board).wholesale_price)
         firsts = []
 
         def edit(posted: Posted, head: Record | None) -> Post:
@@ -376,7 +375,7 @@ def gate_to_come(board: Board, posted: Posted, head: Record | None, first: int) 
     return posted.gate_to_come(recorded, terms, interval, board.event_rules, first)
 
 
-def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
+def _spans(body: NewPrices, timetable: Timetable, tariff: float) -> list[Span]:
     period_s = timetable.period_s or NOMINAL_PERIOD_S
     if body.first_interval is not None and body.starts_at is None:
         start = float(body.first_interval)
@@ -391,13 +390,17 @@ def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
     if (step_s := body.step_s or 3600.0) < period_s:
         raise HTTPException(400, f"step_s: must be at least the period, {period_s:g} s.")
     edges = [first_interval_priced(start + step * step_s / period_s) for step in range(len(body.prices) + 1)]
-    return list(map(Span, edges, edges[1:], _per_mwh(body)))
+    return list(map(Span, edges, edges[1:], _per_mwh(body, tariff)))
 
 
-def _per_mwh(body: NewPrices) -> list[float]:
-    if body.per is None and look_per_kwh(body.prices):
-        raise HTTPException(400, 'prices: they look per kWh. Say which, with "per": "kWh" or "per": "MWh".')
-    prices = [price * (factor_to_mwh(body.per or "") or 1.0) for price in body.prices]
+def _per_mwh(body: NewPrices, tariff: float) -> list[float]:
+    try:
+        factor = factor_to_mwh(body.per or "")
+    except ValueError as error:
+        raise HTTPException(400, f"per: {error}.") from error
+    if factor is None and need_a_unit(body.prices, tariff):
+        raise HTTPException(400, 'prices: they could be per kWh. Give "per": "MWh", "kWh" or "ct/kWh".')
+    prices = [price * (factor or 1.0) for price in body.prices]
     if max(map(abs, prices)) > MAX_PRICE:
         raise HTTPException(400, f"prices: one is over {MAX_PRICE:g} per MWh.")
     return prices

@@ -85,7 +85,7 @@ class Posts:
         self._auditor = Deposits(config, signer.identity, signer.directory)
         self._has_heard = False
         self.auditor_seems_older = False
-        """A replica has hung up, as one of release 0.3.0 does. That refuses a record which has a mark."""
+        """A replica runs and takes no posts, as one of release 0.3.0. That refuses a record with a mark."""
         self._timetable = config.timetable
         self._lock = threading.Lock()
         self._seen: tuple[Signed, ...] = ()
@@ -98,11 +98,10 @@ class Posts:
 
     def for_the_leader(self, data: bytes) -> Posted:
         """Returns what is in force if the store holds `data`, and what a record's mark is made from."""
-        stored, posted = self._view(data, self._kept())
-        if self.auditor_seems_older:
-            return posted
-        stolen_keys = len(self._signer.directory().charter.stolen_keys)
-        return replace(posted, price_posts=PricePosts(tuple(stored.price_posts()), stolen_keys))
+        posted = self._view(data, self._kept()).posted
+        if self.auditor_seems_older and posted.price_posts:
+            return replace(posted, price_posts=replace(posted.price_posts, auditor_takes_marks=False))
+        return posted
 
     def sifted(self, data: bytes) -> Stored:
         """Returns what the store should hold, if it holds `data`."""
@@ -212,7 +211,12 @@ class Posts:
         was_damaged = found.was_damaged or not judged("forged").isdisjoint(found.posts)
         if was_damaged and not (self._last and self._last[1].stored.was_damaged):
             log.warning("something that was posted beside the ledger is damaged or forged, and is not used")
-        return _View(
-            Stored(posts, was_damaged, revoked, found.restored),
-            replace(posted, was_damaged=was_damaged, revoked=doubted | revoked, restored=found.restored),
+        stored = Stored(posts, was_damaged, revoked, found.restored)
+        posted = replace(
+            posted,
+            was_damaged=was_damaged,
+            revoked=doubted | revoked,
+            restored=found.restored,
+            price_posts=PricePosts(tuple(stored.price_posts()), len(directory.charter.stolen_keys)),
         )
+        return _View(stored, posted)

@@ -12,7 +12,7 @@ import msgspec
 from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.market.controls import Kind, Posted, Restored, checked, with_checksum
 from hushgrid.market.posts import Post, in_force, posts_in
-from hushgrid.market.price_marks import LATEST_AT, PricePost
+from hushgrid.market.price_marks import Stretch, joined
 from hushgrid.market.timetable import Timetable
 
 MOST_POST_BYTES = 1 << 21
@@ -68,14 +68,14 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
             restored=restored if has_newer_prices else self.restored,
         )
 
-    def price_posts(self) -> Iterator[PricePost]:
+    def price_posts(self) -> Iterator[Stretch]:
         for each in self.posts:
-            if spans := post_in(each).prices:
-                at = each.at if abs(each.at) < LATEST_AT else LATEST_AT
-                yield PricePost(at, min(span.first for span in spans), max(span.end for span in spans))
+            yield from joined(
+                Stretch.posted_at(span.first, span.end, each.at) for span in post_in(each).prices
+            )
 
     def _priced_at(self) -> float:
-        return max((each.at for each in self.price_posts()), default=float("-inf"))
+        return max((each.at for each in self.posts if post_in(each).prices), default=float("-inf"))
 
 
 def standing(posts: Iterable[Signed]) -> tuple[Posted, tuple[Signed, ...]]:

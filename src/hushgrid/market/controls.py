@@ -215,7 +215,7 @@ class Posted(msgspec.Struct, frozen=True):
     last_intervals: dict[float, int] = {}
     """By an order's `at`. If no record has listed it by then, it was lost, and no old copy brings it back."""
     price_posts: PricePosts | None = None
-    """Only a leader is given these. Without them, its record has no mark."""
+    """Which post has each price. Without these, a record has no mark."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -343,7 +343,7 @@ class Posted(msgspec.Struct, frozen=True):
         if self.price_posts is None or terms.island:
             return AtGate(bid, controls)
         mark = self.price_posts.mark_after(last.price_mark, interval)
-        return AtGate(bid, controls, mark, self.price_posts.lacks(interval, mark))
+        return AtGate(bid, controls, mark, self.price_posts.lacks(last.price_mark, interval))
 
 
 def _applied(

@@ -5,10 +5,11 @@ A call has one byte before its TLS handshake, as one for a worker has: see `hand
 """
 
 import asyncio
+import socket
 import ssl
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import BinaryIO
@@ -51,7 +52,7 @@ class Deposits:
 
         def call(peer: Peer) -> None:
             try:
-                answers.put(self._call(peer, replicas[peer], frame))
+                answers.put(self._answer_of(peer, replicas[peer], frame))
             except (OSError, ValueError, BadInput):
                 answers.put(None)
 
@@ -62,11 +63,32 @@ class Deposits:
                 if (answer := answers.get(timeout=max(0.0, until - monotonic()))) is not None:
                     yield answer
 
-    def _call(self, peer: Peer, address: str, frame: bytes) -> bytes:
-        context, limits = self._identity().dialling, self._config.limits
+    def _answer_of(self, peer: Peer, address: str, frame: bytes) -> bytes:
+        """Release 0.3.0 hangs up, but so does a proxy whose replica is down. Only the first speaks TLS."""
+        if answer := self._call(peer, address, frame):
+            return answer
+        self._shake_hands(address)
+        return self._call(peer, address, frame)  # it may have started just now
+
+    def _shake_hands(self, address: str) -> None:
+        """Raises unless a node of this market is there. It shows no key, so it replaces no link."""
+        authorities = b"".join(self._identity().dialling.get_ca_certs(binary_form=True))
+        context = ssl.create_default_context(cadata=authorities)
+        context.check_hostname = False
+        with self._connected(address) as plain:
+            context.wrap_socket(plain).close()
+
+    @contextmanager
+    def _connected(self, address: str) -> Iterator[socket.socket]:
         with asyncio.run(tcp.connect(address)) as plain:
-            tcp.tune(plain, limits.silence_s)
-            plain.settimeout(limits.handshake_s)
+            tcp.tune(plain, self._config.limits.silence_s)
+            plain.settimeout(self._config.limits.handshake_s)
+            yield plain
+
+    def _call(self, peer: Peer, address: str, frame: bytes) -> bytes:
+        """Returns nothing if the other end hangs up before the handshake."""
+        context = self._identity().dialling
+        with self._connected(address) as plain:
             plain.sendall(FIRST_BYTE)
             try:
                 sealed = context.wrap_socket(plain)

@@ -69,12 +69,10 @@ def ven_problems(failures: list[str]) -> Iterator[Problem]:
 def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -> Iterator[Problem]:
     """`tariff` is the config's price. A market that has used no other needs none posted."""
     mark = records[-1].price_mark if records else None
-    if (
-        mark
-        and mark.is_lost
-        and any(posted.wholesale_price(each) is None for each in (records[-1].interval + 1, mark.end - 1))
-    ):
-        message = f"Prices up to interval {mark.end - 1} were lost. Intervals are stale without them."
+    posts = posted.price_posts
+    if mark and mark.is_lost and posts and (lost := posts.lost(mark, records[-1].interval + 1)):
+        span = f"from interval {lost[0].first} up to interval {lost[-1].end - 1}"
+        message = f"Prices {span} were lost. Intervals are stale without them."
         yield problem(code="prices_missing", severity="warning", message=message)
         return
     if (

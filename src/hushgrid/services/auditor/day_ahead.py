@@ -15,8 +15,8 @@ from statistics import fmean
 
 import msgspec
 
-from hushgrid.market.outlook import HOUR, DayAhead
-from hushgrid.market.price_lists import first_interval_priced, look_per_kwh
+from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, DayAhead
+from hushgrid.market.price_lists import first_interval_priced, need_a_unit
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.csv_table import CsvTable, read_csv
@@ -99,8 +99,9 @@ def _per_mwh(table: CsvTable) -> list[float]:
     prices = table.numbers_or_nan("price").tolist()
     units = table.cells.get("unit") or _units_under_another_title(table) or [""] * len(prices)
     factors = [_factor(table, row, unit) for row, unit in enumerate(units)]
-    if not any(factors) and look_per_kwh([price for price in prices if math.isfinite(price)]):
-        table.refuse(0, "the prices look per kWh: name their column `price (per kWh)` or `price (per MWh)`")
+    if not any(factors) and need_a_unit([*filter(math.isfinite, prices)], FIRST_OUTLOOK.usual_price):
+        titles = "`price (per MWh)`, `price (per kWh)` or `price (ct/kWh)`"
+        table.refuse(0, f"the prices look per kWh: name their column {titles}")
     if len(set(factors)) > 1 and None in factors:
         table.refuse(factors.index(None), "give its unit, such as EUR/MWh, as other rows do")
     return [price * (factor or 1.0) for price, factor in zip(prices, factors, strict=True)]
