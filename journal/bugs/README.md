@@ -51,6 +51,7 @@ They also list some faults that have no file here.
 | [N705](N705-a-true-ledger-taken-for-forged.md) | A true ledger under an ended key was taken for forged | open |
 | [N790](N790-heating-waits-for-a-reading.md) | the heating is off until a car that was cut reports | open |
 | [N800](N800-a-member-that-slept-hides-a-restore.md) | a plain etcd that is put back behind a paused member gets a thief a second record | open |
+| [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | partly fixed |
 
 ## Closed
 
