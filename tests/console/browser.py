@@ -2,21 +2,17 @@
 
 import os
 import shutil
+import time
+from collections.abc import Callable
 
 from selenium import webdriver
-from selenium.common import exceptions
+from selenium.common.exceptions import WebDriverException
 
-from tests.support import eventually
+from tests.support import PATIENCE_S, eventually
 
 _FLAGS = (
     "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking "
     "--disable-component-update --disable-sync --disable-dev-shm-usage --window-size=1440,1000"
-)
-_NOT_THERE_YET = (
-    exceptions.NoSuchElementException,
-    exceptions.ElementNotInteractableException,
-    exceptions.ElementClickInterceptedException,  # the page has grown above it since the scroll
-    exceptions.StaleElementReferenceException,  # it was drawn anew between two steps
 )
 
 
@@ -31,31 +27,42 @@ def open_browser() -> webdriver.Chrome:
     return webdriver.Chrome(options, webdriver.ChromeService(driver))
 
 
+def on_the_page(holds: Callable[[], object], within_s: float = PATIENCE_S, every_s: float = 0.02) -> None:
+    """Waits for something. Meanwhile elements may be missing, covered or redrawn, or the page replaced."""
+    errors = []
+
+    def attempt() -> object:
+        try:
+            return holds()
+        except WebDriverException as error:
+            errors.append(error)
+            return False
+
+    try:
+        eventually(attempt, within_s, lambda: time.sleep(every_s))
+    except AssertionError as error:
+        raise error from (errors[-1] if errors else None)
+
+
 def click(browser: webdriver.Chrome, by: str, selector: str) -> None:
     """Waits for an element, and clicks it once."""
 
     def clicked() -> bool:
-        try:
-            element = browser.find_element(by, selector)
-            browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", element)
-            element.click()
-        except _NOT_THERE_YET:
-            return False
+        element = browser.find_element(by, selector)
+        browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", element)
+        element.click()
         return True
 
-    eventually(clicked)
+    on_the_page(clicked)
 
 
 def fill_in(browser: webdriver.Chrome, name: str, keys: str) -> None:
     """Waits for a field, and replaces what it holds."""
 
     def filled() -> bool:
-        try:
-            field = browser.find_element("name", name)
-            field.clear()
-            field.send_keys(keys)
-        except _NOT_THERE_YET:
-            return False
+        field = browser.find_element("name", name)
+        field.clear()
+        field.send_keys(keys)
         return True
 
-    eventually(filled)
+    on_the_page(filled)

@@ -3,12 +3,11 @@
 import base64
 import contextlib
 import os
-import time
 from pathlib import Path
 
 from selenium.webdriver.common.by import By
 
-from tests.console.browser import click, fill_in
+from tests.console.browser import click, fill_in, on_the_page
 from tests.support import PATIENCE_S, eventually
 
 PHONE, LAPTOP = 390, 1280
@@ -58,7 +57,7 @@ class Screen:
 
     def until(self, holds, selector: str = "body") -> None:
         try:
-            eventually(holds, _PATIENCE_S, lambda: time.sleep(0.2))
+            on_the_page(holds, _PATIENCE_S, every_s=0.2)
         except AssertionError as error:
             raise AssertionError(f"at {self.width} px, {selector} says: {self.text(selector)}") from error
 
