@@ -24,7 +24,7 @@ Every interval was fresh. The only homes left out were the two that were killed 
 - **A concentrator that could not reach the auditor kept its cells for ever,** and the console blamed the homes. Moving a cell whose seals are overdue was rejected: an overloaded auditor would then be sent every proof again. Instead the concentrator reports its link, and counts as silent while only the leader has one.
 - **A proof on the whole grid takes 50 to 80 ms,** and each generator has its own. Twelve on a host made a pass take 1.6 to 1.9 s. They are now proved on up to eight threads, whose gain was not measured on a quiet machine. Sixty generators still cost 4 CPU-seconds an interval in a fleet of under 1,000 homes.
   Proving with AVX-512 IFMA might be six times as fast. It was not built, because valgrind can't run that code, and so could no longer show that no branch depends on a bid.
-- **An examination on the whole grid costs a home twelve commitments of 10 to 14 ms, on the thread that answers.** An emulator of 66 homes stood still for 13 s, and 16 honest homes were left out. Emulators now work out the same points in variable time, and that pass fell from 14 to 20 s to under 3. A real host still makes them on that thread.
+- **An examination on the whole grid costs a home twelve commitments of 10 to 14 ms, on the thread that answers.** An emulator of 66 homes stood still for 13 s, and 16 honest homes were left out. Emulators now work out the same points in variable time, and that pass fell from 14 to 20 s to under 3. Hosts later moved them off that thread: [N692](../bugs/N692-silent-while-it-makes-its-evidence.md).
 
 ## Limits
 

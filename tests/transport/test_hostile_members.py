@@ -46,4 +46,6 @@ def test_a_liar_in_every_cell_costs_no_pass_and_no_honest_home_its_place(tmp_pat
     seen = lies(tmp_path, homes=60, cell_hosts=15, emulators=1, misdeeds=misdeeds)
     assert (seen["status"], seen["passes"], seen["check"]) == (["fresh"] * 4, [1] * 4, 0)
     assert not any(seen["honest_left_out_by_cell"])
-    assert seen["liars_left_out"][-1] == seen["liars"] == 4
+    left_out = dict(zip(seen["misdeeds"], seen["liars_left_out"], strict=True))
+    assert left_out["false_edge"] == seen["liars"] == 4
+    assert left_out["false_sum"]  # a false branch that is late for its parent counts for nothing

@@ -14,6 +14,7 @@ from hushgrid.market.bids import Bids, Row
 from hushgrid.proof import UNITS_PER_KW, Commitment, commit, prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.device.jobs import CommitToMasks
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, misbehaving
 from tests.protocol.lies.support import LIE_KW, adding, claiming, flipped, lie, only
 from tests.protocol.simulated.support import STANDARD
@@ -119,8 +120,9 @@ either_way = pytest.mark.parametrize("is_its_sender", [False, True], ids=["in", 
 @either_way
 @pytest.mark.parametrize("seed", ["true", "false", "none"])
 def test_nor_by_blaming_an_edge_whatever_seed_it_shows(seed, is_its_sender):
-    street, liar, _ = blaming_an_edge(is_its_sender)
+    street, liar, neighbour = blaming_an_edge(is_its_sender)
     asked = []
+    street.alter(neighbour, m.HandIn, lambda said: said if asked else replace(said, seeds={}))  # liar first
 
     def show(said):
         asked.extend(said.seeds)
@@ -264,6 +266,15 @@ def test_no_misdeed_of_the_testbed_costs_another_home_its_place(misdeed):
     bad = home_at("relay").host
     left_out, named = Street(wrap=misbehaving(Peer("host", bad), misdeed)).outcome(bad)
     assert {*left_out, *named} <= {bad}
+
+
+def test_a_home_whose_evidence_takes_longer_than_its_patience_goes_on_answering_and_stays_in():
+    liar = home_at("root").host
+    slow = next(home for home in (A_HOME, A_HOME + 1) if home != liar)
+    street = Street(wrap=misbehaving(Peer("host", liar), "false_sum"))
+    street.slow_job(slow, CommitToMasks, 2.5)
+    assert street.outcome(liar) == ({liar}, {liar: "spoiled_the_total"})
+    assert street.clearing_s[0] > 2.5
 
 
 @pytest.mark.parametrize("moment", ["Proofs", "Ask", "AskOpening", "AskCountersignature"])

@@ -21,7 +21,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import pass_context, timeouts
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.gossiping import Gossiping
-from hushgrid.protocol.device.jobs import FreezeBids, FrozenBids, NotePass, ProveBids
+from hushgrid.protocol.device.jobs import CommitToMasks, FreezeBids, FrozenBids, NotePass, ProveBids
 from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.device.seeds import Prepared
 from hushgrid.protocol.signing import is_signed_branch, sign_branch
@@ -68,6 +68,7 @@ class DevicePass:
         self._branches: dict[int, m.Branch] = {}
         """By their first host: its children's, and then its own."""
         self._had_the_last_call = False
+        self._is_examined = False
         self._evidence: m.Evidence | None = None
         self._refusal: m.RefusalReason | None = None
         self._number = 0
@@ -107,6 +108,12 @@ class DevicePass:
             self._context.send(
                 peers(self._fleet, [parent]), sign_branch(branch, self._proofs, self._membership)
             )
+        yield from until(lambda: self._is_examined)
+        committing = self._context.do(CommitToMasks(self._masking))
+        yield from until(lambda: committing.done)
+        if not committing.error:
+            self._evidence = m.Evidence(committing.result(), given)
+            self.answer(m.Ask(self.plan, 0, evidence=True))
 
     def _save_the_bids(self, read_by: Deadline) -> Work[FrozenBids]:
         agents, began_at = self.wiring.agent_numbers, self._context.now()
@@ -187,6 +194,7 @@ class DevicePass:
 
     def answer(self, ask: m.Ask) -> None:
         self._had_the_last_call |= ask.last_call
+        self._is_examined |= ask.evidence
         if not self.alive.any() or ask == m.Ask(self.plan, 0, last_call=True):
             return
         if self._refusal:
@@ -211,7 +219,7 @@ class DevicePass:
                 branch for top, branch in self._branches.items() if top in ask.branches and is_due(top)
             ],
             keys={edge.number: edge.key(self._proofs) for edge in keys},
-            evidence=self._own_evidence() if ask.evidence and is_due("evidence") else None,
+            evidence=self._evidence if ask.evidence and self._evidence and is_due("evidence") else None,
             seeds={edge.number: edge.seed for edge in seeds},
         )
         self._context.send([self.cell], hand_in)
@@ -224,10 +232,3 @@ class DevicePass:
                 raise Rejected("impossible_request")
             self.gossiping = Gossiping(self._context, self.cell, self._fleet, request, self._row)
         self.gossiping.answer(request)
-
-    def _own_evidence(self) -> m.Evidence | None:
-        """There is none until it has made its branch."""
-        if self._evidence is None and self.wiring.host in self._branches:
-            given = [branch for top, branch in self._branches.items() if top != self.wiring.host]
-            self._evidence = m.Evidence(self._masking.commitments(), given)
-        return self._evidence

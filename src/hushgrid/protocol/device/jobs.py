@@ -11,6 +11,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, Limits
 from hushgrid.proof import Context, Member, Proved
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
+from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.messages import Announce, Contradiction, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
@@ -119,6 +120,13 @@ class ProveBids(Job[list[Proved]]):
     limits: Limits
     secret: bytes = field(repr=False)
     fresh: bytes = field(repr=False)
+
+
+@dataclass(eq=False)
+class CommitToMasks(Job[dict[int, bytes]]):
+    """For an examination. It takes longer than a proof, and the host must go on answering."""
+
+    masking: Masking
 
 
 @dataclass(eq=False)

@@ -156,6 +156,8 @@ class Host(Driver):
                 return bidding.note(announce, agents, fleet)
             case jobs.ProveBids():
                 return self._prove(job)
+            case jobs.CommitToMasks(masking):
+                return masking.commitments()
             case jobs.FollowRecord():
                 return self._follow(job)
             case jobs.Hold():
