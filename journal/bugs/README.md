@@ -478,6 +478,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N791](N791-a-gate-lifts-a-cut.md) | a gate just after a cut misread the house, and lifted the cut | fixed |
 | [N792](N792-a-taper-hurries-the-next-stay.md) | a taper hurried a car's next stay | fixed |
 | [N793](N793-a-cut-reverses-a-battery.md) | a small cut made a charging battery discharge | fixed |
+| [N692](N692-silent-while-it-makes-its-evidence.md) | a host was silent while it made its evidence, and honest homes were left out beside a liar | fixed |
+| [N693](N693-a-wait-failed-as-the-page-changed.md) | a browser test failed if the page was replaced just as it looked | fixed |
 
 ## Suspected, and tried without harm
 
