@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Cause.** The guard kept its best guess, whatever the meter said.
 
-**Fix.** The meter wins within 10 s, others make room for a slow device, and a device that the meter may include makes no room. `main_fuse_kw` is left, with a test that is expected to fail: 17 kW may be 3 x 25 A or 1 x 75 A, and assuming three phases would hold a car on 1 x 40 A to 13 A. See [only measured power counts](../design/only-measured-power.md).
+**Fix.** The meter wins within 10 s, others make room for a slow device, and a device that the meter may include makes no room. Beside a car, `main_fuse_kw` alone is kept as three phases, and the home asks for `main_fuse`.
+Under 11 kW, with no device on several phases, it is kept as one. So a house on 3 × 10 A with a one-phase car is only asked.
+See [only measured power counts](../design/only-measured-power.md) and [a safe default for homes](../design/a-safe-default-for-homes.md).
 
-**Test.** `tests/devices/test_whole_houses.py`.
+**Test.** `tests/devices/test_whole_houses.py`, and `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase` in `tests/devices/test_measured_limits.py`.

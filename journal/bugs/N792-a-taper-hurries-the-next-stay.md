@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The next stay was planned on the last power of the taper.
 
-**Fix.** It is planned on the most that the car drew in its stay. That peak is not stored, so a restart during the taper still leaves only the power since.
+**Fix.** It is planned on the most that the car drew in its stay. That peak is saved with the device's notes, so it outlasts a restart.
 
 **Test.** `test_a_taper_does_not_hurry_the_next_stay` in `tests/devices/test_obedient_devices.py`.

@@ -40,6 +40,11 @@ def test_a_sunspec_meter_includes_every_device_that_was_found():
         assert meter([hybrid], ["car"])["includes"] == ["battery", "solar", "car"]
 
 
+def test_the_first_sunspec_meter_includes_any_other_meter_so_that_no_power_counts_twice():
+    with SimulatedHybrid() as one, SimulatedHybrid() as other:
+        assert meter([one, other])["includes"] == ["battery", "solar", "battery_4", "solar_5", "base_6"]
+
+
 @pytest.mark.parametrize("given", [[], ["battery"], ["solar", "car"]])
 def test_unless_its_owner_says_which_of_them(given):
     with SimulatedHybrid() as hybrid:

@@ -31,10 +31,10 @@ def fresh(**powers_kw):
 class Agent:
     """One life of a home's agent, ten seconds into interval 0."""
 
-    def __init__(self, folder, devices, terms=NO_TERMS):
+    def __init__(self, folder, devices, terms=NO_TERMS, top=""):
         gate_at = round(time.time()) - 10
         (folder / "node.toml").write_text(f"number = 0\n[timetable]\nfirst_gate_at = {gate_at}\n")
-        (folder / "home.toml").write_text(f'host = "node.toml"\n[mqtt]\n{devices}')
+        (folder / "home.toml").write_text(f'host = "node.toml"\n{top}\n[mqtt]\n{devices}')
         config = load_home(folder / "home.toml")
         config.host.data_dir.mkdir(parents=True, exist_ok=True)
         fleet = mock.Mock(limits=(-1000, 1000), rating_of=np.full(1, 99.0).take, terms_at=lambda _: terms)

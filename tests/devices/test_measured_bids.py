@@ -21,6 +21,7 @@ from tests.devices.simulated_home import (
     heat_pump,
     inverter,
 )
+from tests.devices.whole_house import modal_battery
 
 GENERATOR = {"kind": "generator", "max_kw": 9, "ramp_kw_per_min": 30, "cost": {"a": 1, "b": 50}}
 MISBEHAVING = {
@@ -67,10 +68,32 @@ def test_it_is_tried_again_and_is_steered_in_full_once_it_is_mended(price, make)
     assert last.counted_kw == pytest.approx(sound.run(price, 2)[-1].counted_kw, abs=0.05)
 
 
-def test_trying_again_costs_ever_fewer_intervals():
+@pytest.mark.parametrize(
+    ("price", "make"),
+    [
+        MISBEHAVING["a battery that will not charge"],
+        MISBEHAVING["a generator that is derated"],
+        (CHEAP, lambda: charger(phases=1, does=lambda kw: min(kw, 2))),
+        (CHEAP, lambda: modal_battery(does=lambda kw: min(kw, 0))),
+        (CHEAP, lambda: modal_battery(does=lambda kw: min(kw, 2))),
+        (DEAR, lambda: modal_battery(does=lambda kw: max(kw, 0))),
+    ],
+)
+def test_a_retry_is_not_bid_and_shows_when_a_device_is_mended(price, make):
+    home = SimulatedHome(2, includes=[], it=make())
+    home.devices["it"].others_kw = 2
+    first, _, _, *later = home.run(price, 18)
+    assert first.error_kw > 1 and worst_kw(later) < 0.05 and "does not follow" in home.shown("it")
+    home.devices["it"].does = lambda kw: kw
+    last = home.run(price, 26)[-1]
+    assert last.error_kw < 0.05 and last.counted_kw == pytest.approx(first.counted_kw, abs=0.05)
+
+
+def test_retries_come_ever_more_seldom_and_are_marked_stale():
     home = SimulatedHome(it=battery(does=lambda kw: min(kw, 0.0)))
-    wrong = [k for k, interval in enumerate(home.run(CHEAP, 45)) if interval.error_kw > 0.05]
-    assert wrong == [0, 1, 14, 39]
+    seen = [(home.run(CHEAP)[0].error_kw, home.ports["it"].command.stale) for _ in range(45)]
+    assert [k for k, (error_kw, _) in enumerate(seen) if error_kw > 0.05] == [0, 1]
+    assert [k for k, (_, is_stale) in enumerate(seen) if is_stale] == [14, 39]
 
 
 @pytest.mark.parametrize("name", ["a car on one phase of three", "a battery that will not charge"])
@@ -155,10 +178,21 @@ def test_such_a_car_does_not_keep_stopping_to_spare_the_fuse(includes, car_every
 def test_one_that_never_moves_is_turned_down_for_an_interval_to_find_out(make):
     home = SimulatedHome(behind_meter=["it"], it=make())
     intervals = home.run(CHEAP, 7)
-    assert intervals[0].error_kw > 3 and worst_kw(intervals[3:]) < 0.05
+    assert abs(intervals[0].devices_kw[-1]) > 3 and worst_kw(intervals[2:]) < 0.05
     assert 'includes = ["it"]' in home.shown("base")
     home.restart()
     assert worst_kw(home.run(CHEAP)) < 0.05
+
+
+def test_several_are_tried_one_after_another():
+    home = SimulatedHome(behind_meter=["a", "b", "c"], **{name: charger(phases=1) for name in "abc"})
+    assert worst_kw(home.run(CHEAP, 6)[4:]) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the energy of a probe is not bid")
+def test_panels_that_are_held_give_just_what_is_counted():
+    home = SimulatedHome(includes=[], solar=inverter(5))
+    assert worst_kw(home.run(NEGATIVE, 3)[1:]) < 0.01
 
 
 def test_one_that_the_file_leaves_out_is_counted_once_from_its_second_step():

@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from hushgrid.services.home.status import describe
 from tests.devices.homes import AGENT, BATTERY, PLUGGED_IN, Agent, envelope
 from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, battery, charger, inverter
 from tests.devices.whole_house import KW_PER_AMP, House, late_by, modal_battery, tank, wallbox
@@ -250,16 +251,37 @@ def test_a_meter_whose_reading_seems_old_does_not_count_a_step_twice(spread_s):
     assert min(min(each.devices_kw) for each in intervals) > 11 and intervals[1].error_kw < 0.05
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sum in kW does not say how many phases share it"
+LOOKS_LIKE_ONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="9 kW is also 1 x 39 A")
+
+
+@pytest.mark.parametrize(
+    ("amps", "phases", "cars_phases"),
+    [
+        pytest.param(13, 3, 1, marks=LOOKS_LIKE_ONE),
+        (25, 3, 1),
+        (16, 3, 1),
+        (25, 3, 3),
+        (13, 3, 3),
+        (35, 1, 1),
+    ],
 )
-def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_of_three_phases():
-    home = SimulatedHome(0, fuse_kw=3 * 25 * KW_PER_AMP, includes=[], car=wallbox(32))
-    assert max(home.run(CHEAP)[0].devices_kw) <= 25 * KW_PER_AMP
+def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase(tmp_path, amps, phases, cars_phases):
+    devices = f"[devices.base]\nincludes = []\n[devices.car]\nphases = {cars_phases}\n"
+    agent = Agent(tmp_path, devices, top=f"main_fuse_kw = {phases * amps * KW_PER_AMP}")
+    agent.report("base", power_kw=5 * KW_PER_AMP)
+    agent.report("car", **PLUGGED_IN)
+    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 5 * KW_PER_AMP
+    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 5, abs=0.01)
+    assert f"kept as {phases} x {amps} A. Give your fuse" in describe(agent.home._status)
+
+
+@pytest.mark.parametrize("behind_meter", [["it"], []])
+def test_panels_are_counted_once_from_the_start_though_their_meter_has_no_includes(behind_meter):
+    assert SimulatedHome(behind_meter=behind_meter, it=inverter(4)).run(CHEAP)[0].error_kw < 0.05
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with no `includes`, only a step shows what a meter has"
+    strict=True, raises=AssertionError, reason="with no `includes`, only a step shows what load a meter has"
 )
-def test_a_device_behind_a_meter_with_no_includes_is_counted_once_from_the_start():
-    assert SimulatedHome(behind_meter=["it"], it=inverter(4)).run(CHEAP)[0].error_kw < 0.05
+def test_a_load_behind_a_meter_with_no_includes_is_counted_once_from_the_start():
+    assert SimulatedHome(behind_meter=["it"], it=charger(phases=1)).run(CHEAP)[0].error_kw < 0.05

@@ -202,3 +202,15 @@ def test_a_small_change_of_register_does_not_leave_the_car_short():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step after a long silence is not counted")
 def test_a_car_gets_no_more_than_its_energy_from_a_charger_that_meters_hourly():
     assert needed_kwh([[sample(kwh)] for kwh in (6, 9, 12)], 3, every_s=3600) == pytest.approx(11)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large step looks like a change of register")
+def test_a_car_gets_no_more_than_its_energy_by_a_register_that_moves_each_half_hour():
+    assert needed_kwh([[sample(2 + 3 * (minute // 30))] for minute in range(61)], every_s=60) == 14
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other load sends the same messages")
+@pytest.mark.parametrize("meter_start_kwh", [None, 0])
+def test_the_bodys_register_counts_though_nothing_says_where_it_began(meter_start_kwh):
+    readings = [[sample(100 + kwh, location="Body")] for kwh in (0, 0.5, 1)]
+    assert needed_kwh(readings, meter_start_kwh) == pytest.approx(19)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.devices.trace import Trace
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump
 from tests.devices.whole_house import House, wallbox
 
@@ -31,12 +32,17 @@ def test_a_gate_keeps_a_cut_that_only_a_slow_meter_has_shown(oven_at, shows_amps
     assert house.run(CHEAP)[0].error_kw < 0.1 and house.over_s == over_s
 
 
-def test_a_taper_does_not_hurry_the_next_stay():
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_taper_does_not_hurry_the_next_stay(restarts):
     car = charger(10, leaves_in_h=1)
     home = SimulatedHome(includes=[], car=car)
     home.run(CHEAP)
     car.does = lambda kw: min(kw, 1.0)
     home.run(CHEAP, 4)
+    if restarts:
+        home.ports["car"].powers = Trace()
+        home.restart()
+        home.run(CHEAP)
     car.readings["needed_kwh"], car.does = 0, lambda _: 0.0
     home.run(CHEAP, 2)
     car.does = lambda kw: kw

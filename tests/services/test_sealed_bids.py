@@ -18,7 +18,6 @@ from tests.support import eventually
 
 AGENTS = np.array([20, 21, 22], np.int32)
 BASE = [f"{agent},base,5,5,0,0" for agent in AGENTS]
-NOT_TRACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own bid is not read with it")
 CARS = ["20,car,7,0,20,120", "21,car,7.5,0,20,120"]
 
 
@@ -211,9 +210,7 @@ def test_a_running_market_takes_a_padded_end_and_a_seal_and_no_flipped_bit(tmp_p
         eventually(lambda: "agent 6 is left out: its rows do not match" in problems(folder))
 
 
-@pytest.mark.parametrize(
-    "damage", ["3;21;base;0.800", "3;20;base;0,800", pytest.param("4;21;base;0,800", marks=NOT_TRACED)]
-)
+@pytest.mark.parametrize("damage", ["3;21;base;0.800", "3;20;base;0,800", "4;21;base;0,800"])
 def test_one_damaged_row_costs_only_its_own_agent_and_interval(tmp_path, damage):
     rows = [f"{agent};{row}" for agent in AGENTS for row in ("base;0,800;0,800;0;0", "car;3,680;0;100;120")]
     whole = seal(tmp_path, rows, "--interval", 3, "--intervals", 2, header=BID_HEADER.replace(",", ";"))
@@ -227,3 +224,11 @@ def test_damage_to_the_only_row_that_shows_the_decimal_mark_turns_no_thousands_i
     (path := tmp_path / "bids.csv").write_text("\n".join([BID_HEADER.replace(",", "\t"), *rows, ""]))
     assert hushgrid("bids", "seal", path, "--interval", 3, "--intervals", 1)[0] == 0
     assert taken(tmp_path, path.read_text().replace("base", "bask")) == {}
+
+
+@pytest.mark.parametrize("damage", ["3,20,base", "4,22,base"])
+def test_a_bids_only_row_that_strays_into_another_bid_costs_that_nothing(tmp_path, damage):
+    whole = seal(tmp_path, BASE + CARS, "--interval", 3, "--intervals", 2)
+    true = taken(tmp_path)
+    assert taken(tmp_path, whole.replace("3,22,base", damage)) == {20: true[20], 21: true[21]}
+    assert taken(tmp_path, interval=4) == true

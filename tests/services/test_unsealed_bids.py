@@ -74,6 +74,61 @@ def test_rows_that_are_dropped_on_purpose_cost_nothing_or_only_until_the_file_is
     assert FileGateway(tmp_path).bids(5, AGENTS).unsound_agents().tolist() == []
 
 
+@pytest.mark.parametrize(
+    "earlier", [[], [*ROWS[:2], *ROWS[3:]], ROWS], ids=["no file", "no battery", "alike"]
+)
+def test_the_agent_that_a_cut_falls_in_is_left_out_however_often_that_happens(tmp_path, earlier):
+    read(tmp_path, file_of(earlier))
+    for ago_s in 3, 2, 1:
+        (tmp_path / "bids.csv").write_text(file_of(ROWS[:2]))
+        os.utime(tmp_path / "bids.csv", (time.time() - ago_s,) * 2)
+        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [7, 8, 9]
+        assert "may have been cut short" in (tmp_path / "problems.txt").read_text()
+    assert read(tmp_path, file_of([*ROWS[:2], "end"]))[0] == [8, 9]
+
+
+def test_a_newcomer_that_has_no_rows_yet_costs_nobody_else(tmp_path):
+    (tmp_path / "bids.csv").write_text(file_of(ROWS[:-1]))
+    FileGateway(tmp_path).bids(3, AGENTS[:-1])
+    assert read(tmp_path, file_of(ROWS[:-1]))[0] == [9]
+
+
+def test_a_host_asks_once_for_checks(tmp_path, caplog):
+    (tmp_path / "bids.csv").write_text(file_of(ROWS))
+    gateway = FileGateway(tmp_path)
+    for interval in 3, 4:
+        gateway.bids(interval, AGENTS)
+    assert caplog.text.count("has no check column") == 1
+
+
+LOOKS_WHOLE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is the very file of a gateway whose last home has no car"
+)
+
+
+@LOOKS_WHOLE
+def test_a_file_with_no_end_line_shows_the_same_loss_a_second_time(tmp_path):
+    read(tmp_path, file_of([*ROWS, CAR]))
+    for ago_s in 2, 1:
+        (tmp_path / "bids.csv").write_text(file_of(ROWS))
+        os.utime(tmp_path / "bids.csv", (time.time() - ago_s,) * 2)
+        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [9]
+
+
+@LOOKS_WHOLE
+def test_a_file_with_no_end_line_shows_the_loss_of_rows_that_no_earlier_file_had(tmp_path):
+    read(tmp_path, file_of(ROWS))
+    assert read(tmp_path, file_of([*ROWS, CAR])[: -len(CAR) - 1])[0] == [9]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no check, nothing says whose the row is")
+@pytest.mark.parametrize("has_a_history", [False, True])
+def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path, has_a_history):
+    if has_a_history:
+        read(tmp_path, file_of(ROWS))
+    assert read(tmp_path, file_of(ROWS).replace("7,battery", ",battery"))[0] == [7]
+
+
 def test_an_interval_that_another_follows_has_lost_nothing(tmp_path):
     read(tmp_path, file_of([*ROWS, CAR]))
     assert read(tmp_path, "interval," + file_of(f"{n},{row}" for n in (3, 4) for row in ROWS))[0] == []

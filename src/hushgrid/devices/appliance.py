@@ -90,6 +90,12 @@ class Appliance:
     planning: TimedCalls = field(default_factory=TimedCalls)
     """Apart, so that a late plan costs no bid."""
 
+    @classmethod
+    def recalled(cls, name: str, port: Port) -> "Appliance":
+        """Returns one that knows what was learnt of it before a restart."""
+        peak = _NO_PEAK._replace(value=lessons.recalled_peak_kw(port))
+        return cls(name, port, response=lessons.recalled(port), stay_peak=peak)
+
     @property
     def is_meter(self) -> bool:
         return isinstance(self.port.model, BaseLoad)
@@ -310,15 +316,16 @@ class Appliance:
     def judge(self, settle_s: float) -> bool:
         """Call once an interval, with `own_bid` up to date. Returns whether its reach has changed."""
         before, model = self.response, self.port.model
-        for sample in self.port.powers.after(self.stay_peak.at):
-            self.stay_peak = Sample(max(self.stay_peak.value, sample.value), sample.at)
+        if isinstance(model, Car):
+            for sample in self.port.powers.after(self.stay_peak.at):
+                self.stay_peak = Sample(max(self.stay_peak.value, sample.value), sample.at)
         if self.is_an_idle_car:
             self.response = for_the_next_car(before, self.stay_peak.value)
             self.stay_peak = self.stay_peak._replace(value=0.0)
         else:
             self.response = judged(before, self._seen(settle_s), _build_of(model))
         self.earlier_duty_kw = max(0.0, float(limits_kw(self.own_bid)[0]))
-        lessons.keep(self.port, self.response)
+        lessons.keep(self.port, self.response, self.stay_peak.value)
         if self.response.problem and not before.problem:
             log.warning("%s %s", self.name, self.response.problem)
         return (before.draws, before.gives) != (self.response.draws, self.response.gives)

@@ -23,7 +23,6 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import Appliance, Switched
-from hushgrid.devices.lessons import recalled
 from hushgrid.devices.limits import SAME_KW, Rank, Room, Share, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
@@ -55,7 +54,7 @@ class Bidder:
         includes: Mapping[str, Sequence[str]],
         fuse: Fuse | None,
     ) -> None:
-        self.devices = [Appliance(name, port, response=recalled(port)) for name, port in ports.items()]
+        self.devices = [Appliance.recalled(name, port) for name, port in ports.items()]
         self.settle_s = max(_LEAST_SETTLE_S, period_s / 4)
         """How long a device may take to follow a command."""
         self.lag_s = min(_LONGEST_LAG_S, period_s / 4)

@@ -30,6 +30,8 @@ class Orders(NamedTuple):
     cut_when_taken_up: Collection[Appliance] = ()
     is_exact: bool = False
     """Neither the guard nor a probe may alter them, as when the operator has taken a generator out."""
+    tried: Collection[Appliance] = ()
+    """The devices that are told more than they are bid at, to see whether they follow again."""
 
 
 class Lapse(NamedTuple):
@@ -96,7 +98,7 @@ class Commander:
             return
         orders = self.orders
         is_ours = steering.is_cut or device in orders.cut_when_taken_up
-        is_stale = orders.is_stale or is_ours or (device.response.strays and not orders.is_exact)
+        is_stale = orders.is_stale or is_ours or device in orders.tried
         command = Command(
             device.to_tell_kw(steering.power_kw), is_stale, lapse.ends_at, lapse.ends_at + GRACE_S
         )
@@ -112,7 +114,7 @@ class Commander:
         battery = device.port.model
         assert isinstance(battery, ModalBattery)
         rated_kw = device.modes_kw(sum(self._others_kw(device)))
-        least_kw, most_kw = device.response.limits_kw(-math.inf, math.inf)
+        least_kw, most_kw = self._expected_limits_kw(device)
         powers_kw = {
             mode: min(max(kw, least_kw), most_kw) for mode, kw in rated_kw.items() if least_kw or kw >= 0
         }
@@ -139,11 +141,16 @@ class Commander:
             device.called_for.add(Sample(rated_kw, now))
             device.note(Told(now, until, steering.power_kw, low_kw, high_kw, True, follows_the_house=True))
         else:
-            least_kw, most_kw = device.response.limits_kw(-math.inf, math.inf)
+            least_kw, most_kw = self._expected_limits_kw(device)
             power_kw = min(max(rated_kw, least_kw), most_kw)
             told_kw = float(battery.forced_kw if mode == "charge" else -battery.max_kw)
             device.note(Told(now, until, told_kw, power_kw, power_kw, False))
         return mode
+
+    def _expected_limits_kw(self, device: Appliance) -> tuple[float, float]:
+        """A battery with modes can't be told a little more than its cap, so it is retried in full."""
+        unlimited = -math.inf, math.inf
+        return unlimited if device in self.orders.tried else device.response.limits_kw(*unlimited)
 
     def _others_kw(self, device: Appliance) -> list[float]:
         others_kw = [each.port.fixed_kw() for each in self._bidder.counted if each is not device]

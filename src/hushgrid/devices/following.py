@@ -2,7 +2,8 @@
 
 At each gate its readings are held against its command. After two misses it is one of two kinds:
 - It *falls short*: it moves the right way, but only so far, like a car on one phase of three. It is then bid
-  up to what it reached, and is told more than its setpoint, in proportion. That cap is lifted after a while.
+  up to what it reached, and is told more than its setpoint, in proportion. After a while it is *retried*:
+  it is told a little more than its cap, which is not bid. The cap goes only once it has done more.
   One command can't tell a proportion from a ceiling, so a lower setpoint is passed on as it is until it has.
 - It *strays*: it does something else. It is then bid as fixed load at what it draws. It is still told what
   the price calls for, so it is steered again as soon as it shows that it follows.
@@ -19,9 +20,10 @@ _SLACK_KW = 0.15
 _SLACK_SHARE = 0.03
 USUAL_ERROR = 0.1
 """A charger's power is this far off when the voltage is. That is allowed for, and not reported."""
+_LEAST_RETRY_KW = 0.5
 _FIRST_WAIT = 12
 _LONGEST_WAIT = 48
-"""In intervals, before a cap is lifted. The wait doubles each time that the device falls short again."""
+"""In intervals, before a device is retried. The wait doubles each time that the device falls short again."""
 
 
 class Seen(NamedTuple):
@@ -47,11 +49,17 @@ class Reach(NamedTuple):
     is_proportion: bool = True
     """Otherwise `share` is from one command alone, and `most_kw` may be a ceiling below which it does all."""
     is_lifted: bool = False
-    """More than `most_kw` is bid, to try it. Plans still count on no more."""
+    """`most_kw` is that of an earlier car. More is bid, but plans still count on no more."""
+    is_retried: bool = False
 
     @property
     def cap_kw(self) -> float:
         return math.inf if self.is_lifted else self.most_kw
+
+    def as_retried(self, full_kw: float) -> "Reach":
+        """Returns it with a higher cap if it is retried, by a step that no usual error could explain."""
+        step_kw = max(_LEAST_RETRY_KW, USUAL_ERROR * (self.most_kw + full_kw))
+        return self._replace(most_kw=self.most_kw + step_kw) if self.is_retried else self
 
     def to_tell_kw(self, power_kw: float) -> float:
         """Returns the command at which it does that power, or in doubt less."""
@@ -91,6 +99,11 @@ class Response:
         gives_kw = min(self.gives.cap_kw, min(self.gives.share, 1.0) * max(0.0, -least_kw))
         return -gives_kw, min(self.draws.cap_kw, min(self.draws.share, 1.0) * max(0.0, most_kw))
 
+    def retried_limits_kw(self, least_kw: float, most_kw: float) -> tuple[float, float]:
+        """Returns the least and the most that it may be told to do, if its model allows those."""
+        retried = Response(self.draws.as_retried(most_kw), self.gives.as_retried(-least_kw))
+        return retried.limits_kw(least_kw, most_kw)
+
     @property
     def problem(self) -> str | None:
         if self.strays and self.miss:
@@ -128,7 +141,7 @@ def judged(response: Response, seen: Seen | None, build: Build) -> Response:
         return response
     if min(response.draws.cap_kw, response.gives.cap_kw) == math.inf:
         return replace(response, miss=None, wait=_FIRST_WAIT)
-    draws, gives = (reach._replace(is_lifted=True) for reach in (response.draws, response.gives))
+    draws, gives = (reach._replace(is_retried=True) for reach in (response.draws, response.gives))
     return replace(response, draws=draws, gives=gives, wait=min(2 * response.wait, _LONGEST_WAIT))
 
 
@@ -152,7 +165,7 @@ def _borne_out(reach: Reach, seen: Seen) -> Reach:
     if is_near(did_kw, reach.most_kw) or is_near(did_kw, 0.0):
         return reach
     if did_kw > reach.most_kw:
-        return Reach(reach.share) if reach.is_lifted else reach
+        return Reach(reach.share) if reach.is_lifted or reach.is_retried else reach
     if not reach.is_proportion and is_near(seen.did_kw, seen.told_kw):
         return reach._replace(share=1.0, is_proportion=True)
     return reach

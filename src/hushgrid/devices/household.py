@@ -35,6 +35,7 @@ from hushgrid.devices.bidding import FUSE_SHARE_TO_PLAN_ON, Bidder
 from hushgrid.devices.commanding import GRACE_S, Commander, Lapse, Orders
 from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, power_at, to_bids
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.phases import Fuse
@@ -426,8 +427,22 @@ class Household:
             held_kw = self._held_kw()
             cut = [each for each, power_kw in held_kw.items() if each.is_resumed and _is_cut(each, power_kw)]
             strays_kw = {each: self._at_the_price_kw(each) for each in held_kw if each.response.strays}
-            orders = Orders(held_kw | strays_kw, is_stale, price, self._fee(), cut)
+            retries_kw = {} if is_stale else self._retries_kw(held_kw)
+            wanted_kw = held_kw | strays_kw | retries_kw
+            orders = Orders(wanted_kw, is_stale, price, self._fee(), cut, tried=[*strays_kw, *retries_kw])
         self._commander.renew(orders, self._envelope(), self._lapse(orders), self._now())
+
+    def _retries_kw(self, held_kw: Mapping[Appliance, float]) -> dict[Appliance, float]:
+        """Returns a power beyond its cap for each retried device that only that cap holds back."""
+        retries_kw = {}
+        for device in (each for each in held_kw if each.own_bid and not each.is_unsteered):
+            least_kw, most_kw = map(float, limits_kw(device.own_bid))
+            wished_kw = self._at_the_price_kw(device)
+            capped_kw = np.clip(wished_kw, *device.response.limits_kw(least_kw, most_kw))
+            retried_kw = float(np.clip(wished_kw, *device.response.retried_limits_kw(least_kw, most_kw)))
+            if abs(capped_kw - held_kw[device]) < SAME_KW < abs(retried_kw - capped_kw):
+                retries_kw[device] = wished_kw if isinstance(device.port.model, ModalBattery) else retried_kw
+        return retries_kw
 
     def _lapse(self, orders: Orders) -> Lapse:
         """A fresh setpoint ends with its period, and a held one with the latest bid."""

@@ -12,8 +12,9 @@ _PREFIX = "learnt "
 _WAYS = "draws", "gives"
 
 
-def keep(port: Port, response: Response) -> None:
-    notes = {}
+def keep(port: Port, response: Response, peak_kw: float) -> None:
+    """`peak_kw` is the most that a car has drawn in its stay."""
+    notes = {"peak": round(peak_kw, 1)} if peak_kw > 0 else {}
     for way, reach in zip(_WAYS, (response.draws, response.gives), strict=True):
         if reach.share != 1:
             notes[f"{way} share"] = reach.share
@@ -35,6 +36,10 @@ def recalled(port: Port) -> Response:
     draws, gives = (_reach(notes, way) for way in _WAYS)
     miss = Seen(notes["told"], notes["told"], notes["told"], notes["did"]) if "told" in notes else None
     return Response(draws, gives, strays=miss is not None, miss=miss, wait=round(notes["wait"]))
+
+
+def recalled_peak_kw(port: Port) -> float:
+    return _notes(port).get("peak", 0.0)
 
 
 def _reach(notes: dict[str, float], way: str) -> Reach:

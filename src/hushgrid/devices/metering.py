@@ -8,7 +8,7 @@ An overload brings a cut, and with it a span. So from an overload until the next
 what it was in that overload, plus whatever the meter has risen by since the cut.
 
 The home's file need not say which devices the meter includes: `meter_evidence` weighs that, from how the
-meter and the devices have moved between two steady moments.
+meter and the devices have moved between two steady moments. A meter that exports includes the panels.
 """
 
 import logging
@@ -20,6 +20,7 @@ from typing import NamedTuple
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.meter_evidence import MOST_EVIDENCE, SUREST, Step, weighed
 from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.trace import Sample
 
 _STEADY_KW = 0.2
@@ -29,7 +30,6 @@ _ODDS = "on the meter"
 """Kept by a device's port: the logarithm of the odds that the house's meter includes it."""
 _LIKELY = 2.0
 _LIKELY_AGAINST_THE_FILE = MOST_EVIDENCE + 1
-_FIRST_TRIAL = 3
 _TRIAL_EVERY = 24
 """In intervals."""
 
@@ -59,6 +59,7 @@ class Meter:
         self._overload: _Overload | None = None
         self._watched_through = -math.inf
         self._intervals = 0
+        self._tried_in: dict[Appliance, int] = {}
 
     @property
     def included(self) -> list[Appliance]:
@@ -150,6 +151,7 @@ class Meter:
         ]
         if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
             return
+        self._explain_an_export()
         for sample in self._own.port.powers.after(self._watched_through):
             if self._latest(sample.at) + self._lag_s > min(heard):
                 break
@@ -166,12 +168,26 @@ class Meter:
 
         That is one that has never moved, though the meter's reading looks as if it held the device's.
         """
-        if self.is_described or self._own.port.latest("power_kw") is None:
+        self._intervals += 1
+        if self._steady is None or self._own.port.latest("power_kw") is None:
             return None
-        doubted = [device for device in self._others if _may_be_hidden(device, self.rest_kw())]
-        self._intervals += bool(doubted)
-        turn, place = divmod(self._intervals - _FIRST_TRIAL, _TRIAL_EVERY)
-        return doubted[turn % len(doubted)] if doubted and place == 0 else None
+        for device in self.in_doubt:
+            is_due = self._intervals >= self._tried_in.get(device, -_TRIAL_EVERY) + _TRIAL_EVERY
+            if is_due and _may_be_hidden(device, self.rest_kw()):
+                self._tried_in[device] = self._intervals
+                return device
+        return None
+
+    def _explain_an_export(self) -> None:
+        """Takes it to include any panels without which the rest of the house would be giving power."""
+        panels = [device for device in self.in_doubt if isinstance(device.port.model, Solar)]
+        if not panels or self._own.port.latest("power_kw") is None:
+            return
+        given_kw = {device: -(device.port.latest("power_kw") or 0.0) for device in panels}
+        rest_kw = self.rests_kw()[1] + sum(given_kw.values())
+        for device, power_kw in given_kw.items():
+            if -_NOISE_KW < rest_kw < power_kw - 2 * _NOISE_KW:
+                device.port.kept[_ODDS] = _LIKELY + 1
 
     def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""
@@ -251,6 +267,6 @@ def _is_in_doubt(device: Appliance) -> bool:
 def _may_be_hidden(device: Appliance, rest_kw: float) -> bool:
     """The rest of a house draws some power. So one that includes a car shows at least as much as the car."""
     power_kw = device.port.latest("power_kw") or 0.0
-    if not _is_in_doubt(device) or device.is_unsteered or device.is_meter or abs(power_kw) < _LEAST_TRIED_KW:
+    if device.is_unsteered or device.is_meter or abs(power_kw) < _LEAST_TRIED_KW:
         return False
     return rest_kw >= power_kw - _NOISE_KW and (power_kw > 0 or rest_kw < 0)

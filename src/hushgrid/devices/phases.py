@@ -27,6 +27,9 @@ from hushgrid.devices.trace import Sample
 
 _MOST_ON_ONE_PHASE_KW = 7.4
 """A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
+_LEAST_ON_THREE_PHASES_KW = 11.0
+"""That is 3 x 16 A, the smallest fuse of three phases that is usual."""
+_USUAL_VOLTS = 230.0
 _NOISE_KW = 0.5
 _NOISE_PHASES = 0.2
 
@@ -35,7 +38,7 @@ class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     amps: Annotated[float, msgspec.Meta(ge=6, le=5000)]
     """On each phase."""
     phases: Annotated[int, msgspec.Meta(ge=1, le=3)]
-    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = 230.0
+    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = _USUAL_VOLTS
     """From a phase to neutral."""
 
     @property
@@ -45,6 +48,12 @@ class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def total_kw(self) -> float:
         return self.phases * self.phase_kw
+
+
+def assumed_fuse(total_kw: float, least_phases: int) -> Fuse:
+    """Returns the fuse with that sum whose phases are the weakest, of those that are likely."""
+    phases = 3 if least_phases > 1 or total_kw >= _LEAST_ON_THREE_PHASES_KW else 1
+    return Fuse(1000 * total_kw / phases / _USUAL_VOLTS, phases)
 
 
 class _Load(NamedTuple):

@@ -16,13 +16,14 @@ from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.modal_battery import ModalBattery
-from hushgrid.devices.phases import Fuse
+from hushgrid.devices.phases import Fuse, assumed_fuse
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
 
+_A_FUSE = "main_fuse = { amps = 25, phases = 3 }"
 _OVERLOAD = 2.0
 """A meter is believed up to this many times the fuse, since that is when it matters most."""
 
@@ -64,6 +65,8 @@ class HomeConfig:
     main_fuse_kw: float
     page: PageConfig | None
     main_fuse: Fuse | None
+    file_problem: str | None = None
+    """What its owner is asked to add, and what is assumed meanwhile."""
 
     @property
     def includes(self) -> dict[str, tuple[str, ...]]:
@@ -100,14 +103,27 @@ def load_home(path: Path) -> HomeConfig:
     _check_steering(devices, path)
     devices = [as_a_whole_meter(device, devices) for device in devices]
     host = load_config(file.host, HostConfig)
-    return HomeConfig(path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, file.main_fuse)
+    return HomeConfig(
+        path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, *_fuse_of(devices, file, path)
+    )
+
+
+def _fuse_of(devices: list[Device], file: _HomeFile, path: Path) -> tuple[Fuse | None, str | None]:
+    """Returns the fuse, and a sentence if it is assumed. A sum alone would let a car overload one phase."""
+    has_a_car = any(isinstance(device.port.model, Car) for device in devices)
+    if file.main_fuse or file.main_fuse_kw == math.inf or not has_a_car:
+        return file.main_fuse, None
+    fuse = assumed_fuse(file.main_fuse_kw, max(device.wiring.phases or 1 for device in devices))
+    problem = (
+        f"main_fuse_kw does not say how many phases share it, so it is kept as {fuse.phases} x "
+        f"{fuse.amps:.0f} A. Give your fuse in the home's file, as in {_A_FUSE}"
+    )
+    log.warning("%s: %s", path, problem)
+    return fuse, problem
 
 
 def _check_phases(devices: list[Device], file: _HomeFile, path: Path) -> None:
-    fuse, example = file.main_fuse, "main_fuse = { amps = 25, phases = 3 }"
-    has_a_car = any(isinstance(device.port.model, Car) for device in devices)
-    if fuse is None and file.main_fuse_kw < math.inf and has_a_car:
-        log.warning("%s: main_fuse_kw is kept only as a sum. To keep each phase, write %s", path, example)
+    fuse = file.main_fuse
     for device in devices:
         where = f"{path}: [devices.{device.name}]"
         if fuse and (device.wiring.phases or 1) > fuse.phases:
@@ -116,7 +132,7 @@ def _check_phases(devices: list[Device], file: _HomeFile, path: Path) -> None:
             if device.wiring.topics.keys().isdisjoint(names):
                 continue
             if fuse is None:
-                raise BadInput(f"{where}: readings by the phase need a fuse, such as {example}")
+                raise BadInput(f"{where}: readings by the phase need a fuse, such as {_A_FUSE}")
             if missing := [name for name in names[: fuse.phases] if name not in device.wiring.topics]:
                 raise BadInput(f"{where}: topics lacks {missing[0]}. Give every phase of the fuse, or none")
 

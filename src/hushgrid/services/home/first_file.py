@@ -43,10 +43,10 @@ def first_file(
         for device in describe(config_of_one):
             kind = device["kind"]
             devices[f"{kind}_{len(devices) + 1}" if kind in devices else kind] = device
-    found = [name for name, device in devices.items() if device["kind"] != "base"]
+    found = [name for name in devices if name != "base"]
     includes = ask_includes(found, "base" in devices or not devices)
     if "base" in devices:
-        # A SunSpec meter is at the connection to the grid, unless its owner says none, or picks among these.
+        # The first SunSpec meter is the whole house's, unless its owner says none, or picks among these.
         if includes is None or (includes and set(found).isdisjoint(includes)):
             includes = found + (includes or [])
     elif includes is not None or not devices:

@@ -153,7 +153,11 @@ class _Home:
         """Set while it hears the market, and yet a record is overdue."""
         self._shown: tuple[int | None, int] = None, 0
         self._status = HomeStatus(
-            self._household.status(), self.world.traffic, None, includes=config.includes
+            self._household.status(),
+            self.world.traffic,
+            None,
+            includes=config.includes,
+            file_problem=config.file_problem,
         )
         self._followed_choices = self._choices_at_gate
         self._summed_up: object = None

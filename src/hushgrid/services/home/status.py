@@ -69,6 +69,7 @@ class HomeStatus(msgspec.Struct, frozen=True):
     """By meter, where the home's file says: the devices that it also measures."""
     is_counting: bool = True
     """It is false while `costs` stands still, for want of a reading or a price."""
+    file_problem: str | None = None
 
     @property
     def tariff(self) -> Tariff:
@@ -129,9 +130,7 @@ def warnings(status: HomeStatus) -> list[str]:
     found += status.unused_choices
     if any(event.may_be_moved for event in status.events):
         found.append(MOVED)
-    if status.broker_problem:
-        found.append(status.broker_problem)
-    return found
+    return found + [problem for problem in (status.broker_problem, status.file_problem) if problem]
 
 
 def describe(status: HomeStatus) -> str:

@@ -4,6 +4,7 @@ So a CSV row is one line, whatever its quotes say.
 """
 
 import os
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -16,7 +17,7 @@ import numpy as np
 
 from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.units import Flags, Floats, Index, Ints
-from hushgrid.services.host.bid_check import CHECK, CHECKED, NUMBERS, checks_of, matching, strays
+from hushgrid.services.host.bid_check import CHECK, CHECKED, NUMBERS, checks_of, matching, odd_checks, strays
 from hushgrid.system.column_titles import fault_of_titles, places_of
 from hushgrid.system.csv_table import UNREADABLE, CsvTable, Header, find_header, lines_of, split_rows
 from hushgrid.system.errors import BadInput
@@ -83,7 +84,11 @@ def read_table(path: Path, interval: int | None = None) -> BidTable:
     with _opened(path) as (data, written):
         if path.suffix == ".parquet":
             return _read_parquet(data, written)
-        return _read_csv(path, data, written, interval)
+        table = _read_csv(path, data, written, interval)
+        if table.csv is None or table.matches_check is None:
+            return table
+        traced = odd_checks(table.csv.cells, np.flatnonzero(~table.matches_check).tolist())
+        return _read_csv(path, data, written, interval, traced) if traced else table
 
 
 def read_draft(path: Path) -> BidTable:
@@ -112,7 +117,9 @@ def _refuse_mistyped_interval(titles: list[str]) -> None:
             raise ValueError(f"column {title!r} looks like interval: name it just that, or something else")
 
 
-def _read_csv(path: Path, data: bytes, written: os.stat_result, interval: int | None) -> BidTable:
+def _read_csv(
+    path: Path, data: bytes, written: os.stat_result, interval: int | None, traced: Sequence[str] = ()
+) -> BidTable:
     every_line = lines_of(data.replace(b"\xff\xff\xff", b"\0\0\0"))  # erased flash is like zeros
     header = find_header(path, every_line, _REQUIRED, ("interval", CHECK))
     _refuse_mistyped_interval(header.titles)
@@ -121,7 +128,7 @@ def _read_csv(path: Path, data: bytes, written: os.stat_result, interval: int | 
     filled = header.rows_in(every_line)
     if has_end := bool(filled) and every_line[filled[-1]].strip(f'{header.separator}" \t').lower() == END:
         filled.pop()
-    rows = _worth_reading(header, [every_line[at] for at in filled], interval)
+    rows = _worth_reading(header, [every_line[at] for at in filled], interval, traced)
     table = split_rows(path, header, every_line, [filled[row] for row in rows])
     if CHECK in header.places:
         table = replace(table, are_undamaged=matching)
@@ -156,11 +163,14 @@ def _is_two_rows(header: Header, broken_line: str) -> bool:
     return UNREADABLE in broken_line or broken_line.count(header.separator) >= 2 * (len(header.titles) - 1)
 
 
-def _worth_reading(header: Header, lines: list[str], interval: int | None) -> Sequence[int]:
+def _worth_reading(
+    header: Header, lines: list[str], interval: int | None, traced: Sequence[str]
+) -> Sequence[int]:
     """Returns the rows to read. The rest would use up everyone's time.
 
-    Where checks show that an interval's rows are all there, the other intervals' are not needed. Of a bid
-    with too many rows, only enough are read to show that.
+    Where checks show that an interval's rows are all there, the other intervals' are not needed, but for
+    those with a `traced` check, from whose bid a row may have strayed. Of a bid with too many rows, only
+    enough are read to show that.
     """
     rows: Sequence[int] = range(len(lines))
     places, separator = header.places, header.separator
@@ -169,6 +179,9 @@ def _worth_reading(header: Header, lines: list[str], interval: int | None) -> Se
     if CHECK in places and places["interval"] == 0:
         own, firsts = str(interval), [line.partition(separator)[0] for line in lines]
         others = {first for first in set(firsts) if first.isdigit() and first.lstrip("0") != own.lstrip("0")}
+        if traced:
+            has_a_check = re.compile("|".join(traced)).search
+            firsts = [own if has_a_check(line) else first for first, line in zip(firsts, lines, strict=True)]
         rows = [row for row in rows if firsts[row] not in others] if own in firsts else rows
     leading = sorted(places[name] for name in ("interval", "agent") if name in places)
     if leading != list(range(len(leading))):

@@ -46,6 +46,10 @@ _CUT_OFF = (
     "the file lacks its rows that used to come last, so may have been cut short. If they are gone on "
     "purpose, write the file again, or seal it"
 )
+_ENDS_EARLY = (
+    "the file ends in its rows and lacks later agents, so may have been cut short. Give each of those a row, "
+    f"finish with a line `{END}`, or seal the file"
+)
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +70,7 @@ class FileGateway:
         self._folder = folder
         self._rating_of = rating_of
         self._objections = objections
+        self._has_asked_for_checks = False
         self._last_rows = LastRows(folder / LAST_ROWS_FILE)
         self._setpoints = SetpointsFile(folder, timetable or Timetable())
 
@@ -78,6 +83,8 @@ class FileGateway:
             return Bids.missing(agents)
         if table.matches_check is not None and table.matches_check.any():
             self._last_rows.keep_sealed()
+        if table.csv and table.matches_check is None:
+            self._ask_for_checks(path)
         found, is_read = _nearest_interval(table, interval)
         rows, bids = np.flatnonzero(is_read), table.bids.select(is_read)
         faults = _faults(table, rows)
@@ -91,8 +98,9 @@ class FileGateway:
         elif why := self._why_unusable(table, rows):
             problems, refused = [f"{path}{why}", *problems], agents
         else:
-            refused = np.setdiff1d(self._cut_off(table, rows, bids, agents), missing)
-            for what, some in (_NO_ROWS, missing), (_CUT_OFF, refused):
+            cut_off, at_the_cut = self._cut_off(table, rows, bids, agents, missing)
+            refused = np.union1d(cut_off, at_the_cut)
+            for what, some in (_ENDS_EARLY, at_the_cut), (_NO_ROWS, missing), (_CUT_OFF, cut_off):
                 problems += [f"{path}: agent {agent} is left out: {what}" for agent in some[:_MAX_PROBLEMS]]
         bids.price_lo[np.any(list(faults.values()), axis=0)] = np.nan
         if _MISMATCH in faults:
@@ -128,10 +136,15 @@ class FileGateway:
             )
         return why_rows_may_be_lost(table, rows)
 
-    def _cut_off(self, table: BidTable, rows: Ints, bids: Bids, agents: Index) -> Index:
-        """Returns the agents that may have lost rows with the file's end. If none has, its rows are kept."""
+    def _cut_off(
+        self, table: BidTable, rows: Ints, bids: Bids, agents: Index, missing: Index
+    ) -> tuple[Index, Index]:
+        """Returns the agents that lack the rows that used to come last, and any other that a cut fell in.
+
+        If there is no sign of a cut, the file's rows are kept.
+        """
         if table.csv is None or table.matches_check is not None:
-            return agents[:0]
+            return agents[:0], agents[:0]
         # Where intervals come one after another, only the last can lose rows.
         is_scattered = bool(rows[-1] - rows[0] + 1 > len(rows))
         is_followed = rows[-1] + 1 < len(table.rows) and not is_scattered
@@ -139,9 +152,22 @@ class FileGateway:
         if not table.has_end and (not is_followed or self._last_rows.were_scattered):
             version = table.written.st_ino, table.written.st_mtime_ns
             cut_off = np.intersect1d(self._last_rows.cut_off(bids, version), agents)
-        if not len(cut_off):
+        last = bids.agent[-1:]
+        lacks_later_agents = bool(((missing > last) | np.isin(missing, cut_off)).any())
+        is_known_end = table.has_end or is_followed or last[0] == self._last_rows.last_agent
+        at_the_cut = np.intersect1d(last, agents) if lacks_later_agents and not is_known_end else agents[:0]
+        if not len(cut_off) and not len(at_the_cut):
             self._last_rows.keep(bids, table.has_end, is_scattered)
-        return cut_off
+        return np.setdiff1d(cut_off, missing), np.setdiff1d(at_the_cut, cut_off)
+
+    def _ask_for_checks(self, path: Path) -> None:
+        if not self._has_asked_for_checks:
+            self._has_asked_for_checks = True
+            log.warning(
+                "%s has no %s column, so damage to it can be cleared as a bid. Add one: `hushgrid bids seal`",
+                path,
+                CHECK,
+            )
 
     def _bid_file(self) -> Path:
         found = [self._folder / name for name in BID_FILES if (self._folder / name).exists()]

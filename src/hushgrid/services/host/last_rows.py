@@ -47,6 +47,12 @@ class LastRows:
     def were_scattered(self) -> bool:
         return self._load().is_scattered
 
+    @property
+    def last_agent(self) -> int | None:
+        """Returns the agent whose row came last, if a file has been taken as whole."""
+        keys = np.frombuffer(self._load().keys, np.int64)
+        return int(keys[-1] >> _AGENT_SHIFT) if len(keys) else None
+
     def cut_off(self, bids: Bids, version: tuple[int, int]) -> Index:
         """The agents whose rows came after all that are still there."""
         kept = self._load()

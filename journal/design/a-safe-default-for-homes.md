@@ -1,0 +1,35 @@
+# A safe default for homes and gateways
+
+**The problem.** A file could leave out what the fuse or the ledger depends on: the fuse's phases, what a meter includes, or a bid's check. The docs of 0.3.0
+allow all three, and boxes upgrade themselves. A home that refused to start would keep no fuse at all.
+
+## A fuse in kilowatts
+
+| option | result |
+|---|---|
+| Keep it as a sum, and warn | A one-phase car gets 32 A on 3 × 25 A |
+| Always take three phases | On 1 × 35 A a car gets 11.7 A less the house, so nothing once the house draws 1.3 kW |
+| **Three phases from 11 kW, or if any device has several** | 20 A beside 5 A of load on 3 × 25 A. On 1 × 63 A the car gets 21 A less the house, until its owner answers |
+
+It applies only to a home with a car. A plant or a workshop with hundreds of kW would otherwise have all its load put on one phase.
+
+## A meter with no `includes`
+
+| option | result |
+|---|---|
+| Take it to include everything | The fuse is passed by the whole power of a device beside it |
+| Guess from the readings' levels | A meter at 5 kW with a car at 3.7 kW is a house of 5 or of 1.3. Either guess is wrong in one of them |
+| **Believe only an export, and test the rest at once** | Panels are right from the first bid. Three loads are right from the fifth interval |
+
+Before, the first test came in the third interval, and each other device's 24 intervals later.
+
+## Retries
+
+A device that fell short was bid in full after 12, 24 and 48 intervals. A battery that would not charge put the ledger 5 kW off each time.
+Now the bid keeps its cap and only the command passes it, by a tenth of the cap and the full power together, and at least 0.5 kW. A smaller step is within a
+device's usual error, or below what an inverter takes. The ledger is then off only once, by that step, when the device has been mended. A battery with modes has no step.
+
+## A gateway's file with no checks
+
+Requiring checks, or a last line `end`, would leave out every agent of each gateway that follows 0.3.0's docs, at its first gate after the upgrade. So the host uses one more sign instead:
+agents with no rows after the one that the file ends on. The cost is that a gateway which omits its last agents on purpose loses one more, until it gives them a row of 0 kW or writes `end`.
