@@ -52,6 +52,7 @@ They also list some faults that have no file here.
 | [N790](N790-heating-waits-for-a-reading.md) | the heating is off until a car that was cut reports | open |
 | [N800](N800-a-member-that-slept-hides-a-restore.md) | a plain etcd that is put back behind a paused member gets a thief a second record | open |
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | partly fixed |
+| [K10](K10-unsealed-bids-are-cleared.md) | a bid file with no checks was cleared though it was cut or damaged | partly fixed |
 
 ## Closed
 

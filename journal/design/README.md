@@ -28,6 +28,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [One home that hangs or lies](one-bad-home.md) | Limits on waiting, and the first inspection | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [How long to wait for a silent host](stalled-hosts.md) | Heartbeats and suspicion | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [Lost, late and duplicated control messages](lost-control-messages.md) | A message that showed gaps | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
+| [A safe default for homes and gateways](a-safe-default-for-homes.md) | | |
 
 ## The proof
 
