@@ -5,6 +5,7 @@ badly counts as silent. A leader holds its concentrators' counts to this, and th
 """
 
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Index
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import BadRecord, Record, parse_header
 from hushgrid.protocol.signing import hello_statement, is_signed_by
 from hushgrid.protocol.world import Membership
 
@@ -21,7 +22,7 @@ _SPELLS_A_CHALLENGE = 1 << 24
 
 @dataclass(frozen=True)
 class Testimony:
-    """What the hosts have said of the ledger's end. All but the last two count agents."""
+    """What the hosts have said of the ledger's end. The numbers count agents."""
 
     nothing_newer: int = 0
     empty: int = 0
@@ -34,6 +35,8 @@ class Testimony:
     """A host has a genuine one, and nobody has those that lead to it."""
     has_unlisted_host: bool = False
     """One has called that the directory lacks."""
+    have_all_answered: bool = False
+    """Each holds nothing newer, or is on another chain."""
 
 
 def spell_for(challenge: int, nonce: int) -> int:
@@ -41,11 +44,20 @@ def spell_for(challenge: int, nonce: int) -> int:
     return challenge ^ (nonce % _SPELLS_A_CHALLENGE) if challenge else nonce
 
 
+def is_a_repeat(record: Record, last: Record | None) -> bool:
+    """Returns whether it is stale, and has nothing that a device could take for a new schedule."""
+    schedule = (last.price, last.homes_kw, last.generators) if last else (None, 0.0, {})
+    has_prices = (record.price_lo, record.price_hi, record.fill) != (None, None, None)
+    is_stale = record.status == "stale" and not has_prices
+    return is_stale and (record.price, record.homes_kw, record.generators) == schedule
+
+
 class SampledHellos:
     """The sample's answers to one leader's summons, as it takes over after the record `head`."""
 
     def __init__(self, membership: Membership, spell: int, head: Record | None, head_is: str) -> None:
         self._membership = membership
+        self._head = head
         self.spell = spell
         self._first = head.interval + 1 if head else 0
         self._head_hash = head.hash if head else None
@@ -53,6 +65,20 @@ class SampledHellos:
         self._heard: dict[int, m.HelloSummary] = {}
         self.genuine: dict[int, m.HelloSummary] = {}
         """Both by host."""
+        self._is_head_held = False
+        self._repeated: set[tuple[int, str | None]] = set()
+        """The ends of the chain, each a next interval and a hash, since which it has no new schedule."""
+
+    def trace(self, earlier: Iterable[bytes]) -> None:
+        """Follows the hashes back from the head through these headers, as far as they are stale repeats."""
+        record = self._head
+        with suppress(BadRecord):
+            for before in map(parse_header, earlier):
+                is_signed = record is not None and record.coordinator is not None
+                if not (record and is_signed and record.follows(before) and is_a_repeat(record, before)):
+                    return
+                self._repeated.add((record.interval, before.hash))
+                record = before
 
     def hear(self, witnesses: m.Witnesses) -> None:
         sample = self._membership.fleet.sample
@@ -62,12 +88,21 @@ class SampledHellos:
             self._heard[host] = said
             if is_signed_by(host, hello_statement(self.spell, said), said.signed, self._membership):
                 self.genuine[host] = said
+                self._is_head_held |= self._is_at_the_head(said)
+
+    def _is_at_the_head(self, said: m.HelloSummary) -> bool:
+        return (said.next_interval, said.head_hash) == (self._first, self._head_hash)
 
     def vouches(self, said: m.HelloSummary) -> bool:
-        """Whether it holds nothing newer. An older record bears out no head that may be forged."""
-        is_at_the_head = (said.next_interval, said.head_hash) == (self._first, self._head_hash)
+        """Returns whether it holds nothing newer.
+
+        An older record bears out a head that may be forged only if that head descends from it, repeats its
+        schedule, and is held by some host. So no forgery can replace what most hosts hold, or add a price.
+        """
+        if self._is_head_held and (said.next_interval, said.head_hash) in self._repeated:
+            return True
         may_be_behind = self.head_is == "proved" or (self.head_is == "unopposed" and not said.head_hash)
-        return is_at_the_head or (said.next_interval < self._first and may_be_behind)
+        return self._is_at_the_head(said) or (said.next_interval < self._first and may_be_behind)
 
     def lacks_an_unproved_head(self, said: m.HelloSummary) -> bool:
         return not (self.head_is == "proved" or self.vouches(said) or self.is_ahead(said))
@@ -124,6 +159,7 @@ def is_borne_out(
     if shown.spell ^ challenge >= _SPELLS_A_CHALLENGE:
         return False
     sampled = SampledHellos(membership, shown.spell, head, head_is)
+    sampled.trace(shown.earlier)
     sampled.hear(shown.witnesses)
     return are_enough(testimony(membership, head, shown.witnesses, sampled), count_the_empty=True)
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.protocol.simulated.stories import Keys, Story, in_any_layout
+from tests.signed import committed
 
 
 def after_the_loss(layout, monkeypatch, kept):
@@ -20,18 +21,30 @@ def after_the_loss(layout, monkeypatch, kept):
 
 @pytest.mark.slow
 @in_any_layout
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts that are behind vouch for nothing")
 def test_a_whole_ledger_goes_on_unaided(layout, monkeypatch):
     after_the_loss(layout, monkeypatch, kept=4).assert_one_chain_that_clears()
 
 
 @pytest.mark.slow
 @in_any_layout
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host that is ahead counts as silent")
 def test_a_ledger_that_lacks_them_waits_for_a_backup(layout, monkeypatch):
     story = after_the_loss(layout, monkeypatch, kept=2)
     story.play_to(5.5)
     assert len(story.ledger.records) == 2
     assert "hold newer records" in story.problem
     story.ledger.records += story.ledger.confirmed[2:4]
+    story.assert_one_chain_that_clears()
+
+
+@pytest.mark.slow
+def test_a_host_holds_nobody_up_with_such_a_record_once_the_ledger_has_one_under_a_newer_key(monkeypatch):
+    keys, story = Keys(monkeypatch), Story()
+    story.play_to(1.5)
+    forged = committed(story.forgery(interval=3))
+    keys.change("auditor")
+    story.play_to(2.5)
+    keys.end("auditor")
+    story.show(story.hosts[-1:], [forged])
+    story.play_to(2.99)
+    story.put_back(3, auditor_too=True)
     story.assert_one_chain_that_clears()

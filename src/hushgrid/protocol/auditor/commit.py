@@ -9,7 +9,8 @@
 5. It does not take that leader's word for it. The term's first record needs the hosts' own signatures, on a
    challenge that is new in the term, or else an override that is given here. With replicas every term does.
 6. A newest record that is not genuine, and that the log does not know, counts only for the term in which it
-   is shown. Only hosts that hold that very record bear it out, unless nobody holds any other.
+   is shown. Only hosts that hold it, or a record that it merely repeats, bear it out, unless nobody holds any
+   other.
 
 Each function gives the `ChainEnd` that must be in the log before the answer is sent, or raises `Refused`.
 """
@@ -24,7 +25,7 @@ from hushgrid.protocol.auditor.rules import Refused
 from hushgrid.protocol.messages import AskTerm, Witnessed
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import Proof
-from hushgrid.protocol.testimony import is_borne_out
+from hushgrid.protocol.testimony import is_a_repeat, is_borne_out
 from hushgrid.protocol.world import Membership
 
 
@@ -131,9 +132,6 @@ def check_follows(newest: Newest, record: Record, timetable: Timetable, now: flo
 
 
 def check_repeats(end: ChainEnd, record: Record) -> None:
-    """A stale record repeats the last schedule, and has nothing that a device could take for a new one."""
-    last = end.record
-    schedule = (last.price, last.homes_kw, last.generators) if last else (None, 0.0, {})
-    has_prices = (record.price_lo, record.price_hi, record.fill) != (None, None, None)
-    if has_prices or (record.price, record.homes_kw, record.generators) != schedule:
+    """A stale record repeats the last schedule."""
+    if not is_a_repeat(record, end.record):
         raise Refused("new_schedule")

@@ -8,14 +8,15 @@ import random
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
-from typing import Literal
+from itertools import islice
+from typing import Literal, NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.record import BadRecord, Record, hash_of, parse_record
-from hushgrid.protocol.signing import open_records, summary_of
+from hushgrid.protocol.signing import may_be_true, open_records, proof_of, summary_of
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
@@ -24,6 +25,14 @@ Answer = Literal["nothing_newer", "empty", "ahead", "forked"]
 
 _MISSING_NAMED = 5
 _ASKED_TO_TRACE = 8
+
+
+class _Opened(NamedTuple):
+    """The records that hosts show, and that may be true by that fleet's directory."""
+
+    fleet: Fleet
+    by_host: dict[int, Record]
+    ranked: list[Record]
 
 
 class LostRecords:
@@ -35,7 +44,7 @@ class LostRecords:
         self._shown: dict[int, bytes] = {}
         """By host, the newest record of each that is ahead."""
         self._witnesses: tuple[tuple[Fleet, Fleet], m.Witnesses] | None = None
-        self._genuine: tuple[Fleet, dict[int, Record]] | None = None
+        self._checked: _Opened | None = None
         """Both are kept until something changes, since they are asked for many times a second."""
 
     def hear(self, host: int, hello: m.Hello, orders: m.Orders) -> Answer:
@@ -43,7 +52,7 @@ class LostRecords:
         self._summaries[host] = summary_of(hello)
         self._witnesses = None
         if self._shown.pop(host, None) or answer == "ahead":
-            self._genuine = None
+            self._checked = None
         if answer == "ahead" and hello.records:
             self._shown[host] = hello.records[0]
         return answer
@@ -56,7 +65,7 @@ class LostRecords:
             if self._answers.get(host) in ("nothing_newer", "empty")
         }
         self._summaries, self._shown = {}, {}
-        self._witnesses = self._genuine = None
+        self._witnesses = self._checked = None
         return {*self._answers}
 
     def witnesses(self, cell: Fleet) -> m.Witnesses:
@@ -76,27 +85,32 @@ class LostRecords:
         return self._witnesses[1]
 
     def heads(self, first: int) -> list[bytes]:
-        """Returns the headers of the newest genuine records that hosts show, from that interval on."""
-        later = {each.header: each.interval for each in self._opened().values() if each.interval >= first}
-        return heapq.nlargest(m.HEADS_LISTED, later, key=later.__getitem__)
+        """Returns the headers that hosts show from that interval on: the best proved, and then the newest."""
+        later = (each.header for each in self._opened().ranked if each.interval >= first)
+        return [*islice(later, m.HEADS_LISTED)]
 
     def to_ask_for_records(self, connected: Set[int], draw: random.Random) -> list[int]:
         """Returns a few of the hosts that are ahead. Those that hold records whole come first."""
         ahead = sorted(host for host in connected if self._answers.get(host) == "ahead")
-        whole = {host for host, record in self._opened().items() if not record.excerpt}
+        whole = {host for host, record in self._opened().by_host.items() if not record.excerpt}
         draw.shuffle(ahead)
         return sorted(ahead, key=lambda host: host not in whole)[:_ASKED_TO_TRACE]
 
-    def _opened(self) -> dict[int, Record]:
-        """By host. A newer directory may list the keys that they need."""
-        if self._genuine is None or self._genuine[0] is not self._membership.fleet:
+    def _opened(self) -> _Opened:
+        """Checks the records again under each directory, since a newer one may list their keys."""
+        if self._checked is None or self._checked.fleet is not self._membership.fleet:
             by_body = {}
             for body in set(self._shown.values()):
                 with suppress(Rejected):
-                    [by_body[body]] = open_records([body], self._membership)
+                    [by_body[body]] = open_records([body], self._membership, may_be_true)
             by_host = {host: by_body[body] for host, body in self._shown.items() if body in by_body}
-            self._genuine = self._membership.fleet, by_host
-        return self._genuine[1]
+            ranked = sorted(
+                {each.header: each for each in by_host.values()}.values(),
+                key=lambda each: (proof_of(each, self._membership), each.interval),
+                reverse=True,
+            )
+            self._checked = _Opened(self._membership.fleet, by_host, ranked)
+        return self._checked
 
 
 def _answer(hello: m.Hello, orders: m.Orders) -> Answer:

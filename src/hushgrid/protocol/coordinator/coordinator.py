@@ -19,6 +19,7 @@ from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.health import Health, added_up
 from hushgrid.protocol.coordinator.jobs import Resign
 from hushgrid.protocol.coordinator.leader import Leader
+from hushgrid.protocol.coordinator.ledger_watch import LedgerWatch
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.tuning import Tuning
@@ -63,6 +64,7 @@ class CoordinatorMachine:
             MarketTime(context, membership),
             SleepCheck(context, timeouts.clock_slack_s(timetable.period_s)),
             senses.now(),
+            LedgerWatch(senses.now),
             may_close_gate,
         )
         self.leader: Leader | None = None

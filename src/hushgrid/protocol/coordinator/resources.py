@@ -9,6 +9,7 @@ from hushgrid.protocol.cell.concentrator import Concentrator
 from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
+from hushgrid.protocol.coordinator.ledger_watch import LedgerWatch
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.step import Context
@@ -35,6 +36,7 @@ class Resources:
     time: MarketTime
     sleep: SleepCheck
     started_at: float
+    ledger_watch: LedgerWatch
     may_close_gate: Callable[[int], bool]
     """Of an interval. With no period, whoever runs the market may hold a gate open."""
     searches: dict[int, Search] = field(default_factory=dict)

@@ -4,14 +4,16 @@ A ledger that was put back to an old copy looks like any other, and a second rec
 undone. So a leader first restores all that it can (see `ledger_check`), and then goes by these rules.
 
 1. The ledger ends with the auditor's newest record. Nothing overrides this.
-2. No host in reach shows a genuine later record, as one may if the auditor has run on another machine.
+2. No host in reach shows a later record that can be true, as one may if the auditor has run elsewhere.
 3. Unless the auditor vouches for its log, hosts with most of the agents must hold nothing newer. A host that
    says it does, and can't show it, counts as silent. So does one on another chain, and so do agents that the
    ledger counts and the directory lacks. Hosts that it lacks get a moment to call. While a record is
    overdue, those that do must be outnumbered by hosts that hold records, beside a log that has the head.
 4. An empty ledger beside an empty log starts only within a day of the first gate.
+5. Every host must answer if no server can have seen the next record: the log has lost its past, and this
+   coordinator has not had the ledger in sight since that gate. A record may have reached just one host.
 
-The auditor checks rule 3 again. An override, which is given at the auditor, ends the wait of rules 2 to 4.
+The auditor checks rule 3 again. An override, which is given at the auditor, ends the wait of rules 2 to 5.
 """
 
 from dataclasses import dataclass
@@ -21,7 +23,7 @@ from hushgrid.protocol.testimony import Testimony, are_enough
 
 Objection = Literal[
     "auditor_is_ahead", "auditor_differs", "unsigned_head",
-    "hosts_are_ahead", "unlisted_host", "hosts_may_call", "too_few_witnesses", "late_start",
+    "hosts_are_ahead", "unlisted_host", "hosts_may_call", "too_few_witnesses", "late_start", "past_lost",
 ]  # fmt: skip
 
 
@@ -45,6 +47,8 @@ class Evidence:
     """The log is empty and a record is overdue, so the directory may be old. It has only just asked."""
     is_long_after_the_first_gate: bool
     is_overridden: bool = False
+    has_watched_the_ledger: bool = True
+    """This coordinator has run since before the next record's gate, and has seen no record lost since."""
 
 
 def objection(evidence: Evidence) -> Objection | None:
@@ -72,4 +76,6 @@ def objection(evidence: Evidence) -> Objection | None:
         return "too_few_witnesses"
     if evidence.head_hash is None and evidence.is_long_after_the_first_gate:
         return "late_start"
+    if not (evidence.log_had_the_head or evidence.has_watched_the_ledger or hosts.have_all_answered):
+        return "past_lost"
     return None

@@ -22,6 +22,7 @@ def added_up(fleet: Fleet, cells: Cells) -> m.Witnesses:
         nothing_newer=min(fleet.agents, sum(cell.nothing_newer for cell in said)),
         empty=min(fleet.agents, sum(cell.empty for cell in said)),
         ahead=min(fleet.agents, sum(cell.ahead for cell in said)),
+        forked=min(fleet.agents, sum(cell.forked for cell in said)),
         missing=[host for cell in said for host in cell.missing[:_HOSTS_NAMED]],
         sampled=dict(cells.sampled.genuine),
     )
@@ -30,11 +31,15 @@ def added_up(fleet: Fleet, cells: Cells) -> m.Witnesses:
 def testimony_of(
     membership: Membership, cells: Cells, shows_a_later_record: bool = False, count_those_ahead: bool = False
 ) -> Testimony:
-    said = added_up(membership.fleet, cells)
+    fleet = membership.fleet
+    said = added_up(fleet, cells)
+    answered = said.nothing_newer + said.empty + said.forked
+    have_all_signed = fleet.sample.keys() <= cells.sampled.genuine.keys()
     return replace(
         testimony(membership, cells.head, said, cells.sampled, count_those_ahead),
         shows_a_later_record=shows_a_later_record,
         has_unlisted_host=membership.unlisted_caller is not None,
+        have_all_answered=have_all_signed and answered >= fleet.agent_count + unlisted(fleet, cells.head),
     )
 
 

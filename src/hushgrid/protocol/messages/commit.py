@@ -102,6 +102,8 @@ class Witnessed(msgspec.Struct, frozen=True, array_like=True):
 
     spell: Annotated[int, msgspec.Meta(ge=0)]
     witnesses: Witnesses
+    earlier: Records = []
+    """The headers before a head that is not proved, newest first, for hosts that hold one of those."""
 
 
 class AskCountersignature(ToAuditor, frozen=True, tag="AskCountersignature"):
