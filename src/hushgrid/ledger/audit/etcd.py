@@ -75,7 +75,7 @@ class EtcdAuditStore(EtcdStore):
         return has_succeeded
 
     def trace(self) -> list[bytes] | None:
-        """A member that has kept running has every head in its history, unless that is compacted."""
+        """A quorum that has kept running has every head in its history, unless that is compacted."""
         self._note_restarts()
         first, last = self._traced, self._head_read
         if first is None:

@@ -1,32 +1,66 @@
-"""Tells whether an etcd member may have restarted. One that keeps running never goes back to an old disk."""
+"""Tells whether the etcd that answers may have gone back to old disks, which takes a restart.
 
+A member that has kept running may still have slept through a write. But each write reaches a majority, so a
+majority that has kept running holds them all.
+"""
+
+import math
 import re
+import time
+from collections.abc import Iterator
 from contextlib import suppress
 
 from hushgrid.ledger.gateway import Gateway
 from hushgrid.protocol.ledger import Unavailable
 
 _STARTED_AT = re.compile(r"^process_start_time_seconds (\S+)", re.MULTILINE)
+_HAS_NO_LEADER = re.compile(r"^etcd_server_has_leader 0", re.MULTILINE)
+_OUT_OF_SIGHT_S = 1.5
+"""A replica reads the log every second. After a longer gap, the other members may have gone on without it."""
 
 
 class Restarts:
     def __init__(self, gateway: Gateway) -> None:
         self._gateway = gateway
         self._connection: object = object()
+        self._asked_at = -math.inf
+        """By the wall clock, which also counts the time for which a machine is suspended."""
         self._starts: dict[str, list[str]] = {}
         """By member, when it said that its process began. It is empty for one that does not say."""
 
     def may_have_restarted(self) -> bool:
-        """Returns whether the member that last answered may have begun since this last returned True."""
+        """Returns whether the member that last answered, or its quorum, may have since the last call."""
         member, connection = self._gateway.member, self._gateway.connection
-        if connection is self._connection:
-            return False
-        start = _STARTED_AT.findall(self._gateway.metrics(member))
+        is_new = connection is not self._connection
+        was_out_of_sight = abs(time.time() - self._asked_at) > _OUT_OF_SIGHT_S
+        if has_restarted := is_new and self._has_restarted(member, self._gateway.metrics(member)):
+            self._starts |= {other: _STARTED_AT.findall(page) for other, page in self._pages_of_the_others()}
+        elif is_new or was_out_of_sight:
+            has_restarted = self._has_a_new_quorum()
         self._connection = connection
-        if start and start == self._starts.get(member):
-            return False
-        self._starts[member] = start
-        for other in set(self._gateway.endpoints) - {member}:  # so that a later move to one costs nothing
-            with suppress(Unavailable):
-                self._starts[other] = _STARTED_AT.findall(self._gateway.metrics(other))
-        return True
+        self._asked_at = time.time()
+        return has_restarted
+
+    def _has_a_new_quorum(self) -> bool:
+        """Returns whether another member has restarted, and no majority is seen to have stayed together."""
+        stayed, has_any_restarted = 1, False
+        for other, page in self._pages_of_the_others():
+            if self._has_restarted(other, page):
+                has_any_restarted = True
+            elif not _HAS_NO_LEADER.search(page):
+                stayed += 1
+            if 2 * stayed > len(self._gateway.endpoints):
+                return False
+        return has_any_restarted
+
+    def _has_restarted(self, member: str, metrics: str) -> bool:
+        before = self._starts.pop(member, None)
+        self._starts[member] = start = _STARTED_AT.findall(metrics)
+        return not start or start != before
+
+    def _pages_of_the_others(self) -> Iterator[tuple[str, str]]:
+        """Yields each that answers, with its metrics. The last to have done so is asked first."""
+        for other in dict.fromkeys([*reversed(self._starts), *self._gateway.endpoints]):
+            if other != self._gateway.member:
+                with suppress(Unavailable):
+                    yield other, self._gateway.metrics(other)
