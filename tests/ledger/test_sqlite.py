@@ -1,9 +1,13 @@
+import fcntl
+import itertools
 import resource
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +15,7 @@ from hushgrid.ledger.location import LedgerConfig
 from hushgrid.ledger.sqlite import SqliteLedger, SqliteReader
 from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
 from tests.ledger.support import chain, commit, fill
+from tests.support import eventually
 
 
 def test_a_reader_creates_nothing_and_waits_for_the_file(tmp_path):
@@ -101,3 +106,45 @@ def test_a_truncated_file_is_left_alone_and_the_error_says_what_to_do(tmp_path):
         ledger.lead()
         ledger.head()
     assert path.read_bytes() == truncated
+
+
+_LEADER = """
+import sys
+from pathlib import Path
+from hushgrid.ledger.sqlite import SqliteLedger
+ledger = SqliteLedger(Path(sys.argv[1]))
+print(ledger.lead(), flush=True)
+input()
+print(ledger.post(b"late", "sealed_totals"), ledger.lead())
+"""
+
+
+@pytest.mark.processes
+def test_a_paused_leader_is_replaced_and_finds_that_out_when_it_wakes(tmp_path):
+    path = tmp_path / "ledger.db"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with (
+        subprocess.Popen([sys.executable, "-c", _LEADER, path], **pipes) as leader,
+        closing(SqliteLedger(path)) as rival,
+    ):
+        assert leader.stdout.readline() == "True\n"
+        assert not rival.lead()
+        leader.send_signal(signal.SIGSTOP)
+        try:
+            eventually(rival.lead)
+        finally:
+            leader.send_signal(signal.SIGCONT)
+        assert leader.communicate("\n")[0] == "False False\n"
+        assert leader.returncode == 0
+        rival.append(chain(1)[0])
+
+
+def test_a_holder_that_has_never_beaten_keeps_the_lead(tmp_path, monkeypatch):
+    """That of 0.3.0 writes no beat, and a restore must not take the ledger from it."""
+    monkeypatch.setattr("hushgrid.ledger.file_lease.time", Mock(monotonic=itertools.count().__next__))
+    with (
+        (tmp_path / "ledger.db.lock").open("w") as lock,
+        closing(SqliteLedger(tmp_path / "ledger.db")) as rival,
+    ):
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        assert not any(rival.lead() for _ in range(100))

@@ -31,8 +31,9 @@ import httpx
 from hushgrid.ledger.archive import Archives, parse_as_it_is
 from hushgrid.ledger.etcd_store import EtcdStore, connect, holds, only_value, put, value_of
 from hushgrid.ledger.gateway import encoded
-from hushgrid.ledger.lease import GRACE_S, Lease, exists
+from hushgrid.ledger.lease import Lease, exists
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.ledger.renewal import GRACE_S
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, parse_whole, read_checked, read_newest
 from hushgrid.market.controls import Posted
 from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable

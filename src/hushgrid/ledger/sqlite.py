@@ -1,14 +1,12 @@
 """A ledger in one SQLite file, for one machine.
 
-- The leader is whoever holds an exclusive lock on `<file>.lock`. The kernel frees it when its holder dies.
-  A paused holder keeps it, so the others wait: there is never a second writer to fence off.
+- The leader is whoever holds the lease on `<file>.lock`. A deposed leader's late append replaces nothing,
+  since an interval has one row.
 - SQLite keeps no checksums. So each row holds its record's hash, and the head is read from an index of those:
   a second copy, which also shows when rows have dropped off the table's end.
 """
 
-import fcntl
 import logging
-import os
 import sqlite3
 import time
 from collections.abc import Callable, Iterable
@@ -17,7 +15,8 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from hushgrid.ledger.sqlite_file import SET_ASIDE, Schema, SqliteFile, connect, inode
+from hushgrid.ledger.file_lease import FileLease
+from hushgrid.ledger.sqlite_file import SET_ASIDE, Schema, SqliteFile, connect
 from hushgrid.ledger.stored import EMPTY, Fetch, Head, parse_whole, read_checked, read_newest
 from hushgrid.protocol.ledger import Conflict, Damaged, Topic, Unavailable
 from hushgrid.protocol.record import Record
@@ -76,40 +75,29 @@ class SqliteReader:
 class SqliteLedger(SqliteReader):
     def __init__(self, path: Path) -> None:
         super().__init__(path, _update_schema)
-        self._lock_path = Path(f"{path.resolve()}.lock")
+        self._lease = FileLease(Path(f"{path.resolve()}.lock"))
         self._notices_beside = path.resolve()
-        self._lock: int | None = None
 
     def head(self) -> Record | None:
         try:
             return super().head()
         except Damaged:
-            if not (self._leads() and self._give_up_newest()):
+            if not (self._lease.keep() and self._give_up_newest()):
                 raise
         return super().head()
 
     def lead(self) -> bool:
-        if self._leads():
+        if self._lease.keep():
             return True
-        self.resign()
         with self._file.connection():
-            lock = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600)
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except OSError as error:
-                os.close(lock)
-                if isinstance(error, BlockingIOError):
-                    return False
-                raise
-        self._lock = lock
-        return True
+            return self._lease.take()
 
     def resign(self) -> None:
-        if self._lock is not None:
-            os.close(self._lock)
-            self._lock = None
+        self._lease.drop()
 
     def post(self, notice: bytes, topic: Topic = "notice") -> bool:
+        if topic == "sealed_totals" and not self._lease.keep():  # its successor's may be there
+            return False
         with suppress(OSError):
             replace_file(Path(f"{self._notices_beside}.{topic}"), notice, durable=topic != "notice")
             return True
@@ -125,7 +113,7 @@ class SqliteLedger(SqliteReader):
 
     def append(self, record: Record) -> None:
         parse_whole(record.body)  # a record that could not be read back would end the ledger
-        if not self._leads():
+        if not self._lease.keep():
             raise Conflict("this coordinator does not lead")
         head = self.head()
         if head is not None and head.hash == record.hash:
@@ -154,10 +142,6 @@ class SqliteLedger(SqliteReader):
             database.execute("DELETE FROM records WHERE interval = ?", (head.interval,))
         log.error("record %d is damaged; the ledger as it was is set aside as %s", head.interval, copy)
         return True
-
-    def _leads(self) -> bool:
-        """A lock on a file that has been deleted keeps nobody out."""
-        return self._lock is not None and os.fstat(self._lock).st_ino == inode(self._lock_path)
 
 
 def write_database(path: Path, records: Iterable[Record], posts: bytes) -> None:
