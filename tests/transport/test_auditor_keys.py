@@ -135,11 +135,15 @@ def test_agreed_keys_that_are_damaged_are_agreed_again(made, damage):
     assert auditor_keys(made).secrets().seal_key(0) == shared
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica keeps only its newest key")
-def test_a_pass_can_be_ended_after_a_restart_with_a_new_key(made):
+def test_a_pass_can_be_ended_after_a_restart_with_a_new_key(made, monkeypatch):
     first, key = made.directory.fleet.version, Ed25519PrivateKey.generate()
     shared = auditor_keys(made).secrets().seal_key(0)
     write_auditor_key(config_of(made, AUDITOR).keys, key)
     made.publish(next_version(made.directory, auditor=made.directory.auditor.with_key(key)))
-    kept = auditor_keys(made).kept(first)
-    assert kept and kept[1].seal_key(0) == shared
+    for _ in range(2):
+        kept = auditor_keys(made).kept(first)
+        assert kept and kept[1].seal_key(0) == shared
+    assert auditor_keys(made).secrets().seal_key(0) != shared
+    monkeypatch.setattr("hushgrid.transport.earlier_key._KEPT_S", -1.0)
+    assert auditor_keys(made).kept(first) is None
+    assert not [*config_of(made, AUDITOR).data_dir.glob("earlier-*")]

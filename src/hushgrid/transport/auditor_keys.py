@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.fleet.authority import key_pem
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.directory.files import write_bundle
-from hushgrid.fleet.exchange import ExchangeKey, derive_key
+from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE, read_key
 from hushgrid.protocol.auditor.auditor import OLDER_DIRECTORIES, newest_few
@@ -26,6 +26,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.agreed_keys import AgreedKeys
 from hushgrid.transport.config import NodeConfig
+from hushgrid.transport.earlier_key import EarlierKey, SealSecrets
 from hushgrid.transport.membership import COUNTERSIGNATURE_CONTEXT, FileMembership
 
 _KEPT_FILE = "adopted-auditor.key"
@@ -43,12 +44,14 @@ class FileAuditorKeys:
         self._membership = membership
         self._problem: str | None = None
         self._at_hand: dict[int, Directory] = {}
+        self._earlier = EarlierKey(config.data_dir)
         self._use(self._kept.load(read_key) or read_key(self._path))
         self._kept.save(key_pem(self._key))
         self.problem()
 
     def problem(self) -> str | None:
         """Why the replica can't serve now. Each call looks for the key again, and logs any change."""
+        self._earlier.forget_if_old()
         problem = None
         try:
             self._follow_directory()
@@ -65,26 +68,29 @@ class FileAuditorKeys:
     def secrets(self) -> Secrets:
         self._follow_directory()
         self._keep_directory()
-        return self._secrets_under(self._membership.directory)
+        return self._secrets_under(self._membership.directory, self._seals)
 
     def kept(self, version: int) -> tuple[Fleet, Secrets] | None:
-        """None also if the auditor's key has changed since."""
-        directory = self._directory_of(version)
-        return (directory.fleet, self._secrets_under(directory)) if directory else None
+        """Returns None also if it no longer has the key that the directory lists."""
+        kept = self._directory_of(version)
+        return (kept[0].fleet, self._secrets_under(*kept)) if kept else None
 
     def for_workers(self, version: int) -> tuple[Directory, bytes] | None:
-        """Returns the newest directory or a kept one, and the exchange key, unless that has changed since."""
-        directory = self._directory_of(version)
-        return (directory, self._exchange.secret) if directory else None
+        """Returns the newest directory or a kept one, and the exchange key that it lists."""
+        kept = self._directory_of(version)
+        return (kept[0], kept[1].exchange.secret) if kept else None
 
-    def _directory_of(self, version: int) -> Directory | None:
+    def _directory_of(self, version: int) -> tuple[Directory, SealSecrets] | None:
         at_hand = self._at_hand | {self._membership.fleet.version: self._membership.directory}
         if (directory := at_hand.get(version)) is None:
             directory = KeptFile(self._directory_path(version)).load(self._membership.read_genuine)
         if directory is None or directory.fleet.version != version:
             return None
         self._at_hand = newest_few(at_hand | {version: directory})
-        return directory if directory.auditor.exchange_key == self._exchange.public else None
+        for seals in filter(None, (self._seals, self._earlier.secrets)):
+            if seals.exchange.public == directory.auditor.exchange_key:
+                return directory, seals
+        return None
 
     def _directory_path(self, version: int) -> Path:
         return self._data_dir / _DIRECTORY_FILE.format(version)
@@ -99,12 +105,12 @@ class FileAuditorKeys:
             with contextlib.suppress(OSError):
                 path.unlink()
 
-    def _secrets_under(self, directory: Directory) -> Secrets:
-        agreed = self._agreed
+    def _secrets_under(self, directory: Directory, seals: SealSecrets) -> Secrets:
+        agreed = self._agreed if seals is self._seals else AgreedKeys(self._data_dir, seals.exchange)
         return Secrets(
             lambda host: agreed.seal_key(directory.cell_of(host), host),
             directory.exchange_key,
-            derive_key(self._key.private_bytes_raw(), b"hushgrid blur key 1"),
+            seals.blur_key,
         )
 
     def countersign(self, data: bytes) -> bytes:
@@ -112,14 +118,16 @@ class FileAuditorKeys:
         return self._key.sign(COUNTERSIGNATURE_CONTEXT + data)
 
     def _follow_directory(self) -> None:
-        if self._exchange.public != self._membership.directory.auditor.exchange_key:
-            self._use(self._read_listed(self._path))
+        if self._seals.exchange.public != self._membership.directory.auditor.exchange_key:
+            listed = self._read_listed(self._path)
+            self._earlier.keep(self._seals)
+            self._use(listed)
             self._kept.save(key_pem(self._key))
 
     def _use(self, key: Ed25519PrivateKey) -> None:
         self._key = key
-        self._exchange = ExchangeKey(key)
-        self._agreed = AgreedKeys(self._data_dir, self._exchange)
+        self._seals = SealSecrets.of(key)
+        self._agreed = AgreedKeys(self._data_dir, self._seals.exchange)
 
     def _read_listed(self, path: Path) -> Ed25519PrivateKey:
         key = read_key(path)
