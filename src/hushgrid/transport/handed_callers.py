@@ -12,11 +12,14 @@ import ssl
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from hushgrid.fleet.names import Credential
 from hushgrid.protocol.messages import MOST_WORKERS
+from hushgrid.protocol.timeouts import TERM_STANDS_S
+from hushgrid.system.errors import Rejected
 from hushgrid.transport import deposits
 from hushgrid.transport.acceptor import Acceptor
 from hushgrid.transport.config import NodeConfig
-from hushgrid.transport.link import Link, Owner
+from hushgrid.transport.link import KEY_IN_USE, Link, Owner
 from hushgrid.transport.links import Links
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import Events
@@ -59,6 +62,15 @@ class ReplicaLinks(Links):
         self._acceptor = Acceptor(
             self, listener, config.limits, lambda: _Caller(self, membership.identity.answering, doors)
         )
+
+    def admit(self, link: Link, credential: Credential) -> None:
+        """Refuses a running copy of a coordinator, or the two would take the term from each other."""
+        super().admit(link, credential)
+        if credential.peer.role != "coordinator" or (isinstance(link, _Caller) and link.is_a_deposit):
+            return
+        first = self._answered.get(credential.peer)
+        if first and first.credential == credential and first.was_used_within(TERM_STANDS_S):
+            raise Rejected(KEY_IN_USE)
 
     def link_up(self, link: Link) -> None:
         if isinstance(link, _Caller) and link.is_a_deposit:

@@ -21,10 +21,13 @@ from typing import Protocol
 from hushgrid.fleet.identity import is_the_authority, read_credential
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
+from hushgrid.system.tcp import silent_for_s
 from hushgrid.transport import framing
 from hushgrid.transport.fetching import MOST_FRAME_BYTES
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S
 
+KEY_IN_USE = "key_in_use"
+"""The one refusal that a caller is told of, in place of the welcome."""
 BULK_CHUNK_BYTES = 1 << 18
 _CHUNK_BYTES = 1 << 15  # a link's buffers never shrink, and a coordinator has thousands of links
 _TURN_S = 0.01
@@ -77,11 +80,17 @@ class Link:
         self._may_write = False
         self._turn_booked = False
         self._unreported_cpu_s = 0.0
+        self._has_had_a_frame = False
 
     @property
     def peer(self) -> Peer:
         assert self.credential is not None
         return self.credential.peer
+
+    def was_used_within(self, seconds: float) -> bool:
+        """Returns whether the peer is still connected, and has sent frames so lately, read or not."""
+        silent_s = silent_for_s(self._tcp) if self._tcp and self._has_had_a_frame else None
+        return silent_s is not None and silent_s < seconds
 
     def start(self, tcp: socket.socket) -> None:
         self._tcp, self.started_at = tcp, time.monotonic()
@@ -187,7 +196,13 @@ class Link:
             credential = read_credential(certificate)
         except (KeyError, ValueError) as error:
             raise Rejected("bad_certificate") from error
-        self._owner.admit(self, credential)
+        try:
+            self._owner.admit(self, credential)
+        except Rejected as refusal:
+            if refusal.args[0] == KEY_IN_USE:
+                self._may_write = True
+                self.send(KEY_IN_USE.encode(), 0)
+            raise
         self.credential = credential
         self._may_write = True
         if self.dialled is None:
@@ -213,9 +228,12 @@ class Link:
             if frame is None:
                 continue
             if self.up:
+                self._has_had_a_frame = True
                 self._owner.link_frame(self, frame)
             elif self.credential is None:
                 self._owner.authority_frame(self, bytes(frame))
+            elif frame == KEY_IN_USE.encode():
+                raise Rejected(KEY_IN_USE)
             else:
                 self._come_up()
             if time.monotonic() > turn_ends_at:

@@ -6,7 +6,7 @@
     concentrator -> auditor likewise, to each replica, for its cells' proofs
 
 Nobody else is let in. There is at most one link each way for a peer: a new one replaces the old, which may
-be the remains of a machine that lost power.
+be the remains of a machine that lost power. `twin` has the exception.
 
 A host can dial only the coordinators that its directory lists. While none of them answers, it asks its
 neighbours in turn for a newer directory. An auditor gives its own to each coordinator that dials it, since a
@@ -40,6 +40,7 @@ from hushgrid.transport.peers import (
     frame_limit_bytes,
     objection,
 )
+from hushgrid.transport.twin import Twin
 
 _KEEPS_LINKS_TO: dict[Role, list[Role]] = {
     "host": ["coordinator"],
@@ -78,6 +79,9 @@ class Links:
         self._ask_at = time.monotonic() + _ASK_EVERY_S
         self._directory_sent_at: dict[Peer, float] = {}
         self._closing = False
+        self._twin = Twin()
+        self.stands_back = False
+        """It has let go of its peers, since a copy of this coordinator serves them."""
         self._reviewed = membership.directory
         self._acceptor = listener and Acceptor(
             self, listener, config.limits, lambda: Link(self, membership.identity.answering, None)
@@ -120,6 +124,9 @@ class Links:
         for link in list(self._dialled.values()):
             if not link.up and link.started_at and now - link.started_at > self._config.limits.handshake_s:
                 link.close("slow_handshake")
+        if self.stands_back != bool(self._twin.seen_by):
+            self.stands_back = not self.stands_back
+            self._review()
         if self._reviewed is not self._membership.directory or now - self._reviewed_at > REVIEW_EVERY_S:
             self._review()
         if now >= self._ask_at:
@@ -169,6 +176,7 @@ class Links:
             self._answered[peer] = link
         else:
             self._retry_s.pop(peer, None)
+            self._twin.note_welcome(peer)
         if self._config.role == "auditor" and peer.role == "coordinator":
             self.send(peer, encode(NewDirectory(self._membership.signed)))
         if peer.role != self._config.role:
@@ -193,6 +201,10 @@ class Links:
             if link in self._connecting:
                 self._connecting.pop(link).cancel()
             self._retry_later(link.dialled)
+            if link.dialled.role == "auditor" and link.up:
+                self._twin.note_loss(link.dialled)
+            elif link.dialled.role == "auditor":
+                self._twin.note_failed_call(link.dialled, reason)
         elif link.up:
             del self._answered[link.peer]
         elif self._acceptor:
@@ -219,7 +231,9 @@ class Links:
         changed = self._reviewed is not self._membership.directory
         self._reviewed, self._reviewed_at = self._membership.directory, time.monotonic()
         for link in [*self._dialled.values(), *self._answered.values()]:
-            if link.credential is None:
+            if link.dialled and self._leaves_to_a_copy(link.dialled):
+                link.close()
+            if link.credential is None or link.closed:
                 continue
             if (reason := objection(self._reviewed, link.credential)) is not None:
                 link.close(reason)
@@ -229,12 +243,15 @@ class Links:
             for number in range(len(self._reviewed.addresses(role))):
                 self._dial(Peer(role, number))
 
+    def _leaves_to_a_copy(self, peer: Peer) -> bool:
+        return self.stands_back and self._twin.seen_by != peer
+
     def _dial(self, peer: Peer) -> Link | None:
         """The link to `peer`, new if there is none. None if the peer has no address, or is cut off."""
         if peer in self._dialled:
             return self._dialled[peer]
         address = self._membership.directory.address(peer)
-        if not address or self._closing or self._events.is_cut_off(peer):
+        if not address or self._closing or self._events.is_cut_off(peer) or self._leaves_to_a_copy(peer):
             return None
         if peer in self._retries:
             self._retries.pop(peer).cancel()

@@ -38,11 +38,13 @@ class Pairs:
         self._watches: dict[tuple[tuple[str, ...], int], BrokerWatch] = {}
         self._watched: object = None
         self._revoked = OfferedPages()
+        self._stands_back = False
         self.serve([0] if config.role == "coordinator" else [])
 
     def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+        self._asked = [*cells], is_calm
         by_pair = defaultdict(list)
-        for cell in cells:
+        for cell in () if self._stands_back else self._asked[0]:
             by_pair[self._pair(cell)].append(cell)
         for pair in self._links.keys() - by_pair.keys():
             self._links[pair].serve([])
@@ -56,6 +58,12 @@ class Pairs:
             self._links[pair].serve(own)
             self._links[pair].is_calm = is_calm
             self._check(pair)
+
+    def stand_back(self, stands_back: bool) -> None:
+        """While that is so it serves no cell, since it would end the sessions of a copy of this node."""
+        if stands_back != self._stands_back:
+            self._stands_back = stands_back
+            self.serve(*self._asked)
 
     def route_to(self, cell: int) -> Route:
         check = self._checks.get(self._pair(cell))

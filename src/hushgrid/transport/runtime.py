@@ -433,6 +433,9 @@ class Runtime(NodeRuntime):
         self._gate.tick()
         for links in set(self._links.values()):
             links.tick()
+        hosts, servers = self._links["host"], self._links["auditor"]
+        if isinstance(hosts, Pairs) and isinstance(servers, Links):
+            hosts.stand_back(servers.stands_back)
         if directory is not self.membership.directory or self.membership.must_stop:
             self._wake()
 
