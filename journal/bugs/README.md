@@ -53,6 +53,7 @@ They also list some faults that have no file here.
 | [N800](N800-a-member-that-slept-hides-a-restore.md) | a plain etcd that is put back behind a paused member gets a thief a second record | open |
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | partly fixed |
 | [K10](K10-unsealed-bids-are-cleared.md) | a bid file with no checks was cleared though it was cut or damaged | partly fixed |
+| [K2](K2-a-fork-after-a-lost-past.md) | A wiped log beside a restored ledger forked past absent hosts | partly fixed |
 
 ## Closed
 
@@ -481,6 +482,9 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N793](N793-a-cut-reverses-a-battery.md) | a small cut made a charging battery discharge | fixed |
 | [N692](N692-silent-while-it-makes-its-evidence.md) | a host was silent while it made its evidence, and honest homes were left out beside a liar | fixed |
 | [N693](N693-a-wait-failed-as-the-page-changed.md) | a browser test failed if the page was replaced just as it looked | fixed |
+| [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | fixed |
+| [K60](K60-a-running-copy-of-a-coordinator.md) | A running copy of a coordinator made every interval stale | fixed |
+| [K61](K61-a-new-key-in-mid-clearing.md) | An auditor that restarted with a new key after the exact opening cost the interval | fixed |
 
 ## Suspected, and tried without harm
 

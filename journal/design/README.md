@@ -146,6 +146,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Peak events](peak-events.md) | Ways of calling an event, compared | |
 | [Following a supplier's events](following-a-supplier.md) | | |
 | [A host gets grace while its silence may be a server's fault](grace.md) | | |
+| [Whose word counts once the servers have lost their past](a-lost-past.md) | | |
 
 ## The pages
 
