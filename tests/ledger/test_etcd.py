@@ -8,7 +8,7 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from hushgrid.ledger import etcd, lease
+from hushgrid.ledger import etcd, renewal
 from hushgrid.ledger.gateway import Gateway, client_context, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.protocol.ledger import Conflict, Unavailable
@@ -22,7 +22,7 @@ def test_a_leader_that_wakes_up_deposed_commits_nothing(cluster, monkeypatch):
     first, late = chain(2)
     with closing(open_ledger(cluster.ledger, 0)) as paused, closing(open_ledger(cluster.ledger, 0)) as twin:
         commit(paused, first)
-        monkeypatch.setattr(lease, "_OWNER_SILENCE_S", 1.0)  # silent to etcd, as under SIGSTOP
+        monkeypatch.setattr(renewal, "_OWNER_SILENCE_S", 1.0)  # silent to etcd, as under SIGSTOP
         eventually(twin.lead)
         with pytest.raises(Conflict):
             paused.append(late)  # it follows the head, and the numbers are equal: only the lease differs
@@ -35,7 +35,7 @@ def test_nor_does_it_replace_its_successors_sealed_totals(cluster, monkeypatch):
     with closing(open_ledger(cluster.ledger, 0)) as paused, closing(open_ledger(cluster.ledger, 1)) as heir:
         eventually(paused.lead)
         with monkeypatch.context() as patch:
-            patch.setattr(lease, "_OWNER_SILENCE_S", 0.0)
+            patch.setattr(renewal, "_OWNER_SILENCE_S", 0.0)
             eventually(heir.lead)
         eventually(lambda: heir.post(b"the heir's", "sealed_totals"))
         assert not paused.post(b"late", "sealed_totals")
