@@ -42,6 +42,19 @@ def test_nor_does_it_replace_its_successors_sealed_totals(cluster, monkeypatch):
         eventually(lambda: heir.notice("sealed_totals") == b"the heir's")
 
 
+@pytest.mark.processes
+def test_a_leader_whose_large_packets_are_dropped_loses_the_lead_before_it_has_to_write(cluster, monkeypatch):
+    def if_small(url, body, timeout_s):
+        if len(body) > 1400:
+            raise httpx.ReadTimeout("dropped")
+        return Gateway._post(holed._gateway, url, body, timeout_s)
+
+    with closing(open_ledger(cluster.ledger, 0)) as holed, closing(open_ledger(cluster.ledger, 1)) as heir:
+        eventually(holed.lead)
+        monkeypatch.setattr(holed._gateway, "_post", if_small)
+        eventually(lambda: [holed.lead(), heir.lead()] == [False, True])
+
+
 @pytest.mark.parametrize("write_s", [0.9, 1.9])
 def test_writes_get_through_to_slow_disks(write_s, monkeypatch):
     now, waits_s = [0.0], []

@@ -61,8 +61,7 @@ def test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it(tmp_pat
         def has_gone_on() -> bool:  # a leader that starts over forgets the order
             return "next interval is" in hushgrid("ledger", "override", config, "--give-up-from", 0)[1]
 
-        eventually(has_gone_on)
-        eventually(lambda: records(enrolled))
+        eventually(lambda: has_gone_on() and records(enrolled))
 
 
 ONE_SITE = AUDITOR, COORDINATOR, "host-0"

@@ -15,7 +15,7 @@ INTERVALS = 5
 
 
 class Street:
-    def __init__(self, monkeypatch, deadline_s, fails_after_s=0.0):
+    def __init__(self, monkeypatch, deadline_s, fails_after_s=0.0, loses_renewals=False):
         """Those in `holed` can't write sealed totals or a fresh record."""
         self.holed, self.leaders, workers = set(), [], {}
         append, post, lead = VirtualLedger.append, VirtualLedger.post, VirtualLedger.lead
@@ -38,6 +38,8 @@ class Street:
             return not (topic == "sealed_totals" and is_lost(ledger)) and post(ledger, data, topic)
 
         def noted_lead(ledger):
+            if loses_renewals and ledger.now.__self__.peer.number in self.holed:
+                return ledger.shared.lease[0] is ledger
             if (leads := lead(ledger)) and self.leaders[-1:] != [ledger.now.__self__.peer.number]:
                 self.leaders.append(ledger.now.__self__.peer.number)
             return leads
@@ -70,9 +72,9 @@ def test_a_deadline_too_short_for_that_costs_one_interval(monkeypatch):
     assert street.finish() == ["fresh", "deadline", "fresh", "fresh", "fresh"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sealed totals use up the deadline")
 def test_or_none(monkeypatch):
-    street = Street(monkeypatch, 6.0, fails_after_s=2.0)
+    """That is so wherever the packets that are lost include those of the lease, which are padded."""
+    street = Street(monkeypatch, 6.0, fails_after_s=2.0, loses_renewals=True)
     street.holed = {street.leaders[0]}
     assert street.finish() == ["fresh"] * INTERVALS
 

@@ -31,6 +31,15 @@ def test_while_the_auditor_is_away_devices_hold_on_time_and_stale_records_come_a
     assert all(each.committed_at > EPOCH + gate_s(4.95) for each in story.ledger.records[2:])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the auditor's signature commits a record")
+def test_stale_records_are_on_time_while_the_auditor_is_away():
+    story = Story()
+    story.play_to(1.5)
+    story.stop(story.auditors)
+    story.play_to(2.95)
+    assert story.statuses == ["fresh", "fresh", "no_auditor"]
+
+
 @pytest.mark.slow
 @in_any_layout
 @pytest.mark.parametrize("replicas", [1, 2])
@@ -114,7 +123,7 @@ def test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader(write
     monkeypatch.setattr(SharedAuditLog, "append", slowly)
     town.play_to(INTERVALS + 0.2)
     assert [record.status for record in town.ledger.records] == ["fresh"] * INTERVALS
-    assert stalls or town.cluster.audit_log.ends[-1].term == term
+    assert town.cluster.audit_log.ends[-1].term == term
 
 
 @pytest.mark.slow

@@ -200,9 +200,15 @@ def a_record_that_only_two_absent_hosts_hold(auditor_too):
     return story
 
 
+LIKE_A_POWER_CUT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="copies of the log and the ledger that agree look whole"
+)
+
+
 @pytest.mark.slow
-def test_a_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again():
-    a_record_that_only_two_absent_hosts_hold(auditor_too=False).assert_one_chain_that_clears()
+@pytest.mark.parametrize("auditor_too", [False, pytest.param(True, marks=LIKE_A_POWER_CUT)])
+def test_a_stale_record_that_only_a_few_absent_hosts_hold_is_not_written_again(auditor_too):
+    a_record_that_only_two_absent_hosts_hold(auditor_too).assert_one_chain_that_clears()
 
 
 @pytest.mark.slow

@@ -46,9 +46,21 @@ def test_it_writes_nothing_until_it_has_the_newest(monkeypatch, agents, kept):
     story.assert_one_chain_that_clears()
 
 
+LIKE_A_FIRST_START = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="on the first day, empty disks look like a new market's"
+)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("calls_after_s", "first_day_s"), [(0.0, 86_400), (0.75, 86_400), (6.0, 86_400), (60.0, 60)]
+    ("calls_after_s", "first_day_s"),
+    [
+        (0.0, 86_400),
+        (0.75, 86_400),
+        (6.0, 86_400),
+        (60.0, 60),
+        pytest.param(60.0, 86_400, marks=LIKE_A_FIRST_START),
+    ],
 )
 def test_nor_on_an_empty_ledger_if_a_host_that_it_lacks_calls_or_the_first_day_is_over(
     monkeypatch, calls_after_s, first_day_s
