@@ -96,13 +96,9 @@ class Judge:
         self.notes[what].append(self.where(t, text))
 
     def hit(self, host, since, until, key="hit", linger=NOTICE_S):
-        return (key == "hit" and self.jumped(host, since - 1, until)) or any(
+        return any(
             host in f[key] and f["start"] <= until and since <= f["healed"] + linger for f in self.faults
         )
-
-    def jumped(self, host, since, until):
-        """Whether its clock was stepped meanwhile, which ends that interval's freshness."""
-        return any(who == f"h{host}" and since <= at <= until for at, who, _ in self.h["clocks"])
 
     def lost_disk(self, host, t):
         return self.hit(host, t, t, "tainted", 14 * self.period + NOTICE_S)
@@ -511,7 +507,7 @@ class Judge:
         for a in np.unique(age[~expired]) if within and not self.lost_disk(i, t) else ():
             k, these = n - int(a), ~expired & (age == a) & (key % 8 != 0)
             if not self.hold("D5", a <= 12, "a hold expires after 12", t, who) or (
-                a == 1 and (self.hit(i, t, t) or self.jumped(i, self.gate(n), t))
+                a == 1 and self.hit(i, t, t)
             ):
                 continue  # restarted with record n saved, it may hold that
             true = 0 <= k < len(self.ledger) and self.ledger[k]["status"] == "fresh"

@@ -49,3 +49,7 @@ class Wiring:
         self.out: dict[int, int] = dict(zip(out.dst.tolist(), out.layer.tolist(), strict=True))
         self.into: dict[int, int] = dict(zip(into.src.tolist(), into.layer.tolist(), strict=True))
         """Both give an edge's layer, by the neighbour at its other end."""
+
+    @property
+    def neighbours(self) -> list[Peer]:
+        return peers(self.fleet, sorted(self.out.keys() | self.into.keys()))

@@ -2,9 +2,9 @@
 
 A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
 several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
-single path between two hosts, a wrong clock, and a blow to any other node excuse no host. But a jump of its
-clock excuses a host from the interval in which that comes. A storm may take all of a cell's brokers or
-concentrators, so its blows to those excuse every host. An ambush takes one, and excuses none.
+single path between two hosts, a wrong clock, and a blow to any other node excuse no host. A storm may take
+all of a cell's brokers or concentrators, so its blows to those excuse every host. An ambush takes one, and
+excuses none.
 
 Any blow may cost an interval, as far as `hushgrid check` goes, since a campaign's deadline may be very short:
 `ledger_rules` is stricter. Only a blow to a server excuses other hosts for hearing late.
@@ -20,7 +20,6 @@ from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
 from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow, of_role, role_of
 
 REJOIN_S = 12.0
-_JUMP_IS_SEEN_WITHIN_S = 0.5
 _KIND_NAMES = {
     "kill": "host_kill",
     "ambush": "host_kill",
@@ -47,10 +46,6 @@ def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -
         lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
         for kind, until in lines if hit or blow.kind == "clock" else []:
             yield _line(spans, kind, hit, struck.at, until)
-        if blow.kind == "clock" and (jumping := of_role(blow.victims, "host")):
-            hit = sorted(agent for host in jumping for agent in agents[host])
-            for at in struck.at, struck.until:  # each jump costs the interval that is being cleared
-                yield _line(spans, "clock_jump", hit, at, at + _JUMP_IS_SEEN_WITHIN_S)
         at_a_server = blow.kind != "clock" and of_role(blow.victims, "host") != blow.victims
         yield _line(
             spans, "server_fault" if at_a_server else "storm", [], struck.at, struck.until + RECOVERY_S

@@ -9,7 +9,6 @@ import random
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 from hushgrid.fleet.names import Peer
@@ -160,9 +159,6 @@ class Nemesis:
         self._excuse([], "clock_jump", seconds)
         offsets[peer] = by_s or self._draw.choice([-3600, -30, 30, 3600])  # type: ignore[assignment]
         self._cluster.network.after(seconds, offsets.clear)
-        if peer.role == "host":
-            self._excuse_a_jump(peer)
-            self._cluster.network.after(seconds, partial(self._excuse_a_jump, peer))
         return at_once
 
     # A host.
@@ -326,11 +322,3 @@ class Nemesis:
         note["over_at"] = over_at
         cluster.notes.append(note)
         self._open.append((note, cluster.network.now + seconds + AFTERMATH_S))
-
-    def _excuse_a_jump(self, host: Peer) -> None:
-        """A jump of its clock costs a host the interval in which it comes, and no other."""
-        cluster = self._cluster
-        by_the_clock = cluster.setup.timetable.interval_at(EPOCH + cluster.network.now)
-        interval = cluster.interval if by_the_clock is None else max(0, by_the_clock)
-        agents = cluster.setup.fleet.agents_of(host.number).tolist()
-        cluster.notes.append({"interval": interval, "kind": "clock_jump", "agents": agents})

@@ -1,11 +1,12 @@
-"""A jump of a host's wall clock ends that interval's freshness, whatever anybody then says of the time."""
+"""A jump of a host's wall clock costs it nothing if others bear out its time, and else ends freshness."""
 
 import pytest
 
+from hushgrid.protocol import messages as m
 from hushgrid.services.host.store import Store
 from tests.protocol.clocks.suspended import EVERYONE, HOST, Machines, in_cells
 from tests.protocol.clocks.wrong_clocks import gate_s
-from tests.protocol.support import LEADER, once_at, outcomes
+from tests.protocol.support import LEADER, once_at, outcomes, sending_through
 from tests.services.host.moments import alone_from_the_save, before_it_acts
 from tests.services.host.one_street import Street
 
@@ -15,36 +16,49 @@ def fresh_intervals(machines, host=HOST):
     return sorted({each.interval for each in acts if each.has_fresh_rows})
 
 
-def set_forward_at(machines, who, moment):
+def set_at(machines, who, moment, ahead_s=3600):
     """In interval 1."""
-    peers = machines.named(who)
-    once_at(machines.cluster, moment, 1 + (moment == "sending Commit"), lambda: machines.step(peers, 3600))
-    assert machines.finish() == []
+    peers, interval = machines.named(who), 1 + (moment == "sending Commit")
+    once_at(machines.cluster, moment, interval, lambda: machines.step(peers, ahead_s))
 
 
-@pytest.mark.parametrize(
-    ("who", "moment"),
-    [
-        *((who, "sending Begin") for who in ("a host", "hosts", "the leader and a host")),
-        *(
-            (who, f"sending {message}")
-            for who in ("the leader", "concentrators")
-            for message in ("Prepare", "Begin", "Branch", "AskSeals", "Commit")
-        ),
-    ],
-)
-def test_a_servers_clock_or_one_that_is_set_before_its_host_joins_costs_no_setpoint(monkeypatch, who, moment):
+@pytest.mark.parametrize("message", ["Prepare", "Begin", "Branch", "AskSeals", "Commit"])
+@pytest.mark.parametrize("who", ["a host", "hosts", "the leader", "concentrators", "the leader and a host"])
+def test_a_clock_that_is_only_set_forward_in_a_pass_costs_no_setpoint(monkeypatch, who, message):
     machines = Machines(monkeypatch, 3, **in_cells() if who == "concentrators" else {})
-    set_forward_at(machines, who, moment)
-    assert outcomes(machines.cluster) == [EVERYONE] * 3
-    assert all(fresh_intervals(machines, host) == [0, 1, 2] for host in machines.cluster.hosts)
+    set_at(machines, who, f"sending {message}")
+    assert_that_it_costs_nothing(machines)
+
+
+@pytest.mark.parametrize("ahead_s", [-3600, -8, 8])
+@pytest.mark.parametrize("setup", [dict, in_cells])
+def test_nor_does_one_that_is_set_back_or_by_a_little(monkeypatch, setup, ahead_s):
+    machines = Machines(monkeypatch, 3, **setup())
+    set_at(machines, "a host", "sending AskSeals", ahead_s)
+    assert_that_it_costs_nothing(machines)
+
+
+def assert_that_it_costs_nothing(machines):
+    cluster = machines.cluster
+    machines.play_to(gate_s(1.9))
+    assert any(cluster.clock_offsets_s.values())
+    assert all(not machines.last_told(host).stale_for.any() for host in cluster.hosts)
+    assert machines.finish() == []
+    assert outcomes(cluster) == [EVERYONE] * 3
+    assert all(fresh_intervals(machines, host) == [0, 1, 2] for host in cluster.hosts)
+    assert not any(len(record.not_acted) for record in cluster.ledger.records)
 
 
 @pytest.mark.parametrize("moment", ["sending Branch", "sending Commit"])
-@pytest.mark.parametrize("who", ["a host", "hosts", "the leader and a host"])
-def test_a_hosts_clock_that_is_set_in_mid_clearing_costs_it_that_interval_alone(monkeypatch, who, moment):
-    machines = Machines(monkeypatch, 3)
-    set_forward_at(machines, who, moment)
+@pytest.mark.parametrize("lost", [m.AskHead, m.AskClock], ids=["auditor", "neighbours"])
+def test_a_jump_that_only_the_cell_explains_costs_the_host_that_interval_alone(monkeypatch, lost, moment):
+    def send(world, peer, message):
+        if not isinstance(message, lost):
+            world.send([peer], message)
+
+    machines = Machines(monkeypatch, 3, wrap=sending_through(HOST, send))
+    set_at(machines, "a host", moment)
+    assert machines.finish() == []
     assert fresh_intervals(machines) == [0, 2]
     assert outcomes(machines.cluster)[2] == EVERYONE
     first, second, third = machines.cluster.ledger.records
@@ -58,27 +72,25 @@ def test_a_hosts_clock_that_is_set_in_mid_clearing_costs_it_that_interval_alone(
     assert len({each.setpoint_kw.tobytes() for each in held}) == 1 and held[0].hash == first.hash
 
 
-def test_a_host_that_sees_the_jump_in_time_leaves_the_pass_so_that_the_others_balance(monkeypatch):
+def test_a_host_that_sleeps_after_it_has_bid_follows_a_record_that_is_still_in_time(monkeypatch):
     machines = Machines(monkeypatch, 3)
-
-    def strike():
-        machines.step([HOST], 3600)
-        machines.network.processes[HOST].pause(0.6)  # so that it looks at its clock
-
-    once_at(machines.cluster, "sending Branch", 1, strike)
+    once_at(machines.cluster, "sending AskSeals", 1, lambda: machines.suspend([HOST], 7.0))
     assert machines.finish() == []
-    assert outcomes(machines.cluster) == [EVERYONE, ("fresh", {HOST.number}), EVERYONE]
+    assert fresh_intervals(machines) == [0, 1, 2] and machines.taken_too_late == []
 
 
 @pytest.mark.parametrize("by_s", [30.0, -30.0])
 def test_setpoints_that_were_fresh_stay_stale_although_the_clock_is_set_right_and_the_host_restarts(
     monkeypatch, tmp_path, by_s
 ):
+    """The auditor is away until after that, so nothing bears out the time."""
     street = Street(monkeypatch, note=tmp_path / "note")
     street.play_to(4)
+    street.cluster.kill(street.cluster.auditors[0], down_s=11.0)
     for at_s, ahead_s in (6, by_s), (8, 0.0):
         street.cluster.clock_offsets_s[street.host] = ahead_s
         street.play_to(at_s)
+    street.play_to(14)
     street.cluster.kill(street.host, down_s=0.1)
     street.play_to(20)
     assert [each.has_fresh_rows for each in street.acts[:2]] == [True, False]
@@ -104,7 +116,9 @@ def on_its_way(monkeypatch, machines, strike):
 
 @pytest.mark.parametrize("setup", [dict, in_cells])
 @pytest.mark.parametrize(("from_s", "to_s"), [(0.0, 30.0), (-3600.0, 0.0)])
-def test_so_it_does_if_the_clock_is_set_just_before_it_acts(monkeypatch, setup, from_s, to_s):
+def test_a_clock_that_is_set_past_a_records_end_in_the_act_makes_it_stale(
+    monkeypatch, setup, from_s, to_s
+):
     machines = Machines(monkeypatch, 3, **setup())
     machines.play_to(gate_s(0.2))
     machines.step([HOST], from_s)
@@ -114,7 +128,7 @@ def test_so_it_does_if_the_clock_is_set_just_before_it_acts(monkeypatch, setup, 
     assert outcomes(machines.cluster) == [EVERYONE] * 3
 
 
-def test_so_it_does_if_the_clock_is_set_in_a_save_that_follows_the_act(monkeypatch):
+def test_with_nobody_to_ask_a_jump_in_the_save_that_follows_the_act_ends_freshness(monkeypatch):
     machines = Machines(monkeypatch, 3)
     told = alone_from_the_save(machines, HOST, lambda: machines.step([HOST], 30.0))
     machines.play_to(gate_s(1) + 4)
@@ -181,9 +195,9 @@ def test_so_it_is_with_a_jump_after_the_setpoints_are_worked_out(monkeypatch, ha
     assert machines.taken_too_late == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host can't tell a step from a suspension")
-def test_a_step_of_a_hosts_clock_in_mid_clearing_costs_it_nothing(monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody can be asked in the middle of an act")
+def test_a_step_of_a_hosts_clock_while_it_acts_costs_it_nothing(monkeypatch):
     machines = Machines(monkeypatch, 3)
-    once_at(machines.cluster, "sending Branch", 1, lambda: machines.step([HOST], 3600))
+    before_it_acts(monkeypatch, machines.cluster, HOST, 1, lambda: machines.step([HOST], 3600))
     machines.finish()
     assert fresh_intervals(machines) == [0, 1, 2]

@@ -2,7 +2,7 @@
 
 It follows a record only if that is genuine, its gate has closed, and it extends this chain. It
 acts only on one that the leader says is the ledger's newest, and it judges the record's age itself.
-If its wall clock has jumped since it joined the pass, the record is too old, whatever anybody says.
+While its time is in doubt, after a jump of its wall clock, every record is too old.
 """
 
 import math
@@ -39,17 +39,11 @@ class Chain:
         self._told_through: int | None = self.head.interval if self.head else None
         """The interval of the newest record that was given to the devices. None if any hold is due."""
         self._acted_through = recovered.acted_through
-        self._jumps_at_the_pass = 0
         self._started_at = self._waiting_since = context.now()
 
     @property
     def next_interval(self) -> int:
         return self.head.interval + 1 if self.head else 0
-
-    @property
-    def has_jumped_since_the_pass(self) -> bool:
-        """Whether the wall clock has, since the host last joined an interval."""
-        return self._clock.jumps != self._jumps_at_the_pass
 
     def follow(self, commit: Commit, agents: Index, down: Index) -> list[Record]:
         """Returns those that are new."""
@@ -95,7 +89,7 @@ class Chain:
 
     def gate_closed(self) -> None:
         """The host joins an interval's first pass. With no period, the wait for a record begins then."""
-        self._waiting_since, self._jumps_at_the_pass = self._context.now(), self._clock.jumps
+        self._waiting_since = self._context.now()
 
     def hold_if_overdue(self, agents: Index) -> None:
         if self._context.now() - self._waiting_since <= timeouts.RECORD_SLACK_S:
@@ -110,7 +104,7 @@ class Chain:
 
     def _fresh_until(self, interval: int, gate_closed_at: float, latest: float) -> Deadline:
         """`latest` is what the market's time may have reached by now."""
-        if self.has_jumped_since_the_pass:
+        if self._clock.is_in_doubt:
             return Deadline(-math.inf)
         gate_at = self._timetable.gate_at(interval)
         # Its own clock has let it join, so the operator can't talk that back.

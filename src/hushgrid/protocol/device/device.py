@@ -31,6 +31,7 @@ from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.passes import Passes
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
+from hushgrid.protocol.device.time_check import TimeCheck
 from hushgrid.protocol.receipts import codes_of
 from hushgrid.protocol.releases import SPOKEN
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
@@ -60,7 +61,9 @@ class Device:
         self._copy = SetpointsCopy(self._context, membership, timetable)
         self._copy_to_send: tuple[float, Peer] | None = None
         """When a large one is due, and to whom."""
+        self._time_check: TimeCheck | None = None
         self._jumps_minded = 0
+        """The number of the last jump that has ended the freshness of the setpoints."""
         self._last_commit: tuple[Peer, int, int, bool, list[bytes]] | None = None
         self._commit_at = -math.inf
         self._cells: set[Peer] = set()
@@ -132,16 +135,16 @@ class Device:
         wake_in_s = min(wake_in_s, self._checks.tick(self._cells))
         if self._head_request:
             wake_in_s = min(wake_in_s, self._head_request.tick())
+        if self._time_check:
+            wake_in_s = min(wake_in_s, self._time_check.tick(self._cells))
         if self._copy_to_send and not self.current:
             wake_in_s = min(wake_in_s, self._send_a_large_copy(*self._copy_to_send))
         return wake_in_s
 
     def _mind_the_clocks(self) -> float:
-        has_jumped = self.clock.tick()
-        if self._jumps_minded != self.clock.jumps:
-            self._jumps_minded = self.clock.jumps
-            self._context.do(EndFreshness())
-            self._passes.end(lambda _: True)  # it would be counted in, and then hold
+        has_jumped = self._notice_a_jump()
+        self.clock.tick()
+        self._review_the_time_check()
         if has_jumped and self._last_commit:
             self._acknowledge()
         self._chain.hold_if_overdue(self.agents)
@@ -150,9 +153,27 @@ class Device:
         self._clocks_due_at = self._context.now() + wake_in_s
         return wake_in_s
 
+    def _notice_a_jump(self) -> bool:
+        if has_jumped := self.clock.notice_a_jump():
+            self._time_check = TimeCheck(self._context, self._membership, self.clock, self.wiring.neighbours)
+        return has_jumped
+
+    def _review_the_time_check(self) -> None:
+        if (check := self._time_check) is None:
+            return
+        has_failed = check.is_overdue and not check.is_borne_out
+        if (has_failed or check.has_slept) and self._jumps_minded != self.clock.jumps:
+            self._jumps_minded = self.clock.jumps
+            self._context.do(EndFreshness())
+        if check.is_borne_out:
+            self._trust_the_clock()
+
+    def _trust_the_clock(self) -> None:
+        self._time_check, self.clock.is_in_doubt = None, False
+
     def _awaits_the_time(self) -> bool:
         """After a suspension, old messages come before the next tick."""
-        if self.clock.notice_a_jump():
+        if self._notice_a_jump():
             self._mind_the_clocks()
         return self.clock.jump > 0
 
@@ -167,6 +188,13 @@ class Device:
                     self._checks.expect(self.current)
             case "host", m.Ratio(pass_id, mass):
                 self._checks.hear(peer, pass_id, [mass])
+            case "host", m.AskClock(asked_at):
+                self._awaits_the_time()
+                self._context.send([peer], m.Clock(asked_at, self.clock.latest_own()))
+            case "host", m.Clock():
+                if self._time_check:
+                    self._time_check.hear_a_neighbour(peer, message)
+                    self._mind_the_clocks()
             case "leader", m.Masses(pass_id, cells):
                 self._checks.hear(peer, pass_id, cells)
             case "leader", m.Commit():
@@ -200,9 +228,12 @@ class Device:
         reason = objection(announce, earlier, wiring.fleet, self.next_interval)
         if reason := reason or self._gates.objection(announce.interval):
             return reason
-        if earlier and self._chain.has_jumped_since_the_pass:
-            return "missed_the_gate"
+        if earlier and self._time_check:
+            if not self._time_check.is_worth_a_wait():  # it would be counted in, and then hold
+                return "missed_the_gate"
+            raise Rejected("clock_has_jumped")
         if not earlier:
+            self._trust_the_clock()
             self._chain.gate_closed()
         self._key_of_the_pass = self._membership.seal_key
         self._joined = earlier if announce in earlier else [*earlier, announce]
@@ -224,6 +255,10 @@ class Device:
                     raise Rejected("clock_has_jumped")
                 self.clock.hear(commit)
                 self._mind_the_clocks()
+            is_in_a_pass = bool(self._joined) and self._joined[-1].interval == self.next_interval
+            check = self._time_check
+            if commit.records and is_in_a_pass and check and check.is_worth_a_wait():
+                raise Rejected("clock_has_jumped")  # the cell sends it again
             for record in self._chain.follow(commit, self.agents, self._passes.down):
                 self._passes.end_before(record.interval + 1)
                 self._checks.begin(record)
@@ -234,6 +269,9 @@ class Device:
 
     def _hear_the_head(self, head: m.SignedHead) -> None:
         """If the journal is behind it, only a leader's records can help, so the host asks no more."""
+        if self._time_check:
+            self._time_check.hear_the_auditor(head)
+            self._mind_the_clocks()
         asked_at = self._head_request.asked_at(head) if self._head_request else None
         if asked_at is not None and (not self._has_a_period or self.clock.is_borne_out(head.at, asked_at)):
             self._head_request = None

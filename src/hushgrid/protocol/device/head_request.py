@@ -41,11 +41,14 @@ class HeadRequest:
         if not self._servers:
             return math.inf
         if self._context.now() >= self._again.due_at:
-            nonce, now = self._context.nonce(), self._context.now()
-            self._asked.append((nonce, now))
-            self._again.sent(now)
-            self._context.send(sorted(self._servers), m.AskHead(nonce, 0))
+            self._again.sent(self._context.now())
+            self.ask(self._servers)
         return self._again.due_at - self._context.now()
+
+    def ask(self, servers: set[Peer]) -> None:
+        nonce = self._context.nonce()
+        self._asked.append((nonce, self._context.now()))
+        self._context.send(sorted(servers), m.AskHead(nonce, 0))
 
     def asked_at(self, head: m.SignedHead) -> float | None:
         """Returns when the question that this answers was sent, unless long ago. Raises `Rejected`."""

@@ -7,7 +7,8 @@ The bounds are the operator's word, though. So the host's own time is its wall c
 or when it last agreed with them. The operator can confirm that clock, but never move it.
 
 A jump may also mean that the machine was suspended, and that the monotonic clock is behind. So the
-host then takes no record and joins no pass until it has a `Commit` that was sent after the jump.
+host then takes no record and joins no pass until it has a `Commit` that was sent after the jump. For the
+interval that is under way it needs more than that: see `time_check`.
 """
 
 import logging
@@ -24,7 +25,7 @@ log = logging.getLogger(__name__)
 class MarketClock:
     def __init__(self, context: Context, slack_s: float) -> None:
         self._context = context
-        self._slack_s = slack_s
+        self.slack_s = slack_s
         self._least_offset_s = -math.inf
         self._most_offset_s = math.inf
         self.wall_offset_s = context.wall() - context.now()
@@ -35,6 +36,8 @@ class MarketClock:
         self._jumped_at = math.inf
         self.jump = 0
         """The number of a jump that nothing has explained yet, or zero."""
+        self.is_in_doubt = False
+        """Since its last jump, the host has neither had its time borne out nor joined an interval."""
         self.problem: str | None = None
         """Why the host sits out."""
 
@@ -48,8 +51,9 @@ class MarketClock:
         return self.jump > 0 and self._context.now() > self._jumped_at + timeouts.RECORD_SLACK_S
 
     def notice_a_jump(self) -> bool:
-        if has_jumped := self._wall.has_jumped(self._slack_s):
+        if has_jumped := self._wall.has_jumped(self.slack_s):
             self.jumps += 1
+            self.is_in_doubt = True
             self.jump, self._jumped_at = self.jumps, self._context.now()
         return has_jumped
 
@@ -63,13 +67,11 @@ class MarketClock:
         """Whether the wall clock agrees with a time that the auditor gave since then. If so, it counts."""
         now = self._context.now()
         least_s, most_s = auditors_time - now, auditors_time - asked_at
-        if agrees := least_s - self._slack_s <= self._context.wall() - now <= most_s + self._slack_s:
+        if agrees := least_s - self.slack_s <= self._context.wall() - now <= most_s + self.slack_s:
             self.own_offset_s = self._context.wall() - now
         return agrees
 
-    def tick(self) -> bool:
-        """Returns whether the wall clock has jumped, which the leader should hear of."""
-        has_jumped = self.notice_a_jump()
+    def tick(self) -> None:
         self.wall_offset_s = self._context.wall() - self._context.now()
         if self._agrees(self.wall_offset_s):
             self.own_offset_s, self.jump = self.wall_offset_s, 0
@@ -84,7 +86,6 @@ class MarketClock:
                 f"this machine's clock is {abs(ahead_s):,.0f} s {side} the market's; set it, by NTP"
             )
             log.warning("sitting out: %s", self.problem)
-        return has_jumped
 
     def own(self) -> float:
         return self._context.now() + self.own_offset_s
@@ -107,5 +108,5 @@ class MarketClock:
     def _agrees(self, offset_s: float) -> bool:
         """With a `Commit` that it has heard."""
         return (
-            self._least_offset_s - self._slack_s <= offset_s <= self._most_offset_s + self._slack_s < math.inf
+            self._least_offset_s - self.slack_s <= offset_s <= self._most_offset_s + self.slack_s < math.inf
         )

@@ -4,6 +4,7 @@ Any message may be lost, duplicated or late. So the leader repeats what it sends
 every message says enough about its occasion to be recognised when it is out of date.
 """
 
+from hushgrid.protocol.messages.clocks import *  # noqa: F403
 from hushgrid.protocol.messages.commit import *  # noqa: F403
 from hushgrid.protocol.messages.fields import *  # noqa: F403
 from hushgrid.protocol.messages.frames import *  # noqa: F403

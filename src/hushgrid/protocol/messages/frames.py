@@ -8,6 +8,7 @@ from typing import get_args
 import msgspec
 
 from hushgrid.fleet.fleet import PROTOCOL
+from hushgrid.protocol.messages.clocks import AskClock, Clock
 from hushgrid.protocol.messages.commit import AskTime, AuditReply, AuditRequest, EndTerm, Time
 from hushgrid.protocol.messages.fields import Count, Malformed, OtherVersion
 from hushgrid.protocol.messages.openings import AskSeals, Proofs, Seals, Workers
@@ -35,8 +36,8 @@ BetweenServers = (
     | Workers
 )
 """Servers upgrade one at a time, so these keep the rules of `outer` too."""
-Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps
-SentByHosts = OuterFromHosts | PassFromHosts | Steps
+Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps | AskClock | Clock
+SentByHosts = OuterFromHosts | PassFromHosts | Steps | AskClock | Clock
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
 _NUMBERS = {

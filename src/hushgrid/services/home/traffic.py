@@ -27,6 +27,8 @@ NAMES: dict[type, str] = {
     m.Echo: "sign of life",
     m.NewDirectory: "directory",
     m.AskHead: "request for the newest record",
+    m.AskClock: "request for the time",
+    m.Clock: "time",
     m.Seed: "random seed",
     m.Ready: "ready",
     m.Refusal: "refusal",
