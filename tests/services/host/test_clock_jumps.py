@@ -116,9 +116,7 @@ def on_its_way(monkeypatch, machines, strike):
 
 @pytest.mark.parametrize("setup", [dict, in_cells])
 @pytest.mark.parametrize(("from_s", "to_s"), [(0.0, 30.0), (-3600.0, 0.0)])
-def test_a_clock_that_is_set_past_a_records_end_in_the_act_makes_it_stale(
-    monkeypatch, setup, from_s, to_s
-):
+def test_a_clock_that_is_set_past_a_records_end_in_the_act_makes_it_stale(monkeypatch, setup, from_s, to_s):
     machines = Machines(monkeypatch, 3, **setup())
     machines.play_to(gate_s(0.2))
     machines.step([HOST], from_s)
