@@ -485,6 +485,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | fixed |
 | [K60](K60-a-running-copy-of-a-coordinator.md) | A running copy of a coordinator made every interval stale | fixed |
 | [K61](K61-a-new-key-in-mid-clearing.md) | An auditor that restarted with a new key after the exact opening cost the interval | fixed |
+| [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | fixed |
+| [K72](K72-a-start-by-a-wrong-clock.md) | the README said that a host which starts by a wrong clock misses gates | fixed |
 
 ## Suspected, and tried without harm
 

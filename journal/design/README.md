@@ -147,6 +147,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Following a supplier's events](following-a-supplier.md) | | |
 | [A host gets grace while its silence may be a server's fault](grace.md) | | |
 | [Whose word counts once the servers have lost their past](a-lost-past.md) | | |
+| [After a jump of its clock, a host asks three others for the time](time-after-a-jump.md) | | |
 
 ## The pages
 
