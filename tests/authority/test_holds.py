@@ -70,7 +70,6 @@ def test_nothing_says_to_hand_out_a_held_directory_before_the_auditors_key(board
     assert "auditor.key" in printed and "First copy" not in printed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the register knows of the service")
 def test_a_change_waits_though_the_backup_is_from_before_the_service_first_ran(tmp_path):
     board = Board(tmp_path, 2, broker=True)
     with PretendAuditor(board).answering():

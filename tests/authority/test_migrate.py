@@ -21,6 +21,8 @@ from hushgrid.authority.register import Register
 from hushgrid.fleet.directory import open_directory
 from hushgrid.fleet.identity import read_key
 from hushgrid.fleet.invitations import Invitation
+from hushgrid.ledger.location import LedgerConfig
+from hushgrid.services.coordinator.config import CoordinatorConfig, GridConfig
 from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Crash, answer, crashing
 
@@ -131,3 +133,16 @@ def test_a_backup_from_before_the_upgrade_recovers_from_a_directory_of_either_fo
     assert Register.load(restored / "authority").directory.fleet.rating_kw.max() == 3000
     enroll(restored, "recover", "--directory", grid / "directory.signed")
     assert "is revoked" in enroll(restored, "renew", "host-1", code=2)
+
+
+def test_it_asks_whether_the_connection_that_init_assumed_is_there_and_an_island_then_has_none(grid):
+    def connection():
+        config = CoordinatorConfig(number=0, ledger=LedgerConfig(), grid=GridConfig(1e6, 1e6, 1e6))
+        return config.grid_under(Register.load(grid / "authority").directory.charter)
+
+    settings = grid / "authority/settings.toml"
+    assert "500 kW" in enroll(grid, "migrate", "--island", *RATINGS, code=2)
+    settings.write_text(settings.read_text().replace("500.0", "1e6").replace("10000.0", "1e7"))
+    assert "migrate --island" in enroll(grid, "migrate", *RATINGS) and connection()
+    enroll(grid, "migrate", "--island")
+    assert connection() is None and "--island" not in enroll(grid, "migrate")

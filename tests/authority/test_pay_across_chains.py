@@ -81,3 +81,12 @@ def test_a_chain_that_was_given_up_before_its_first_gate_needs_no_ledger(board):
         for minute in (40, 50):
             board.enroll(f"new-chain --first-gate-at {moment(f'2026-01-31T23:{minute}', 'UTC')}")
     assert settled(board.grid, MONTH, [old, export(board, "new", 5)])[0] == {"A": 50}
+
+
+def test_an_ended_chains_last_interval_counts(board):
+    old = export(board, "old", 36, range(24, 36))
+    with at_gate(36):
+        board.enroll(f"new-chain --first-gate-at {moment('2026-01-31T23:50', 'UTC')}")
+    board.enroll("chain-end 35")
+    credits, printed = settled(board.grid, MONTH, [old, export(board, "new", 5)])
+    assert credits == {"A": 50} and "12 event intervals" in printed

@@ -111,7 +111,7 @@ class Story:
 
     def lose_the_disk(self):
         restore(self.board.grid, self.lot.choice(self.backups))
-        self.board.enroll("recover")
+        self._recover()
 
     def lose_what_no_node_has_seen(self):
         """Either the directory beside the register survives, or a new backup does."""
@@ -124,7 +124,12 @@ class Story:
         else:
             self.back_up()
             restore(self.board.grid, self.backups[-1])
+        self._recover()
+
+    def _recover(self):
+        """This auditor never says that it uses a version, so a hold that the backup lacks comes back."""
         self.board.enroll("recover")
+        self.board.enroll("hand-over")
 
     def _one(self, is_fit):
         fit = [each for each in self.members.items() if is_fit(each[1])]
@@ -254,7 +259,6 @@ def test_a_node_refuses_a_higher_version_that_has_forgotten_a_change(board):
     assert "was not made from" in coordinator.conflict and coordinator.fleet.min_share == 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sheet that is given again counts as news")
 def test_giving_the_sheets_again_in_order_does_not_undo_a_backdated_kw(board, monkeypatch):
     with clock_at(moment("2026-02-05", "UTC")):
         with monkeypatch.context() as too_large:
@@ -266,3 +270,55 @@ def test_giving_the_sheets_again_in_order_does_not_undo_a_backdated_kw(board, mo
         enter(board, "A,5,1")
         enter(board, "A,8,1", "--kw-from", "2026-01", "--restored")
     assert paid(board, "2026-02")[0] == {"A": 80}
+
+
+def test_a_backup_settles_nothing_until_a_node_has_shown_that_it_lacks_nothing(board, tmp_path):
+    enter(board, "A,5,1")
+    board.enroll(f"backup --out {tmp_path / 'later'}")
+    enter(board, "A,8,1")
+    restore(board.grid, tmp_path / "later")
+    board.auditor.is_up = False
+    credits, printed = paid(board, "2026-01")
+    assert credits is None and "came from a backup" in printed
+    board.auditor.is_up = True
+    board.enroll("recover")
+    board.auditor.is_up = False
+    assert paid(board, "2026-01")[0] == {"A": 80}
+
+
+def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board):
+    board.enroll("rules --min-share 0.5")
+    board.copy("directory.signed")
+    coordinator, board.auditor.is_up = board.membership(COORDINATOR), False
+    restore(board.grid, board.backup)
+    for currency in ("EUR", "AUD") * 35:
+        if "came from a backup, and no node" in hushgrid("enroll", board.grid, "currency", currency)[1]:
+            break
+    with pytest.raises(ConflictingDirectory):
+        coordinator.adopt((board.grid / "directory.signed").read_bytes())
+
+
+def test_an_earlier_releases_account_with_decomposed_accents_is_found_by_its_composed_name(
+    board, monkeypatch
+):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("hushgrid.authority.member_sheet.plain", str)
+        enter(board, "Mu\u0308ller,5,1")
+    enter(board, "M\u00fcller,8,")
+    assert paid(board, "2026-01")[0] == {"Mu\u0308ller": 80}
+
+
+def test_a_change_to_an_older_backup_takes_nothing_from_a_newer_one(board, tmp_path, monkeypatch):
+    enter(board, "A,2,1")
+    board.enroll(f"backup --out {tmp_path / 'monday'}")
+    with monkeypatch.context() as too_large:
+        too_large.setattr("hushgrid.authority.account_rows.MOST_NOTED_BYTES", 10)
+        enter(board, "A,9,1")
+    board.enroll(f"backup --out {tmp_path / 'tuesday'}")
+    restore(board.grid, tmp_path / "monday")
+    assert "Restore a newer backup" in board.enroll("recover")
+    board.enroll("member A --move-out")
+    board.enroll("member A --move-in")
+    restore(board.grid, tmp_path / "tuesday")
+    board.enroll("recover")
+    assert paid(board)[0] == {"A": 90} and table(board.grid, "member")["A"]["state"] == "invited"

@@ -80,9 +80,6 @@ def test_init_signs_its_machines_zone_unless_it_is_given_one(tmp_path, machines,
         assert deployment.register.directory.fleet.calendar.zone == signed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="terms from before a first gate lose their date"
-)
 def test_terms_keep_their_start_if_a_new_chains_first_gate_is_corrected(tmp_path):
     board, start = deployed(tmp_path, "--zone", "UTC"), moment("2026-03-01", "UTC")
     with clock_at(moment("2026-02-01T12:00", "UTC")):
@@ -90,3 +87,16 @@ def test_terms_keep_their_start_if_a_new_chains_first_gate_is_corrected(tmp_path
         for day in "2026-04-02", "2026-02-02":
             board.enroll(f"new-chain --first-gate-at {moment(day, 'UTC')}")
     assert in_force(board, [start - 1, start]) == [(0,), (20,)]
+
+
+def test_so_do_terms_that_are_signed_between_the_two(tmp_path):
+    board = deployed(tmp_path, "--zone", "UTC")
+    with clock_at(moment("2026-02-01T12:00", "UTC")):
+        board.enroll("terms --fee 20 --from 2026-03-01")
+        board.enroll(f"new-chain --first-gate-at {moment('2026-04-02', 'UTC')}")
+        board.enroll(f"terms {envelopes(board, 3)} --from 2026-02-15 --trust-clock")
+        board.enroll("terms --fee 30 --from 2026-03-20 --trust-clock")
+        assert in_force(board, [moment("2026-04-02", "UTC")]) == [(30, 3)]
+        board.enroll(f"new-chain --first-gate-at {moment('2026-02-02', 'UTC')}")
+    days = (moment(f"2026-{day}", "UTC") for day in ("02-14", "02-15", "03-01", "03-20"))
+    assert in_force(board, days) == [(0,), (0, 3), (20, 3), (30, 3)]

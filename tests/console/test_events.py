@@ -141,3 +141,16 @@ def test_how_an_event_went_is_read_from_the_records_even_once_the_newest_has_dro
     write_parquet(records, tmp_path / "out.parquet")
     exported = pq.read_table(tmp_path / "out.parquet")["controls"].to_pylist()
     assert [each["events"] for each in exported] == [None, [event._asdict()]]
+
+
+def test_a_months_list_has_a_cancellation_that_came_after_its_end(tmp_path) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=datetime(2025, 1, 31, 23, tzinfo=UTC).timestamp()))
+    event, changes = Event(0, 4 * HOUR, 3000.0, 5000.0, 400.0, 0), (Change(1, "ana", 0.0, "an event"),)
+    for records, events in (
+        (HOUR + 2, [event]),
+        (DAY, [event._replace(cancelled_in=HOUR + 2)]),
+        (4 * HOUR, []),
+    ):
+        site.commit(records, controls=Controls(changes, (), None, tuple(events)))
+    (listed,) = site.client(site.board()).get("/api/events?month=2025-01").json()["events"]
+    assert listed["state"] == "cancelled"

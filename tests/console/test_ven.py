@@ -14,7 +14,7 @@ from hushgrid.market.events import Call
 from hushgrid.market.outlook import HOUR
 from hushgrid.protocol.record import FIELDS
 from hushgrid.system.errors import BadInput
-from tests.console.posting import alarms, gate
+from tests.console.posting import alarms, gate, post
 from tests.console.vtn import serving_vtn, supplier_event
 
 
@@ -232,7 +232,10 @@ def test_the_records_alone_say_what_is_the_suppliers_and_what_an_operator_change
     assert Rig(site, rig.vtn).recorded(kept) == [(6, 7, 3500)]
 
 
-def test_the_calls_of_an_earlier_release_are_taken_over_with_an_operators_changes(rig):
+@pytest.mark.parametrize("fails_at_first", [False, True])
+def test_the_calls_of_an_earlier_release_are_taken_over_with_an_operators_changes(
+    rig, monkeypatch, fails_at_first
+):
     calls = [Order(BY, 1.0, call=Call(hour * HOUR, (hour + 1) * HOUR, 3000.0, 5000.0)) for hour in (3, 6, 9)]
     lowered = calls[1].call._replace(cap_kw=2000.0)
     now, head = rig.board.records.clock.now(), rig.site.ledger.head()
@@ -240,6 +243,13 @@ def test_the_calls_of_an_earlier_release_are_taken_over_with_an_operators_change
         dated = msgspec.structs.replace(order, at=now)
         rig.board.posts.add(lambda posted, dated=dated: post_of(rig.board, dated, posted, head))
     assert len(gate(rig.site).events) == 2
+    if fails_at_first:
+        with monkeypatch.context() as no_program:
+            no_program.setattr(rig.ven, "_units", lambda: None)
+            assert rig.recorded(*(rig.event(hour, 3000) for hour in (3, 6, 9))) == [
+                (6, 7, 2000),
+                (9, 10, 3000),
+            ]
     assert rig.recorded(rig.event(3, 3000), rig.event(6, 3000)) == [(6, 7, 2000)]
 
 
@@ -262,3 +272,38 @@ def test_the_secret_is_never_sent_in_the_clear(tmp_path):
     }
     with pytest.raises(BadInput, match="must begin with https://"):
         parse_http({"ven": ven}, tmp_path)
+
+
+def test_a_cap_is_held_against_the_limit_in_force_and_stands_if_that_is_lowered(rig):
+    post(rig.site, ("terms", {"limit_kw": 12_000}))
+    assert rig.recorded(event := rig.event(6, 9000)) == [(6, 7, 9000)]
+    post(rig.site, ("terms", {"limit_kw": 7000}))
+    assert rig.recorded(event, rig.event(9, 7500)) == [(6, 7, 9000)]
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+def test_a_cancellation_stands_when_another_event_goes_or_comes(rig, is_added):
+    own, other = rig.event(30, 200, 200), rig.event(31, 100)
+    assert rig.recorded(own, *[other] * (not is_added))
+    assert rig.site.client(rig.site.board()).delete(f"/api/events/{30 * HOUR}").is_success
+    gate(rig.site)
+    assert rig.recorded(own, *[other] * is_added) == [(31, 32, 100)] * is_added
+
+
+@pytest.mark.parametrize("is_lifted_first", [True, False])
+@pytest.mark.parametrize("edit", ["too far ahead", "in MW"])
+def test_a_lift_holds_over_an_event_whose_edit_is_not_taken(rig, edit, is_lifted_first):
+    low, lift = rig.event(30, 100, id="low", priority=5), rig.event(30, 9e9, id="lift", priority=0)
+    rig.recorded(low, *[lift] * is_lifted_first)
+    in_mw = {"payloadDescriptors": [{"payloadType": "IMPORT_CAPACITY_LIMIT", "units": "MW"}]}
+    edited = low | in_mw if edit == "in MW" else rig.event(35 * 24, 100, id="low", priority=5)
+    assert rig.recorded(edited, lift) == [] and "low" in rig.alarm
+    orders = rig.site.posted().orders
+    assert rig.recorded(edited, lift) == [] and rig.site.posted().orders == orders
+
+
+def test_a_full_page_that_ignores_skip_withdraws_nothing_and_says_why(rig, monkeypatch):
+    rig.recorded(rig.event(6, 3000))
+    page = [rig.event(hour, 0.3, kind="PRICE") for hour in range(50)]
+    monkeypatch.setattr(rig.ven._supplier, "_page", lambda *_: page)
+    assert rig.recorded() == [(6, 7, 3000)] and "ignores `skip`" in rig.alarm

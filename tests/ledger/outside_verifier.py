@@ -6,6 +6,7 @@ It prints the last hash, or exits 1 and says what is wrong. It writes MessagePac
 depend on the choices of the library that hushgrid writes it with.
 """
 
+import base64
 import bisect
 import hashlib
 import json
@@ -73,6 +74,10 @@ def header(length, fixed_byte, fixed_below, forms):
     return bytes([fixed_byte + length]) if length < fixed_below else shortest(length, forms)
 
 
+def array_header(length):
+    return header(length, 0x90, 16, {0xDC: "H", 0xDD: "I"})
+
+
 def pack(value):
     match value:
         case None:
@@ -91,7 +96,7 @@ def pack(value):
         case bytes():
             return shortest(len(value), {0xC4: "B", 0xC5: "H", 0xC6: "I"}) + value
         case list():
-            return header(len(value), 0x90, 16, {0xDC: "H", 0xDD: "I"}) + b"".join(map(pack, value))
+            return array_header(len(value)) + b"".join(map(pack, value))
         case dict():
             pairs = b"".join(
                 pack(int(key) if key.isdigit() else key) + pack(item) for key, item in value.items()
@@ -167,7 +172,8 @@ def hashed_bytes(record):
         short = pack([fields[name] for name in names[:-2]])
         if hashlib.sha256(short).hexdigest() == record["hash"]:
             return short
-    return pack([fields[name] for name in names])
+    parts = [*(pack(fields[name]) for name in names), *map(base64.b64decode, record.get("later_fields", []))]
+    return array_header(len(parts)) + b"".join(parts)
 
 
 def is_signed(key, signature, data):

@@ -12,6 +12,7 @@ import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from hushgrid.market.price_marks import PriceMark
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.records import Entry, hash_of
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, output_of
@@ -113,6 +114,18 @@ def test_the_coordinators_signature_is_as_the_page_says(ledger):
 def test_a_ledger_of_version_1_is_accepted():
     lines = (Path(__file__).parent / "earlier/fec1eb0.jsonl").read_text().splitlines()
     assert outside.verify(lines, []) == json.loads(lines[-1])["hash"]
+
+
+def test_further_fields_are_accepted_unless_they_are_dropped():
+    record = Record(interval=0, status="stale", gate_closed_at=0.0, committed_at=0.0, prev_hash=None)
+    further = {"price_mark": PriceMark(((1, 12, 5),), 0), "later_fields": (b"\x01",)}
+    record = msgspec.structs.replace(with_lists(record, [], [], enrolled=[1]), **further)
+    signature = _KEY.sign(b"hushgrid countersignature 1\0" + record.countersigned_part)
+    record = msgspec.structs.replace(record, countersignature=signature.hex())
+    line = json.loads(json.dumps(record.to_json()))
+    assert _verify([line], _KEYS) == record.hash == hash_of(msgspec.convert(line, Entry))
+    with pytest.raises(outside.Altered):
+        _verify(_hashed_again([line | {"later_fields": line["later_fields"][:1]}]), _KEYS)
 
 
 @pytest.mark.parametrize("left_out", [[], [0], [4095, 4096, 70_000, 2**25 - 1]])

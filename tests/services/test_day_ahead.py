@@ -121,3 +121,25 @@ def test_nor_are_they_on_a_day_of_high_prices(tmp_path):
 def test_a_currency_alone_is_no_unit(tmp_path):
     assert forecast(tmp_path, "starts_at;price (EUR)", [f"{at(0)};8,5"]) == {}
     assert forecast(tmp_path, "starts_at;price (EUR)", [f"{at(0)};85"]) == {0: 85}
+
+
+@pytest.mark.parametrize(
+    ("titles", "cells", "due"),
+    [
+        ("Volume;Volume unit;Price;Price unit", "1200;kWh;85;EUR/MWh", {0: 85}),
+        ("Volume;Volume unit;Price;Price unit", "1200;MWh;8,5;ct/kWh", {0: 85}),
+        ("Menge;Einheit;Price", "1200;kWh;85", {0: 85}),
+        ("Fee;Fee unit;Price", "2;ct/kWh;85", {0: 85}),
+        ("Gebühr in;Preis in;Price", "ct/kWh;EUR/MWh;85", {}),
+    ],
+)
+def test_another_columns_unit_is_not_taken_for_the_prices(tmp_path, titles, cells, due):
+    assert forecast(tmp_path, f"starts_at;{titles}", [f"{at(0)};{cells}"]) == due
+
+
+@pytest.mark.parametrize("form", ["{:02}:00:00-{:02}:00:00", "{:02}-{:02}", "{:02}:00-{:02}:00"])
+@pytest.mark.parametrize("hours", [1, 4])
+def test_periods_of_any_spelling_and_length_are_read_by_their_starts(tmp_path, form, hours):
+    rows = [f"1970-01-01 {form.format(n, n + hours)};{50 + n}" for n in range(0, 24, hours)]
+    assert forecast(tmp_path, "starts_at (UTC);price", rows) == {n: 50 + n for n in range(0, 24, hours)}
+    assert forecast(tmp_path, "starts_at (UTC);price", [*rows[1:], "1970-01-02 00:00;50"]) == {}

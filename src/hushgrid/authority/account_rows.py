@@ -9,7 +9,7 @@ import json
 import secrets
 import time
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -22,6 +22,7 @@ from hushgrid.market.controls import checked, with_checksum
 Changes = tuple[AccountsChange, ...]
 _Rows = dict[str, tuple[bytes | None, bytes]]
 """By key: an account before a change, unless it is new, and after it."""
+Merge = Callable[[bytes, bytes | None, bytes, bool], bytes]
 
 MOST_NOTED_BYTES = 1 << 16
 """Every version of the index has them, and in a fleet of one cell that goes to every host."""
@@ -78,7 +79,7 @@ class AccountRows:
         self._unnoted = {}
         return changes
 
-    def catch_up(self, own: Changes, held: Changes, own_until: float) -> float | None:
+    def catch_up(self, own: Changes, held: Changes, own_until: float, merged: Merge) -> float | None:
         """Goes from the changes that this register had noted by `own_until` to those that the nodes hold.
 
         Returns the time from which some change is lost, or None if none is. One of its own is lost if the
@@ -88,12 +89,30 @@ class AccountRows:
         missed = [each for each in held if each not in own and each.number >= _first_number(own)]
         for change in reversed(dropped):
             self.put_unnoted({key: before for key, (before, _) in self._opened(change).items()})
+        has_a_gap = _first_number(held) > _last_number(own) + 1
+        lacks_some = has_a_gap
+        whole = set() if has_a_gap else self.known_whole()
         for change in missed:
-            self.put_unnoted({key: after for key, (_, after) in self._opened(change).items()})
+            rows = self._opened(change)
+            here = self.with_keys(rows)
+            self.put_unnoted(
+                {
+                    key: merged(here[key], before, after, lacks_some) if key in here else after
+                    for key, (before, after) in rows.items()
+                }
+            )
+            lacks_some = lacks_some or not change.encrypted
+            whole = whole.union(rows) if change.encrypted else set()
         lost_at = [each.made_at for each in dropped] + [each.made_at for each in missed if not each.encrypted]
-        if _first_number(held) > _last_number(own) + 1:
+        if has_a_gap:
             lost_at.append(own_until)
+        self._store.note("whole_accounts", None if dropped else msgspec.msgpack.encode(whole))
         return min(lost_at, default=None)
+
+    def known_whole(self) -> set[str]:
+        """While changes are lost, returns the keys of the accounts that a later change has brought back."""
+        noted = self._store.fact("accounts_lack_from") and self._store.fact("whole_accounts")
+        return msgspec.msgpack.decode(noted, type=set[str]) if noted else set()
 
     @property
     def _cipher(self) -> AESGCM:

@@ -115,9 +115,17 @@ class Accounts:
 
     def known(self, names: Iterable[str]) -> dict[str, Account]:
         """Returns those of these that there are. An earlier release did not make their names `plain`."""
-        keys = [(name, key_of(spelling)) for name in names for spelling in dict.fromkeys((plain(name), name))]
+        keys = [
+            (name, key_of(spelling))
+            for name in names
+            for spelling in dict.fromkeys((name, plain(name), unicodedata.normalize("NFD", name)))
+        ]
         rows = self._rows.with_keys(key for _, key in keys)
-        return {name: self._decoded(key, rows[key]) for name, key in keys if key in rows}
+        found: dict[str, Account] = {}
+        for name, key in keys:
+            if key in rows and name not in found:
+                found[name] = self._decoded(key, rows[key])
+        return found
 
     def named(self, names: Sequence[str]) -> list[Account]:
         """Returns each once, and refuses any that is not known."""
@@ -181,6 +189,22 @@ class Accounts:
         if key_of((account := _ACCOUNT.decode(row)).account) != key:
             raise self._register.store.damaged("its list of accounts is damaged")
         return account
+
+
+def merged(own_row: bytes, before_row: bytes | None, after_row: bytes, may_be_older: bool) -> bytes:
+    """Plays a noted change on the register's own account, which `may_be_older` than the one that it changed.
+
+    It may be newer as well, if the change was made to an older backup. So neither loses a figure or a home.
+    """
+    own, after = _ACCOUNT.decode(own_row), _ACCOUNT.decode(after_row)
+    before = _ACCOUNT.decode(before_row) if before_row else Account("", "", "", ())
+    figures = after.enrolled_kw
+    if figures[: len(own.enrolled_kw)] != own.enrolled_kw:
+        figures = own.enrolled_kw + tuple(each for each in figures[1:] if each not in own.enrolled_kw)
+    untouched = (name for name in Account.__struct_fields__ if getattr(before, name) == getattr(after, name))
+    fields = {} if may_be_older else {name: getattr(own, name) for name in untouched}
+    fields |= {"enrolled_kw": figures, "agents": tuple(dict.fromkeys(own.agents + after.agents))}
+    return msgspec.msgpack.encode(replace(after, **fields))
 
 
 def _encoded(accounts: Iterable[Account]) -> dict[str, bytes]:

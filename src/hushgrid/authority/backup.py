@@ -43,12 +43,17 @@ def _copy(folder: Path, draft: Path) -> None:
 
 
 def _checked_version(draft: Path, folder: Path) -> int:
+    """It also marks the copy, so that it knows after a restore that it may be behind."""
     try:
         register = Register.load(draft)
         with contextlib.closing(register.store):
             register.store.check()
             collections.deque(register.issued, 0)
             Accounts(register).all()
+            register.store.note(
+                "backed_up_version", register.store.fact("backed_up_version") or register.version
+            )
+            register.store.commit(draft)
             return register.directory.fleet.version
     except BadInput as error:
         raise BadInput(f"no backup was made, since the register in {folder} is damaged. {error}") from error

@@ -3,7 +3,6 @@
 import math
 import re
 import time
-from dataclasses import replace
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -14,11 +13,9 @@ from hushgrid.authority.notes import EndedChain
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import place_of
 from hushgrid.authority.switching import finish_switches
-from hushgrid.authority.terms import first_interval_from
+from hushgrid.authority.terms import carry_over
 from hushgrid.fleet.chain_listing import ChainListing
-from hushgrid.fleet.fleet import Fleet
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.market.terms import HomeTerms
 from hushgrid.market.timetable import Timetable, check_timetable
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import CONFIG_FILE
@@ -96,7 +93,7 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
         _note_end(register, EndedChain(number - 1, before, last_gate, is_stated=False))
     register.servers.end_chain()
     finish_switches(deployment)
-    register.hosts.set_terms(_carried_over(register.directory.fleet, before, timetable))
+    carry_over(register, before, timetable)
     etcd = _for_chain(etcd, number)
     log = _for_chain(wanted.log or deployment.settings.auditor_etcd, number)
     deployment.list_chain(ChainListing(timetable, place_of(etcd), number), etcd)
@@ -123,19 +120,6 @@ def state_end(register: Register, number: int, last_interval: int) -> None:
 def _note_end(register: Register, ended: EndedChain) -> None:
     others = (each for each in register.servers.notes.ended_chains if each.number != ended.number)
     register.servers.change_notes(ended_chains=(*others, ended))
-
-
-def _carried_over(fleet: Fleet, before: Timetable, after: Timetable) -> list[HomeTerms]:
-    """Returns the terms by the new chain's intervals. Those that are still to come keep their start."""
-    by_first = {}
-    for each in fleet.terms:
-        first = 0
-        if each.first_interval and (gate_at := before.gate_at(each.first_interval)):
-            midnight = fleet.calendar.start_of(fleet.calendar.day_of(gate_at))
-            is_of_this_zone = first_interval_from(midnight, before) == each.first_interval
-            first = first_interval_from(midnight if is_of_this_zone else gate_at, after)
-        by_first[first] = replace(each, first_interval=first)
-    return [*by_first.values()]
 
 
 def _timetable(before: Timetable, first_gate_at: float | None, wanted: Wanted) -> Timetable:

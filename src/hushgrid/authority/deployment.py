@@ -41,6 +41,7 @@ from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import NO_INTERVAL, BadDirectory, Directory
 from hushgrid.fleet.directory.files import read_directory
+from hushgrid.fleet.directory.index import ANCESTORS
 from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.names import Peer, Role, peer_name
@@ -57,6 +58,8 @@ from hushgrid.transport.config import DIRECTORY_FILE
 _AUTHORITY_FOLDER = "authority"
 _SERVICE_FOLDER = "service"
 _SETTINGS_FILE = "settings.toml"
+_MOST_UNCONFIRMED = ANCESTORS // 2
+"""A node notices a version that was not made from its own, as long as it is within that one's ancestors."""
 
 
 class NewAgents(NamedTuple):
@@ -155,7 +158,28 @@ class Deployment:
                     f"{outcome}, because this authority lacks a change that {peer_name(peer)} has: "
                     f"{problem}. Restore a newer backup, or run: hushgrid enroll {self.folder} recover"
                 )
+        store = self.register.store
+        if answers and self.may_be_behind:
+            store.note("backed_up_version", None)
+            store.note("was_recovered", True)
+        elif (
+            self.may_be_behind
+            and self.register.version - store.fact("backed_up_version") >= _MOST_UNCONFIRMED
+        ):
+            raise BadInput(f"{outcome}, because {self.why_it_may_be_behind}")
         return [*answers]
+
+    @property
+    def may_be_behind(self) -> bool:
+        """Returns whether this register came from a backup, and no node has answered it since."""
+        return self.register.store.fact("backed_up_version") is not None
+
+    @property
+    def why_it_may_be_behind(self) -> str:
+        return (
+            "this authority came from a backup, and no node has said whether that lacks a change. Start the "
+            f"auditor, or run: hushgrid enroll {self.folder} recover"
+        )
 
     def _problem_with(self, peer: Peer, held: Held) -> str | None:
         """The register knows each index that it has signed, so the whole directory is seldom needed."""
@@ -196,9 +220,12 @@ class Deployment:
 
     @property
     def has_a_service(self) -> bool:
-        """Whether the enrolment service has ever run. If it is stopped, it may start at any moment."""
+        """Whether the enrolment service may ever have run. If it is stopped, it may start at any moment."""
         store = self.register.store
-        return bool(store.fact("was_served") or store.fact("handed_over")) or self.is_served
+        may_have_forgotten = self.has_brokers and (store.fact("was_recovered") or self.may_be_behind)
+        return bool(
+            store.fact("was_served") or store.fact("handed_over") or may_have_forgotten or self.is_served
+        )
 
     @property
     def is_served(self) -> bool:

@@ -43,8 +43,11 @@ class Ledgers:
             self._timetables[self._current] = self._directory.chain.timetable
         self._given: dict[int, Ledger] = {}
 
-    def read(self, path: Path) -> Iterator[Record]:
-        """Yields its records, and then takes it as given. The last one's signatures vouch for them all."""
+    def read(self, path: Path) -> Iterator[Record | None]:
+        """Yields its records, and then takes it as given. The last one's signatures vouch for them all.
+
+        After those of an earlier chain it yields None.
+        """
         first = last = None
         for last in records_at(path):
             first = first or last
@@ -58,6 +61,8 @@ class Ledgers:
                     raise BadInput(f"{other.path} and {path} overlap. Give each chain of records once")
                 self._given[number] = Ledger(path, timetable, last)
                 self._timetables[number] = timetable
+                if number < self._current:
+                    yield None
                 return
         raise BrokenChain(
             f"{path} is another market's, or forged: its last record lacks this one's signatures"

@@ -16,6 +16,7 @@ from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.system.calendar import Calendar
 from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
+from hushgrid.system.unit_columns import refuse_other_powers
 
 MOST_ROWS = 1_000_000
 _MOST_CHARACTERS = 200
@@ -54,6 +55,7 @@ class Entered(NamedTuple):
 
 def read_sheet(path: Path) -> Sheet:
     table = read_csv(path, ("account", "enrolled_kw"), ("name", "bus", "agent"))
+    refuse_other_powers(table)
     accounts, powers = _accounts_in(table), table.numbers("enrolled_kw").tolist()
     not_given = [None] * len(accounts)
     for row, kw in enumerate(powers):
@@ -84,7 +86,8 @@ def enter(register: Register, sheet: Sheet, month: str | None) -> Entered:
     start = Figure(month, 0.0) if month else Figure(calendar.month_of(now), 0.0, now)
     known = accounts.known(row.account for row in sheet.rows)
     before = [known.get(row.account) or _opened(row, month) for row in sheet.rows]
-    entered = [_updated(*pair, start, calendar) for pair in zip(before, sheet.rows, strict=True)]
+    whole = register.accounts.known_whole()
+    entered = [_updated(*pair, start, calendar, whole) for pair in zip(before, sheet.rows, strict=True)]
     accounts.put(entered)
     if any(row.agent is not None for row in sheet.rows):
         entered = _with_named_homes(register, sheet, entered)
@@ -102,16 +105,19 @@ def _opened(row: Row, month: str | None) -> Account:
     return Account(plain(row.account), "", "", (Figure("", 0.0 if month else row.enrolled_kw),))
 
 
-def _updated(account: Account, row: Row, start: Figure, calendar: Calendar) -> Account:
+def _updated(account: Account, row: Row, start: Figure, calendar: Calendar, whole: set[str]) -> Account:
     """A row with no month is no news if it repeats a figure that is in force, or is yet to begin.
 
     One with a month is kept even so, or a correction of an earlier month would change it.
+    After a restore, old sheets are given again. An account that is `whole` has had them already.
     """
     by_month = account.kw_from(calendar)
     given = {by_month.get(start.month)}
     if start.entered_at is not None:
         given.add(account.kw_in(start.month, calendar))
         given.update(kw for month, kw in by_month.items() if month > start.month)
+    if key_of(account.account) in whole:
+        given.update(each.kw for each in account.enrolled_kw if start.entered_at or each.month == start.month)
     added = () if row.enrolled_kw in given else (start._replace(kw=row.enrolled_kw),)
     name = account.name if row.name is None else row.name
     bus = account.bus if row.bus is None else row.bus
@@ -171,9 +177,13 @@ def _accounts_in(table: CsvTable) -> list[str]:
 
 def _is_total_of(row: Row, others: list[Row]) -> bool:
     """In any language, a row of totals has the others' kW, and does not look like them."""
-    if len(others) < 2 or row.name or row.agent is not None or not row.enrolled_kw:
+    if len(others) < 2 or row.agent is not None or not row.enrolled_kw:
         return False
     if not math.isclose(row.enrolled_kw, math.fsum(each.enrolled_kw for each in others), rel_tol=1e-3):
+        return False
+    if _TOTAL.search(row.name or "") or key_of(row.account) == str(len(others)):
+        return True
+    if row.name:
         return False
     if all(each.name for each in others):
         return True

@@ -11,6 +11,7 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats
 from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
+from hushgrid.system.unit_columns import refuse_other_powers
 
 COLUMNS = ("agent", "rating_kw")
 _MOST_RUNS_NAMED = 200
@@ -47,6 +48,7 @@ def give(deployment: Deployment, home_kw: float | None, generator_kw: float | No
 
 def _read_into(rating_kw: Floats, path: Path, unrated: Flags) -> None:
     table, listed = read_csv(path, COLUMNS), set()
+    refuse_other_powers(table)
     given_kw = table.numbers("rating_kw")
     for row, agent in enumerate(table.whole_numbers("agent").tolist()):
         if agent >= len(unrated) or not unrated[agent] or agent in listed:

@@ -65,6 +65,8 @@ class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     """The newest ones, oldest first."""
     last_hold: Hold | None = None
     """Only the register knows whether it has ended."""
+    early_terms: tuple[tuple[int, float], ...] = ()
+    """The version and the start of any terms that begin before the first gate, where no interval shows it."""
 
 
 class CellNotes(msgspec.Struct, frozen=True, array_like=True):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from hushgrid.authority.accounts import merged
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.members import Members
@@ -139,10 +140,11 @@ def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None
         store.note("held_back", notes.last_hold.version)
     if deployment.held_back:  # their new key may not have left the disk that was lost
         deployment.touch(*deployment.nodes("auditor"))
-    lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until)
+    lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until, merged)
     if lost_from is not None:
         store.note("accounts_lack_from", int(min(lost_from, store.fact("accounts_lack_from") or lost_from)))
     store.note("was_recovered", True)
+    store.note("backed_up_version", None)
 
 
 def _read_directory(register: Register, path: Path) -> Directory:

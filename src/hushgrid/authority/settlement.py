@@ -20,6 +20,9 @@ from hushgrid.protocol.agent_lists import Runs
 from hushgrid.protocol.record import Record
 from hushgrid.system.calendar import Month
 
+Chain = Iterable[Record | None]
+"""Its records, and then None if it will never have another."""
+
 
 @dataclass(frozen=True)
 class Attendance:
@@ -30,8 +33,8 @@ class Attendance:
     """By member: in how many it did."""
 
 
-def attendance(members: Sequence[Member], chains: Iterable[Iterable[Record]], month: Month) -> Attendance:
-    """Reads each chain to its end. Its last record is not counted, since no later one says who acted."""
+def attendance(members: Sequence[Member], chains: Iterable[Chain], month: Month) -> Attendance:
+    """Reads each chain whole. A record counts once the next has said who acted, or its chain has ended."""
     homes = sorted((home.agent, place) for place, member in enumerate(members) for home in member.homes)
     agents, owners = np.array(homes, np.int32).reshape(-1, 2).T.copy()
     delivered, event_intervals, stale = np.zeros(len(members), np.int64), 0, 0
@@ -50,17 +53,18 @@ def credit(enrolled_kw: float, rate: Decimal, delivered: int, event_intervals: i
     return Decimal(math.floor(100 * amount + Fraction(1, 2))).scaleb(-2)
 
 
-def _in_events(chains: Iterable[Iterable[Record]], month: Month) -> Iterator[tuple[Record, Record]]:
+def _in_events(chains: Iterable[Chain], month: Month) -> Iterator[tuple[Record, Record | None]]:
     for chain in chains:
         for record, following in itertools.pairwise(chain):
-            if month.starts_at <= record.gate_closed_at < month.ends_at and record.event:
+            if record and month.starts_at <= record.gate_closed_at < month.ends_at and record.event:
                 yield record, following
 
 
-def _have_delivered(agents: Index, record: Record, following: Record) -> Flags:
-    """If the following record does not know who acted, all who took part count."""
-    assert record.lists and following.lists, "records have had lists for longer than they have had events"
-    took_part, idle = _are_in(record.lists.participants, agents), following.lists.not_acted
+def _have_delivered(agents: Index, record: Record, following: Record | None) -> Flags:
+    """If no following record knows who acted, all who took part count."""
+    assert record.lists, "records have had lists for longer than they have had events"
+    took_part = _are_in(record.lists.participants, agents)
+    idle = following.lists.not_acted if following and following.lists else None
     return took_part if idle is None else took_part & ~_are_in(idle, agents)
 
 

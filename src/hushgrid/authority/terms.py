@@ -11,12 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.register import Register
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.terms import LEAST_ENVELOPE_KW, HomeTerms
+from hushgrid.market.terms import LEAST_ENVELOPE_KW, NO_TERMS, HomeTerms
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Floats
 from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
+from hushgrid.system.unit_columns import refuse_other_powers
 
 COLUMNS = ("agent", "import_kw", "export_kw")
 _FURTHEST_AHEAD = timedelta(days=366)
@@ -45,26 +47,54 @@ def change(
     now = deployment.last_closed_interval()
     doubt = None if trust_clock else deployment.clock_problem()
     first, day = _start(deployment, now, day, doubt)
-    earlier = [each for each in fleet.terms if each.first_interval < first]
+    begins_at = deployment.calendar.start_of(day) if day else 0.0
+    early = dict(deployment.register.servers.notes.early_terms)
+
+    def start_of(terms: HomeTerms) -> tuple[int, float]:
+        return terms.first_interval, early.get(terms.version, 0.0)
+
+    start = first, 0.0 if first else begins_at
+    earlier = [each for each in fleet.terms if start_of(each) < start]
     if doubt is None:  # those that have been replaced go, but no clock takes an envelope away
-        pending = (each for each in earlier if each.first_interval > now)
+        pending = (each for each in earlier if each.first_interval > now and each.version)
         earlier = [replace(fleet.terms_at(now), first_interval=0), *pending]
 
     named = {name for name, given in (("fee", fee), ("envelopes", envelopes)) if given is not None}
-    at_first = replace(fleet.terms_at(first), first_interval=first)
-    onward, replaced = [altered(at_first)], []
-    for before, later in itertools.pairwise(
-        [at_first, *(t for t in fleet.terms if t.first_interval > first)]
-    ):
+    at_first = next((each for each in reversed(fleet.terms) if start_of(each) <= start), NO_TERMS)
+    dated, replaced = [(begins_at, altered(replace(at_first, first_interval=first)))], []
+    for before, later in itertools.pairwise([at_first, *(t for t in fleet.terms if start_of(t) > start)]):
         differences = _differences(before, later)
         if differences - named:
-            onward.append(altered(later))
+            dated.append((start_of(later)[1], altered(later)))
         if differences & named:
             replaced.append(later.first_interval)
     versions = itertools.count(max([fleet.version, *(each.version for each in fleet.terms)]) + 1)
-    onward = [replace(each, version=next(versions)) for each in onward]
-    deployment.register.hosts.set_terms([*earlier, *onward])
-    return Changed(onward, day, replaced)
+    dated = [(at, replace(each, version=next(versions))) for at, each in dated]
+    _sign(deployment.register, [*((start_of(each)[1], each) for each in earlier), *dated])
+    return Changed([each for _, each in dated], day, replaced)
+
+
+def carry_over(register: Register, before: Timetable, after: Timetable) -> None:
+    """Numbers the terms by a new chain's intervals. Those that are still to come keep their start."""
+    fleet, early = register.directory.fleet, dict(register.servers.notes.early_terms)
+    by_start = {}
+    for each in fleet.terms:
+        at = early.get(each.version, 0.0)
+        if each.first_interval and (gate_at := before.gate_at(each.first_interval)):
+            midnight = fleet.calendar.start_of(fleet.calendar.day_of(gate_at))
+            is_of_this_zone = first_interval_from(midnight, before) == each.first_interval
+            at = midnight if is_of_this_zone else gate_at
+        by_start[at if at > time.time() else 0.0] = replace(
+            each, first_interval=first_interval_from(at, after)
+        )
+    _sign(register, [*by_start.items()])
+
+
+def _sign(register: Register, dated: list[tuple[float, HomeTerms]]) -> None:
+    """Takes each with the moment at which it begins, or zero. Only interval 0 needs that noted."""
+    register.hosts.set_terms([each for _, each in dated])
+    early = tuple((each.version, at) for at, each in dated if at and not each.first_interval)
+    register.servers.change_notes(early_terms=early)
 
 
 def _differences(one: HomeTerms, other: HomeTerms) -> set[str]:
@@ -104,6 +134,7 @@ def _read_envelopes(path: Path, fleet: Fleet) -> Floats:
     for cell in map(fleet.cell, fleet.cells):
         is_home[cell.agent_numbers] = ~cell.generator
     table, listed = read_csv(path, COLUMNS), set()
+    refuse_other_powers(table)
     own_kw = np.array([table.numbers(name, empty=math.inf) for name in COLUMNS[1:]])
     for row, agent in enumerate(table.whole_numbers("agent").tolist()):
         if agent >= fleet.agents or not is_home[agent] or agent in listed:

@@ -98,6 +98,8 @@ def _require_whole_books(deployment: Deployment) -> None:
         raise BadInput(
             f"the register in {folder} is older than its directory. Run: hushgrid enroll {folder} recover"
         )
+    if deployment.may_be_behind:
+        raise BadInput(f"nothing was written, because {deployment.why_it_may_be_behind}")
     if lacking := what_accounts_lack(deployment):
         raise BadInput(lacking)
 

@@ -54,7 +54,7 @@ class Board:
         self.directory = signer.directory
         self.layout = Layout()
         self.timetable = config.timetable
-        self.grid = config.grid
+        self.grid = config.grid_under(signer.directory().charter)
         self.names: dict[str, str] = {}
         self.posted = Posted()
         self.orders = Orders()

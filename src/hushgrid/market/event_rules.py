@@ -50,7 +50,9 @@ class EventRules(NamedTuple):
         return self.calendar.month_of(self.time_of(interval))
 
     def count_in_month_of(self, events: Events, interval: int) -> int:
-        return sum(self.month_of(event.first) == self.month_of(interval) for event in events)
+        month, before = self.month_of(interval), self.programme.used_before if self.programme else None
+        in_earlier_chains = before[1] if before and before[0] == month else 0
+        return in_earlier_chains + sum(self.month_of(event.first) == month for event in events)
 
     def called(self, events: Events, call: Call, interval: int) -> Events:
         """Returns the list for that interval's record. Calling the same hours again sets the two limits."""

@@ -31,6 +31,8 @@ class Programme(msgspec.Struct, frozen=True, array_like=True):
     """It is added to the forecast for each hour of an event, per MWh."""
     events_a_month: int
     most_hours: int = MOST_HOURS
+    used_before: tuple[str, int] | None = None
+    """The month in which this chain began, and how many of its events earlier chains had."""
 
     def __post_init__(self) -> None:
         if not 0 < self.premium <= MAX_PRICE:

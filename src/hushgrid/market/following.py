@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from hushgrid.market.event_rules import EventRules, Events
 from hushgrid.market.events import Call, Event, to_come
-from hushgrid.market.requests import Caps, Followed, Listing, Request, asked_by, runs_of, since
+from hushgrid.market.requests import INHERITED, Caps, Followed, Listing, Request, asked_by, runs_of, since
 
 Requests = frozenset[Request]
 
@@ -86,7 +86,7 @@ def ordered(step: Step, call: Call | None, cancel: int | None, gate: Gate) -> St
 def follow(listing: Listing, gate: Gate) -> Step:
     """Returns the events and requests once every change that is allowed is made, and why the rest are not."""
     events, before = gate.base.events, (gate.base.followed or listing.inherited).since(gate.interval)
-    old = frozenset(each for each in before.requests if each.source not in listing.unread)
+    old = frozenset(each for each in before.requests if not _may_be_unread(each, listing))
     edits = sorted(_edits(old, frozenset(since(listing.requests, gate.interval))), key=_precedence)
     attempts = list(_attempts(edits))
     step = Step(events, before)
@@ -115,6 +115,13 @@ def described(before: Events, after: Events, interval: int) -> list[str]:
     gone = [call for call in old if not any(call.first <= other.first < call.end for other in new)]
     changed = [call.describe() for call in new if call not in old]
     return [*(f"event {call.first} cancelled" for call in gone), *changed]
+
+
+def _may_be_unread(request: Request, listing: Listing) -> bool:
+    """An inherited request may be any event's, unless those that were read account for all its intervals."""
+    if listing.unread and request.source.startswith(INHERITED):
+        return not asked_by(listing.requests).keys() >= set(range(request.first, request.end))
+    return request.source in listing.unread
 
 
 def _edits(old: Requests, new: Requests) -> Iterator[_Edit]:

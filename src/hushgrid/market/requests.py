@@ -15,6 +15,8 @@ from hushgrid.market.outlook import DAY
 
 MOST_REQUESTS = 200
 LONGEST_REQUEST = 30 * DAY
+INHERITED = "call "
+"""It begins the source of what release 0.3.0 had followed, since that kept no ids."""
 
 Caps = dict[int, float]
 """A cap in kW for each interval that has one."""
@@ -90,7 +92,8 @@ class Followed(msgspec.Struct, frozen=True, array_like=True):
         kept: dict[int, float | None] = {}
         for run in runs_of(old | new):
             altered = [at for at in run if at not in old or at not in new or old[at].cap_kw != new[at].cap_kw]
-            changed = {asked[at].source for asked in (old, new) for at in altered if at in asked}
+            winners = {asked[at].source for asked in (old, new) for at in altered if at in asked}
+            changed = {each for each in winners if _own(self.requests, each, run) != _own(ordered, each, run)}
             unchanged = (at for at in run if at in new and new[at].source not in changed)
             kept |= {at: overrides[at] for at in unchanged if at in overrides}
         return type(self)(ordered, _joined(kept))
@@ -143,6 +146,16 @@ def runs_of(intervals: Iterable[int]) -> list[range]:
     groups = groupby(enumerate(sorted(intervals)), lambda each: each[1] - each[0])
     runs = ([at for _, at in group] for _, group in groups)
     return [range(run[0], run[-1] + 1) for run in runs]
+
+
+def _own(requests: Iterable[Request], source: str, run: range) -> set[tuple[int, float | None, float]]:
+    """Returns what one event asks of those intervals, whatever the others do."""
+    own = (each for each in requests if each.source == source and each.cap_kw is not None)
+    return {
+        (at, each.cap_kw, each.rank)
+        for each in own
+        for at in range(max(each.first, run.start), min(each.end, run.stop))
+    }
 
 
 def _joined(overrides: dict[int, float | None]) -> tuple[Override, ...]:

@@ -32,7 +32,10 @@ _TIME = re.compile(
     re.IGNORECASE,
 )
 _OFFSET = re.compile(r"(?:UTC|GMT)?\s*([+-])([01]?\d):?([0-5]\d)?", re.IGNORECASE)
-_PERIOD = re.compile(r"(.*[T ](\d\d?):(\d\d))\s*[-\u2013]\s*(\d\d?):(\d\d)")
+_CLOCK = r"(\d\d?)(?::(\d\d)(:\d\d)?)?"
+_PERIOD = re.compile(rf"(.*[T ]){_CLOCK}\s*[-\u2013]\s*{_CLOCK}")
+_WESTERNMOST = timedelta(hours=-12)
+_DAY_MINUTES = 24 * 60
 _UNIX_SECONDS = re.compile(r"\d{10}(\.\d+)?")
 
 
@@ -46,7 +49,7 @@ def timestamps(table: CsvTable, name: str) -> list[float]:
     exact = list(map(_exact, cells))
     parts = {row: _TIME.fullmatch(cells[row]) for row, moment in enumerate(exact) if moment is None}
     days = _days(table, name, {row: found["date"] if found else "" for row, found in parts.items()})
-    seen, seconds = set[datetime](), []
+    seen, seconds, zones = set[datetime](), [], []
     for row, moment in enumerate(exact):
         zone = moment.tzinfo or column_zone if moment else None
         if found := parts.get(row):
@@ -63,17 +66,37 @@ def timestamps(table: CsvTable, name: str) -> list[float]:
         is_skipped = second < first
         seconds.append(math.nan if is_skipped else second if moment in seen else first)
         seen.add(moment)
+        zones.append(zone)
+    _check_offsets(table, name, zones)
     return seconds
 
 
 def _without_ends(cells: list[str], has_a_zone: bool) -> list[str]:
     """Returns the starts of a column of periods such as 17:00-18:00, whose ends would pass for offsets."""
     periods = [found for found in map(_PERIOD.fullmatch, cells) if found]
-    minutes = [60 * (int(each[4]) - int(each[2])) + int(each[5]) - int(each[3]) for each in periods]
-    usual = sum(0 < each % (24 * 60) <= 60 for each in minutes)  # one in which the clocks change is not
+    starts = [(60 * int(each[2]) + int(each[3] or 0)) % _DAY_MINUTES for each in periods]
+    ends = [(60 * int(each[5]) + int(each[6] or 0)) % _DAY_MINUTES for each in periods]
+    usual = sum(  # one in which the clocks change is not
+        0 < (end - start) % _DAY_MINUTES <= 60
+        or end in starts[row + 1 : row + 2]
+        or start in ends[row - 1 : row]
+        for row, (start, end) in enumerate(zip(starts, ends, strict=True))
+    )
     are_periods = len(periods) == len(cells) and 2 * usual > len(cells)
-    are_no_offsets = has_a_zone or len({each.group(4, 5) for each in periods}) > 1
-    return [each[1] for each in periods] if are_periods and are_no_offsets else cells
+    if are_periods and (has_a_zone or len(set(ends)) > 1):
+        return [f"{each[1]}{each[2]}:{each[3] or '00'}{each[4] or ''}" for each in periods]
+    return cells
+
+
+def _check_offsets(table: CsvTable, name: str, zones: list[tzinfo]) -> None:
+    """Refuses what is left of such ends. No place has three offsets, or one beyond twelve hours west."""
+    seen = set()
+    for row, offset in enumerate(zone.utcoffset(None) for zone in zones):
+        if offset and offset < timedelta(0):
+            seen.add(offset)
+            if offset < _WESTERNMOST or len(seen) > 2:
+                cell = table.cells[name][row][:40]
+                table.refuse(row, f"{name} is {cell!r}: give only its start and its zone, as in {_EXAMPLE}")
 
 
 def _exact(cell: str) -> datetime | None:

@@ -65,15 +65,17 @@ class Entry(msgspec.Struct, frozen=True):
     hash: str
     enrolled: list[tuple[Number, Number]]
     leaves: list[list[tuple[Number, Number]]]
+    later_fields: list[bytes] = []
 
 
 def hash_of(entry: Entry) -> str:
     """SHA-256 of the fields as a MessagePack array. The lists of agents count only through their root."""
     fields = msgspec.structs.asdict(entry)
-    del fields["hash"], fields["enrolled"], fields["leaves"]
+    del fields["hash"], fields["enrolled"], fields["leaves"], fields["later_fields"]
     root = _lists_root(entry).hex()
     fields |= {"left_out": b"", "not_acted": b"", "lists_root": root if root == entry.lists_root else None}
-    return hashlib.sha256(msgspec.msgpack.encode(list(fields.values()))).hexdigest()
+    values = [*fields.values(), *map(msgspec.Raw, entry.later_fields)]
+    return hashlib.sha256(msgspec.msgpack.encode(values)).hexdigest()
 
 
 def _lists_root(entry: Entry) -> bytes:

@@ -52,10 +52,16 @@ def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
     assert listed is not None
     new_ledger = "" if etcd else " Move the coordinator's `data_dir`, with its ledger, to the archive."
     new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
+    used = ""
+    if deployment.register.servers.charter.programme:
+        month = deployment.calendar.month_of(listed.timetable.first_gate_at)
+        used = (
+            f"Say how many events {month} has had: hushgrid enroll {deployment.folder} programme --used N\n"
+        )
     return (
         f"Chain {listed.number} is signed. Keep {archive} with the old ledger, which verifies against it.\n"
         f"Say which record was its last: hushgrid enroll {deployment.folder} chain-end INTERVAL\n"
-        f"{_what_configs_must_say(deployment)}\n"
+        f"{used}{_what_configs_must_say(deployment)}\n"
         f"Copy {deployment.folder / DIRECTORY_FILE} to every node.{new_ledger}\n"
         f"Copy the new {AUDITOR_KEY_FILE} from its folder to each replica of the auditor, and {new_log}."
     )

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from hushgrid.authority.deployment import Deployment
+from hushgrid.market.event_rules import MOST_LISTED
 from hushgrid.market.events import MOST_HOURS, Programme
 from hushgrid.system.errors import BadInput
 
@@ -17,15 +18,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--premium", type=float, help="added to the forecast in an event, per MWh")
     parser.add_argument("--events-a-month", type=int, metavar="N")
     parser.add_argument("--most-hours", type=int, metavar="N", help=f"of one event; at first {MOST_HOURS}")
+    parser.add_argument(
+        "--used", type=int, metavar="N", help="events that earlier chains had in this one's first month"
+    )
     parser.add_argument("--end", action="store_true", help="allow no further events")
 
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     """What is not given stays as it is, so with no option this only reports."""
     servers = deployment.register.servers
-    given = {
-        name: value for name in Programme.__struct_fields__ if (value := getattr(arguments, name)) is not None
-    }
+    names = "premium", "events_a_month", "most_hours"
+    given = {name: value for name in names if (value := getattr(arguments, name)) is not None}
+    if arguments.used is not None:
+        if not 0 <= arguments.used <= MOST_LISTED:
+            raise BadInput(f"--used is a number of events, from 0 to {MOST_LISTED}")
+        month = deployment.calendar.month_of(deployment.settings.timetable.first_gate_at)
+        given["used_before"] = month, arguments.used
     if arguments.end and given:
         raise BadInput("--end takes no other option")
     if given:
@@ -34,8 +42,9 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
         servers.change_charter(programme=None)
     if (programme := servers.charter.programme) is None:
         return "There is no programme, so no event can be called. Any that have been called still run."
+    used = "Earlier chains had {1} in {0}. ".format(*programme.used_before) if programme.used_before else ""
     return (
-        f"Events a month: {programme.events_a_month}. Hours in each, at most: {programme.most_hours}. "
+        f"Events a month: {programme.events_a_month}. Hours in each, at most: {programme.most_hours}. {used}"
         f"An event that is called from now on adds {programme.premium:g} per MWh to the forecast."
     )
 

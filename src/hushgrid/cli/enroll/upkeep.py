@@ -6,6 +6,7 @@ from pathlib import Path
 from hushgrid.authority import backup, missing_ratings
 from hushgrid.authority.deployment import Deployment, authority_folder
 from hushgrid.cli.ratings import parse_rating
+from hushgrid.system.errors import BadInput
 
 
 def add_migrate_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,9 +19,27 @@ def add_migrate_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help=f"or one by one: a CSV of {', '.join(missing_ratings.COLUMNS)}",
     )
+    add("--island", action="store_true", help="the market has no grid connection, whatever `init` assumed")
 
 
 def migrate(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    report, grid = _migrate_the_register(deployment, arguments), deployment.settings.grid
+    was_assumed = grid is not None and grid.has_no_limit
+    if arguments.island:
+        if grid and not (was_assumed or grid.island):
+            raise BadInput(f"{deployment.settings_file} has a grid connection of {grid.limit_kw:,.0f} kW")
+        deployment.register.servers.change_charter(is_island=True)
+        deployment.change_settings(grid=None if was_assumed else grid)
+        return f"{report}\nEach coordinator clears as an island once it starts with this directory."
+    if was_assumed:
+        return (
+            f"{report}\nDoes this market have a grid connection? It clears against one with no limit, as an "
+            f"early `init` assumed. If it has none, run: hushgrid enroll {deployment.folder} migrate --island"
+        )
+    return report
+
+
+def _migrate_the_register(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if not deployment.register.changed:
         return f"{deployment.folder} is in this release's format already."
     rated = missing_ratings.give(

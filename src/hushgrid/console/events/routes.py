@@ -3,7 +3,6 @@
 import math
 from typing import Annotated, Literal
 
-import msgspec
 from fastapi import APIRouter, HTTPException, Path, Query, Request
 from pydantic import AwareDatetime, Field
 
@@ -82,9 +81,18 @@ def routes(board: Board, archive: Archive) -> APIRouter:
             return _list(board, events)
         end = rules.interval_from(rules.calendar.month(month).ends_at)
         if 0 < end < recent.end:  # only that month's own records are sure to list all of its events
-            known = {(event.first, event.called_in) for event in events}
-            past = (await archive.one(end - 1)).events
-            events += tuple(event for event in past if (event.first, event.called_in) not in known)
+            last = await archive.one(end - 1)
+            # An event can change for as long as it has a guard, and a cancellation ends that sooner.
+            stops = {
+                stop
+                for event in last.events
+                if event.guarded.stop > end
+                for stop in (event.guarded.stop, end + DAY)
+            }
+            for stop in sorted({end, *stops}, reverse=True):
+                known = {(event.first, event.called_in) for event in events}
+                past = (await archive.one(min(stop, recent.end) - 1)).events
+                events += tuple(event for event in past if (event.first, event.called_in) not in known)
         return _list(board, tuple(event for event in events if rules.month_of(event.first) == month))
 
     @router.post("", status_code=202, responses=refusals(409, 424, 429))
@@ -152,7 +160,7 @@ def _list(board: Board, events: Events) -> EventList:
     programme = rules.programme
     used = rules.count_in_month_of(_listed(board), board.records.recent.end)
     return EventList(
-        programme=EventProgramme(**msgspec.structs.asdict(programme)) if programme else None,
+        programme=EventProgramme.model_validate(programme, from_attributes=True) if programme else None,
         left_this_month=max(0, programme.events_a_month - used) if programme else 0,
         hour_s=HOUR * rules.period_s,
         events=[_view(board, event) for event in sorted(events, key=lambda event: event.first)[::-1]],

@@ -59,6 +59,8 @@ class Supplier:
         while page := self._page(path, query | {"skip": len(found), "limit": _PAGE}):
             if page == found and len(page) != _PAGE:  # it does not page, and has given all
                 break
+            if page == found:
+                raise ValueError(f"it ignores `skip`, so it may have more than these {_PAGE} {path}")
             found += page
             if len(found) > _MOST_OBJECTS:
                 raise ValueError(f"it lists over {_MOST_OBJECTS} {path}")

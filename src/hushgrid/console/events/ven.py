@@ -21,13 +21,14 @@ from hushgrid.console.controls import controls_to_come, gate_to_come, post_of
 from hushgrid.console.events.reading import Units, Wish, read_event, units_in
 from hushgrid.console.events.supplier import Object, Supplier
 from hushgrid.console.settings import VenConfig
-from hushgrid.market.controls import Order, Posted
+from hushgrid.market.controls import Order, Posted, terms_in_force
 from hushgrid.market.event_rules import MOST_DAYS_AHEAD, Events
 from hushgrid.market.events import to_come
 from hushgrid.market.following import Gate, Refusal, follow
 from hushgrid.market.outlook import DAY
 from hushgrid.market.posts import Post
 from hushgrid.market.requests import (
+    INHERITED,
     LONGEST_REQUEST,
     MOST_REQUESTS,
     Followed,
@@ -53,6 +54,21 @@ class _Fetched(NamedTuple):
     names: dict[str, str]
     """The supplier's id for each source."""
     failures: list[str]
+
+
+class _Reading(NamedTuple):
+    """What a list is read against."""
+
+    units: Units | None
+    gate: Gate
+    limit_kw: float
+    refused: frozenset[str] = frozenset()
+    """The sources whose earlier versions stand."""
+
+    @property
+    def taken(self) -> list[Request]:
+        """Returns the caps that have been followed so far."""
+        return [each for each in (self.gate.base.followed or Followed()).requests if each.cap_kw is not None]
 
 
 class Ven:
@@ -85,17 +101,25 @@ class Ven:
         listed, units = self._supplier.events(), self._units()
         posted, head = board.posts.read(), board.reader.head()
         gate = gate_to_come(board, posted, head, board.next_gate(head))
-        listing, names, failures = self._read(listed, units, gate)
         controls = controls_to_come(board, posted, head)
         events, followed = (controls.events, controls.supplier) if controls else ((), None)
+        limit_kw = terms_in_force(board.grid.terms, controls).limit_kw if board.grid else 0.0
         calls = [order for order in seen if order not in board.orders.lost and not gate.base.followed]
-        to_post = replace(listing, inherited=_inherited(calls, gate.base.events).since(gate.interval))
-        step = follow(to_post, gate)
+        inherited = _inherited(calls, gate.base.events).since(gate.interval)
+        reading = _Reading(units, gate, limit_kw)
+        listing, names, failures = self._read(listed, reading)
+        step = follow(replace(listing, inherited=inherited), gate)
+        if step.refusals:
+            reading = reading._replace(refused=frozenset(each.source for each in step.refusals))
+            listing, names, failures = self._read(listed, reading)
+            step = follow(replace(listing, inherited=inherited), gate)
         if (step.events, step.followed) != (events, (followed or Followed()).since(gate.interval)):
             # An event also seems withdrawn if it moves to an earlier page in mid-reading.
-            if self._read(self._supplier.events(), units, gate).listing != listing:
+            if self._read(self._supplier.events(), reading).listing != listing:
                 return [*failures, "its events changed while they were being read"]
-            self._post(Order(BY, board.records.clock.now(), listing=to_post), seen)
+            self._post(
+                Order(BY, board.records.clock.now(), listing=replace(listing, inherited=inherited)), seen
+            )
         return [*dict.fromkeys(_refused(each, names) for each in step.refusals), *failures]
 
     def _units(self) -> Units | None:
@@ -105,9 +129,8 @@ class Ven:
         except (httpx.HTTPError, ValueError):
             return None
 
-    def _read(self, listed: list[Object], units: Units | None, gate: Gate) -> _Fetched:
-        rules, interval = gate.rules, gate.interval
-        limit_kw = self._board.grid.limit_kw if self._board.grid else 0.0
+    def _read(self, listed: list[Object], reading: _Reading) -> _Fetched:
+        rules, interval = reading.gate.rules, reading.gate.interval
         window = rules.time_of(interval - 1), rules.time_of(interval + MOST_DAYS_AHEAD * DAY)
         requests: list[Request] = []
         names, unread, failures = {}, set(), []
@@ -115,15 +138,16 @@ class Ven:
             source = _source(str(event.get("id")))
             names[source] = name = str(event.get("id"))[:64]
             try:
-                wishes, ignored = read_event(event, units, self._config.cap_kw, window)
-                requests += since(_requests(wishes, source, limit_kw, gate), interval - 1)
+                wishes, ignored = read_event(event, reading.units, self._config.cap_kw, window)
+                requests += since(_requests(wishes, source, reading), interval - 1)
                 failures += [
                     f"its event {name} also asks for {kind}, which is not understood" for kind in ignored
                 ]
             except (ValueError, OverflowError) as error:
                 unread.add(source)
                 failures.append(f"its event {name} is not understood: {_reason(error)}")
-        needed = _needed(requests)
+        standing = (each for each in reading.taken if each.source in unread | reading.refused)
+        needed = _needed(requests, since(standing, interval))
         if excess := {each.source for each in needed[MOST_REQUESTS:]}:
             unread |= excess
             failures.append(f"it asks for over {MOST_REQUESTS} caps, so its latest events are not read")
@@ -159,25 +183,29 @@ def _source(name: str) -> str:
     return hashlib.sha256(name.encode()).hexdigest()[:12]
 
 
-def _requests(wishes: list[Wish], source: str, limit_kw: float, gate: Gate) -> Iterator[Request]:
-    """An interval takes the wish that covers its gate. One with no end is cut after a month."""
+def _requests(wishes: list[Wish], source: str, reading: _Reading) -> Iterator[Request]:
+    """An interval takes the wish that covers its gate. One with no end is cut after a month.
+
+    A cap that was taken stays one if the operator lowers the limit, since nobody has withdrawn it.
+    """
+    gate, taken = reading.gate, {each.cap_kw for each in reading.taken if each.source == source}
     for wish in wishes:
         first, end = gate.rules.interval_from(wish.starts_at), gate.rules.interval_from(wish.ends_at)
-        cap_kw = wish.cap_kw if wish.cap_kw < limit_kw else None
+        cap_kw = wish.cap_kw if wish.cap_kw < reading.limit_kw or wish.cap_kw in taken else None
         if cap_kw is not None and first == end:
             raise ValueError("it asks for a cap that begins and ends between two gates")
         latest = max(first, gate.interval) // DAY * DAY + LONGEST_REQUEST  # it moves only once a day
         yield Request(first, min(end, latest), source, cap_kw, wish.priority, wish.is_level)
 
 
-def _needed(requests: list[Request]) -> tuple[Request, ...]:
-    """A request for no cap matters only where it lifts another's."""
+def _needed(requests: list[Request], standing: tuple[Request, ...]) -> tuple[Request, ...]:
+    """A request for no cap matters only where it lifts another's, or an earlier one that is `standing`."""
     caps = [each for each in requests if each.cap_kw is not None]
     lifts = (
         each._replace(first=max(each.first, cap.first), end=min(each.end, cap.end))
         for each in requests
         if each.cap_kw is None
-        for cap in filter(each.outranks, caps)
+        for cap in filter(each.outranks, [*caps, *(old for old in standing if old.source != each.source)])
     )
     return in_order([*caps, *lifts])
 
@@ -186,7 +214,7 @@ def _inherited(orders: list[Order], events: Events) -> Followed:
     """Returns what the calls that release 0.3.0 posted come to. Any difference is an operator's doing."""
     calls = [call for call in {order.event: order.call for order in orders}.values() if call]
     followed = Followed(
-        in_order(Request(call.first, call.end, str(call.first), call.cap_kw) for call in calls)
+        in_order(Request(call.first, call.end, f"{INHERITED}{call.first}", call.cap_kw) for call in calls)
     )
     standing = {event[:2]: event.cap_kw for event in to_come(events, 0)}
     for call in calls:

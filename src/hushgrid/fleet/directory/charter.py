@@ -117,6 +117,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """The cooperative's time zone, such as Europe/Berlin. It is empty if the board has signed none."""
     superseded_keys: tuple[PublicKey, ...] = ()
     """The coordinators' ended keys that were merely replaced, ascending. Their posts stand."""
+    is_island: bool = False
+    """The board has said that there is no grid connection, though an early `init` configured one."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap

@@ -10,7 +10,7 @@ from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, NO_HASH, AgentCoun
 from hushgrid.system.addresses import parse_address
 
 _ANCESTOR_BYTES = 8
-_ANCESTORS = 64
+ANCESTORS = 64
 
 
 class CellRow(msgspec.Struct, frozen=True, array_like=True, kw_only=True, gc=False):
@@ -86,7 +86,7 @@ class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True)
 
 def ancestors_after(signed: bytes, index: DirectoryIndex) -> bytes:
     """Returns those of the version that follows this index."""
-    return (hash_of(signed)[:_ANCESTOR_BYTES] + index.ancestors)[: _ANCESTOR_BYTES * _ANCESTORS]
+    return (hash_of(signed)[:_ANCESTOR_BYTES] + index.ancestors)[: _ANCESTOR_BYTES * ANCESTORS]
 
 
 def sign_index(index: DirectoryIndex, authority: Ed25519PrivateKey) -> bytes:

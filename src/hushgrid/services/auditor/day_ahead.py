@@ -7,7 +7,6 @@ used costs only accuracy: the last good one stays, and hours without a price get
 import contextlib
 import logging
 import math
-import re
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -23,12 +22,12 @@ from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.system.timestamps import timestamps
+from hushgrid.system.unit_columns import units_of_price
 from hushgrid.system.unit_names import factor_to_mwh
 
 log = logging.getLogger(__name__)
 
 _HOUR_S = 3600
-_PER_ENERGY = re.compile(r"^\D*[km]wh\D*$", re.IGNORECASE)
 _KEPT_FILE = "day-ahead.json"
 
 
@@ -97,7 +96,7 @@ class DayAheadFile:
 def _per_mwh(table: CsvTable) -> list[float]:
     """Returns the prices in the market's unit. The file's is in a `unit` column, or in the title."""
     prices = table.numbers_or_nan("price").tolist()
-    units = table.cells.get("unit") or _units_under_another_title(table) or [""] * len(prices)
+    units = table.cells.get("unit") or units_of_price(table) or [""] * len(prices)
     factors = [_factor(table, row, unit) for row, unit in enumerate(units)]
     if not any(factors) and need_a_unit([*filter(math.isfinite, prices)], FIRST_OUTLOOK.usual_price):
         titles = "`price (per MWh)`, `price (per kWh)` or `price (ct/kWh)`"
@@ -105,11 +104,6 @@ def _per_mwh(table: CsvTable) -> list[float]:
     if len(set(factors)) > 1 and None in factors:
         table.refuse(factors.index(None), "give its unit, such as EUR/MWh, as other rows do")
     return [price * (factor or 1.0) for price, factor in zip(prices, factors, strict=True)]
-
-
-def _units_under_another_title(table: CsvTable) -> list[str] | None:
-    """Returns a column whose cells name units of price, whatever it is called."""
-    return next((cells for _, cells in table.other_columns if any(map(_PER_ENERGY.search, cells))), None)
 
 
 def _factor(table: CsvTable, row: int, unit: str) -> float | None:

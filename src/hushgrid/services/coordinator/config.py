@@ -6,6 +6,7 @@ from typing import Annotated, Any, Self
 import msgspec
 
 from hushgrid.fleet.chain_listing import ChainListing
+from hushgrid.fleet.directory.charter import Charter
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.connection import Terms
 from hushgrid.market.units import MAX_PRICE
@@ -13,6 +14,8 @@ from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.transport.config import NodeConfig
 
 HEALTH_FILE = "health.json"
+
+NO_LIMIT_KW = 1e6
 
 
 class MeterMqtt(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -53,6 +56,10 @@ class GridConfig(Terms, frozen=True):
         return cls(**msgspec.structs.asdict(terms)) if terms else None
 
     @property
+    def has_no_limit(self) -> bool:
+        return self.limit_kw == NO_LIMIT_KW and not self.island
+
+    @property
     def terms(self) -> Terms:
         return Terms(*(getattr(self, name) for name in Terms.__struct_fields__))
 
@@ -65,6 +72,10 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     grid: GridConfig | None = None
     http: dict[str, Any] | None = None
     """The console's settings. The console is another process, and reads them for itself."""
+
+    def grid_under(self, charter: Charter) -> GridConfig | None:
+        """Returns its `grid`, but not the connection with no limit that an early `init` gave to an island."""
+        return None if charter.is_island and self.grid and self.grid.has_no_limit else self.grid
 
     def differences_from(self, chain: ChainListing) -> list[str]:
         return chain.wrong_in_timetable(self.timetable) + chain.wrong_in_ledger(self.ledger.place)

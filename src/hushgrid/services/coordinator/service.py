@@ -49,7 +49,8 @@ def serve(
         ledger = open_ledger(config.ledger, config.number)
         stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
         stack.enter_context(posting_revocations(config.ledger, config.number, runtime.membership))
-        store = CheckedStore(config, ledger, Signer.of_node(config, runtime.membership))
+        signer = Signer.of_node(config, runtime.membership)
+        store = CheckedStore(config, ledger, signer)
         stack.enter_context(store.keeping_posts())
         stack.enter_context(mirroring(config, runtime.membership))
 
@@ -68,7 +69,7 @@ def serve(
                 ledger,
                 config.tuning,
                 may_close_gate,
-                config.grid,
+                config.grid_under(signer.directory().charter),
                 functools.partial(_check_head, config.timetable),
                 store,
             )

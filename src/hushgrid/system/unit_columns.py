@@ -1,0 +1,42 @@
+"""Finds units that a CSV file gives in a column of their own, under whatever title."""
+
+import re
+from collections.abc import Iterator
+
+from hushgrid.system.csv_table import CsvTable
+from hushgrid.system.unit_names import words_of
+
+_OF_PRICE = re.compile(r"\D*(/|\bper\b|\bpro\b)\s*[km]?wh\D*", re.IGNORECASE)
+_OF_POWER = re.compile(r"(kilo|mega|[kmg])?(wp?|watts?|va)|a|amps?|hp|%", re.IGNORECASE)
+_KILOWATTS = re.compile(r"k(ilo)?(wp?|watts?)", re.IGNORECASE)
+_UNIT = re.compile(r"unit|einheit|unidad|eenheid|enhe[td]|uom", re.IGNORECASE)
+
+
+def units_of_price(table: CsvTable) -> list[str] | None:
+    """Returns the cells of the unread column that gives the prices' unit, if there is one."""
+    found = {
+        tuple(cells): title for title, cells in _unclaimed(table) if any(map(_OF_PRICE.fullmatch, cells))
+    }
+    if len(found) > 1:
+        table.refuse(0, f"{' and '.join(found.values())} both give units: name that of the prices `unit`")
+    return next(map(list, found), None)
+
+
+def refuse_other_powers(table: CsvTable) -> None:
+    """Refuses a file of powers in kW, if a column that is not read gives them another unit."""
+    for title, cells in _unclaimed(table):
+        kinds = set(filter(None, cells))
+        is_plain = any(len(each) > 1 for each in kinds) or (_UNIT.search(title) and kinds != {"A"})
+        if is_plain and all(map(_OF_POWER.fullmatch, kinds)):  # a letter alone may be a flat's, or a phase's
+            for row, cell in enumerate(cells):
+                if cell and not _KILOWATTS.fullmatch(cell):
+                    table.refuse(row, f"{title} is {cell}, but powers must be in kW")
+
+
+def _unclaimed(table: CsvTable) -> Iterator[tuple[str, list[str]]]:
+    """Yields the unread columns, but for any that belongs to another of them, as `Fee unit` does to `Fee`."""
+    columns = table.other_columns
+    titles = [words for title, _ in columns if (words := set(words_of(title))) and not _UNIT.search(title)]
+    for title, cells in columns:
+        if not any(other < set(words_of(title)) for other in titles):
+            yield title, [cell.strip() for cell in cells]
