@@ -1,13 +1,13 @@
-# N778: Correcting a new chain's first gate starts pending terms early
+# N778: correcting a new chain's first gate started pending terms early
 
-Status: open
+Status: fixed
 
-**Found by** an independent test of the board's tools.
+**Found by** an independent test of the board's tools, on real processes.
 
-**How it showed.** Envelopes were signed for 20 days on. `new-chain` named a first gate in 40 days, and was run again with tomorrow's. The envelopes then held from tomorrow.
+**How it showed.** Envelopes were signed for 20 days on. After `new-chain` for 40 days on, and again for tomorrow, they held from tomorrow.
 
-**Cause.** Terms start at an interval. `_carried_over` folds all from before the first gate into interval 0, so their dates are lost.
+**Cause.** Terms from before a first gate were folded into interval 0, which lost their dates.
 
-**Why it is open.** No fix was tried, for lack of time. It needs the dates to be kept until that gate has passed. Until then, sign the terms again after such a correction.
+**Fix.** They stay apart, and the authority notes their starts in the directory. So does `terms`, for a day before the first gate.
 
-**Test.** `test_terms_keep_their_start_if_a_new_chains_first_gate_is_corrected`, in `tests/authority/test_terms.py`, which is expected to fail.
+**Test.** `test_terms_keep_their_start_if_a_new_chains_first_gate_is_corrected` and `test_so_do_terms_that_are_signed_between_the_two`.

@@ -6,3 +6,4 @@
 | `test_an_auditor_that_hung_up_as_an_older_release_does_is_asked_again_at_the_gate` | No mark for an older auditor, as `price_posts is None` | The same test, of `auditor_takes_marks` |
 | `test_unsigned_posts_are_adopted_once_at_the_upgrade` | All that was posted is adopted | The same comparison, without `price_posts`, which consoles now get too |
 | `test_a_known_unit_gives_the_true_price[EUR-8.5]` | `8,5` under `price (EUR)` is per MWh. That was a guess | `test_a_currency_alone_is_no_unit`: it is refused, and 85 is read |
+| `test_backups_lost_disks_and_new_keys_among_the_boards_commands_change_nothing` | The register is as confirmed after any restore | The same stories and seeds. A restored register now holds changes as if the service had run, so the board runs `hand-over` after `recover`. A real auditor ends that hold itself, and the test's stand-in does not |
