@@ -487,6 +487,20 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K61](K61-a-new-key-in-mid-clearing.md) | An auditor that restarted with a new key after the exact opening cost the interval | fixed |
 | [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | fixed |
 | [K72](K72-a-start-by-a-wrong-clock.md) | the README said that a host which starts by a wrong clock misses gates | fixed |
+| [K17](K17-an-island-with-a-connection.md) | an island from an early plain `init` cleared against a connection | fixed |
+| [N768](N768-a-backup-settles-unconfirmed.md) | a restored backup settled, and signed without end, while no node answered | fixed |
+| [N769](N769-decomposed-account-twice.md) | an account of 0.3.0 with decomposed accents was entered twice | fixed |
+| [N810](N810-outside-verifier-lacks-further-fields.md) | the outside verifier called a true ledger altered | fixed |
+| [N830](N830-cap-against-the-configs-limit.md) | a supplier's cap was dropped after the limit was raised | fixed |
+| [N831](N831-another-event-undoes-a-cancellation.md) | a change to another event undid an operator's cancellation | fixed |
+| [N832](N832-refused-edit-drops-a-lift.md) | a refused edit dropped another event's lift | fixed |
+| [N833](N833-other-periods-read-as-offsets.md) | periods with seconds, with hours alone or of several hours were read as offsets | fixed |
+| [N834](N834-another-columns-unit.md) | a volume's unit was applied to the prices | fixed |
+| [N835](N835-months-list-forgets-a-cancellation.md) | a month's list forgot a cancellation from after its end | fixed |
+| [N836](N836-named-totals-become-a-member.md) | a row of totals with a name was entered as a member | fixed |
+| [N837](N837-last-interval-not-settled.md) | `settle` dropped an ended chain's last interval | fixed |
+| [N850](N850-upgrade-cancels-events.md) | one failed request at an upgraded VEN's first poll cancelled events | fixed |
+| [N851](N851-stale-rows-over-a-newer-backup.md) | `recover` overwrote a newer backup's kW | fixed |
 
 ## Suspected, and tried without harm
 
