@@ -33,6 +33,7 @@ from hushgrid_testbed.attack import markdown
 from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
 from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
+from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 from hushgrid_testbed.scenario.plain_sums import Cleared, OpenedSet, Outage, PlainMarket, plain_fleet
 
@@ -95,6 +96,7 @@ class Study:
     operator: str
     town: str
     homes: int
+    faults: Faults = STANDARD_FAULTS
 
     @cached_property
     def fleet(self) -> Fleet:
@@ -121,14 +123,14 @@ class Study:
         fleet, grid = self.fleet, price_grid(self.fleet.limits)
         town = TOWNS[self.town](self._town_homes, intervals, seed)
         draw = np.random.default_rng([seed, 11])
-        stalled = Outage(np.isin(fleet.host, STANDARD_FAULTS.slow(fleet)))
+        stalled = Outage(np.isin(fleet.host, self.faults.slow(fleet)))
         scale = np.where(fleet.generator, self.homes / self._town_homes, 1.0)
         cleared = None
         for interval in range(intervals):
             towns_bids = town.bids(interval)
             bids = _scaled(towns_bids, scale)
             market = PlainMarket(fleet, bids.select(fleet.active[bids.agent]))
-            cleared = market.clear(cleared, draw, STANDARD_FAULTS.agent_churn, stalled)
+            cleared = market.clear(cleared, draw, self.faults.agent_churn, stalled)
             participants = cleared.sets[-1].participants
             totals_kw = dict(zip(grid, market.totals_kw(participants), strict=True))
             opened = {price: totals_kw[price] for price in OPERATORS[self.operator](grid, cleared)}

@@ -21,10 +21,12 @@ from hushgrid_testbed.attack.statistics import SMALLEST_TARGET_KW, Prior, hits
 TARGETS = ("consumption", "sensitivity", "sensitivity, whole run")
 """Net power at the price; its drop over the interval's opened prices, and over the run's committed ones."""
 LEDGER, REGRESSION, KINKS, BOTH = "ledger alone", "regression", "kinks", "regression and kinks"
+RESIDUAL = "regression with the residual"
 
 _USES = {LEDGER: [0, 1], REGRESSION: [0, 1, 2, 3], KINKS: [0, 1, 4], BOTH: [0, 1, 2, 3, 4]}
 """Columns of `Cases.estimates`."""
 _BRACKETS = [5, 6]
+_WITH_THE_RESIDUAL = [0, 1, 2, 3, 7, 8]
 _SCORE_QUANTILES = ndtr(np.linspace(-2.4, 2.4, 13))
 _BANDS = 25
 _SMOOTHING = 0.5, 1.0  # scores, bands
@@ -42,8 +44,14 @@ class Cases:
     estimates: Floats
     """By case: two from the ledger, two from the openings, one from kinks and two from the records' brackets.
 
-    All intervals share a scale."""
+    A market with a meter has two more from its residuals. All intervals share a scale."""
     prior: Prior
+    left_out: Flags | None = None
+    """By case: whether the interval's record left the home out."""
+
+    def of_the_left_out(self) -> "Cases":
+        own = self.left_out
+        return Cases(self.homes[own], self.truth_kw[own], self.estimates[own], self.prior)
 
 
 def is_judged(interval: int, intervals: int) -> bool:
@@ -65,13 +73,15 @@ def cases_of(watch: Watch, fleet_number: int = 0) -> dict[str, list[Cases]]:
         *regress(watch.openings, int(watch.lookalikes.sum()), sample_kw),
         np.array(list(_from_kinks(watch, run))),
         *regress(watch.brackets, int(watch.lookalikes.sum()), sample_kw),
+        *(regress(watch.residuals, int(watch.lookalikes.sum()), sample_kw) if watch.residuals else ()),
     )
+    left_out = [each.left_out for each in questions for _ in TARGETS]
     ever_present = np.any([curve.present for curve in watch.curves], axis=0)
     for row, (truth, sample) in enumerate(zip(truth_kw, sample_kw, strict=True)):
         homes = np.flatnonzero(ever_present & (np.abs(truth) > SMALLEST_TARGET_KW))
         prior = Prior(sample)
         estimates = np.arcsinh(np.column_stack([each[row, homes] for each in estimates_kw]) / prior.scale_kw)
-        cases = Cases(homes + fleet_number * len(truth), truth[homes], estimates, prior)
+        cases = Cases(homes + fleet_number * len(truth), truth[homes], estimates, prior, left_out[row][homes])
         found[TARGETS[row % len(TARGETS)]] += [cases] if len(homes) else []
     return found
 
@@ -84,7 +94,9 @@ def tally(cases: Sequence[Cases], *, whole_ledger: bool = False) -> dict[str, Ta
     shared = _BRACKETS if whole_ledger else []
     homes = np.concatenate([each.homes for each in cases])
     constant = np.concatenate([hits(each.prior.constant_kw, each.truth_kw) for each in cases])
-    found = {name: _hits(cases, homes, columns + shared) for name, columns in _USES.items()}
+    has_a_meter = cases[0].estimates.shape[1] > max(_WITH_THE_RESIDUAL)
+    uses = _USES | ({RESIDUAL: _WITH_THE_RESIDUAL} if has_a_meter else {})
+    found = {name: _hits(cases, homes, columns + shared) for name, columns in uses.items()}
     return {
         name: Tally.of(homes, hit, constant if name == LEDGER else found[LEDGER])
         for name, hit in found.items()

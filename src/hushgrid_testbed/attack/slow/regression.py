@@ -59,6 +59,7 @@ def _estimate(sightings: list[Sighting], lookalikes: int, targets_kw: Floats) ->
     shared = presence @ presence.T + (block[:, None] == block) * max(always, 1.0)
     covariance = sample_kw @ sample_kw.T
     variance = covariance.diagonal() + sample * _LEAST_VARIANCE
+    noise = sample * np.repeat([sighting.noise_kw**2 for sighting in sightings], rows)
     for row, sighting in enumerate(sighting_of_row):
         covariance[row] *= shared[sighting, sighting_of_row]
     with_targets = sample_kw @ targets_kw.T
@@ -66,7 +67,7 @@ def _estimate(sightings: list[Sighting], lookalikes: int, targets_kw: Floats) ->
 
     estimates_kw = []
     for doubt in _DOUBTS:
-        np.fill_diagonal(covariance, variance * (1 + doubt) * shared.diagonal()[sighting_of_row])
+        np.fill_diagonal(covariance, variance * (1 + doubt) * shared.diagonal()[sighting_of_row] + noise)
         weights = cho_solve(cho_factor(covariance), surprise_kw)
         by_sighting_kw = np.add.reduceat(weights[:, None] * with_targets, np.cumsum(rows) - rows)
         estimates_kw.append(by_sighting_kw.T.astype(np.float32) @ presence)

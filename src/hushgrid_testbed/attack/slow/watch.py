@@ -60,6 +60,8 @@ class Sighting:
     """How far each is from that of as many average look-alikes."""
     sample_kw: np.ndarray
     """The same for each look-alike in the sample, alone."""
+    noise_kw: float = 0.0
+    """The standard deviation of whatever else is in each row."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -70,6 +72,17 @@ class Question:
     lowest_opened: float
     highest_opened: float
     bids: Bids
+    left_out: Flags
+    """By victim."""
+
+
+class Residual(NamedTuple):
+    """What the grid's meter shows of the agents that one record left out."""
+
+    left_out_kw: float
+    """The next record's residual, less the usual load outside the market."""
+    noise_kw: float = 0.0
+    """The standard deviation of its error."""
 
 
 class Watch:
@@ -84,6 +97,8 @@ class Watch:
         """Only each record's price, `homes_kw` and left-out list."""
         self.brackets: list[Sighting] = []
         """The two totals that each record carries, less the generators' bids there."""
+        self.residuals: list[Sighting] = []
+        """The total of the victims that each record left out."""
         self.prices: dict[int, float] = {}
         """By interval."""
         self.questions: dict[int, Question] = {}
@@ -110,7 +125,22 @@ class Watch:
         if judged:
             opened = np.concatenate([curve.prices for curve in curves])
             followed = bids.select((self.victims | self.sample)[bids.agent])
-            self.questions[interval] = Question(committed, opened.min(), opened.max(), followed)
+            self.questions[interval] = Question(committed, opened.min(), opened.max(), followed, ~curves[-1].present)
+
+    def add_residual(
+        self, interval: int, left_out: Flags, committed: Committed, bids: Bids, residual: Residual
+    ) -> None:
+        """It takes the agents that were left out to draw what they would have at the record's price."""
+        prices = np.array(committed[:2])
+
+        def total_kw(agents: Flags) -> float:
+            return float(committed.between(*self._curve_kw(bids, agents)[self._cells(prices)]))
+
+        usual_kw, absent = total_kw(self.lookalikes) / self.lookalikes.sum(), left_out[self.victims]
+        surprise_kw = residual.left_out_kw - total_kw(left_out & ~self.victims) - absent.sum() * usual_kw
+        sample_kw = committed.between(*self.power_kw(bids, self.sample, prices)) - usual_kw
+        rows_kw = np.array([surprise_kw]), sample_kw[None].astype(np.float32)
+        self.residuals.append(Sighting(interval, absent, *rows_kw, residual.noise_kw))
 
     def power_kw(self, bids: Bids, homes: Flags, prices: Floats) -> Floats:
         """By price and home."""
