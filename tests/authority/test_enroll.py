@@ -70,7 +70,7 @@ def test_each_enrolment_is_a_cohort_and_numbers_are_never_reused(grid, hushgrid,
     hushgrid("enroll grid retire 1-2 host-1")
     hushgrid("enroll grid agents host-0 --homes 1")
     fleet = node("coordinator-0").fleet
-    assert (fleet.version, fleet.seed, fleet.min_homes) == (5, seed, 100)
+    assert (fleet.version, fleet.seed, fleet.min_homes) == (5, seed, 3000)
     assert fleet.cohort.tolist() == [0, 0, 0, 0, 1, 1, 2] and fleet.host.tolist() == [0, 0, 0, 0, 1, 1, 0]
     assert (
         tmp_path / "grid/nodes/host-0/agents.csv"

@@ -77,8 +77,7 @@ class Register:
         cell_hosts: int = CELL_HOSTS,
     ) -> Self:
         """Draws the seed that fixes the neighbour graph for good."""
-        if not 1 <= min_homes <= MAX_AGENTS:
-            raise BadInput(f"the least number of homes must be from 1 to {MAX_AGENTS}, not {min_homes}")
+        check_min_homes(min_homes)
         if not 2 <= cell_hosts <= CELL_HOSTS:
             raise BadInput(f"a cell can have from 2 to {CELL_HOSTS} hosts, not {cell_hosts}")
         try:
@@ -404,3 +403,8 @@ class Register:
                 name = peer_name(Peer("host", host))
                 dates[name] = max(at, dates.get(name, 0))
         return dates
+
+
+def check_min_homes(min_homes: int) -> None:
+    if not 1 <= min_homes <= MAX_AGENTS:
+        raise BadInput(f"the least number of homes must be from 1 to {MAX_AGENTS}, not {min_homes}")

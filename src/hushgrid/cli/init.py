@@ -12,12 +12,14 @@ from hushgrid.authority.register import Register
 from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
 from hushgrid.cli.enroll.currency import parse_currency
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
+from hushgrid.cli.fleet_size import TRIAL_HOMES, usual_min_homes, what_it_costs
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.cli.times import machines_calendar, parse_zone
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import CELL_HOSTS
+from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.fleet.ledger_access import COORDINATORS_FILE
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import MAX_AGENT_KW
@@ -56,7 +58,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_zone,
         help="of events, terms and pay, such as Europe/Berlin (default: this machine's)",
     )
-    add("--min-homes", type=int, default=100, help="with fewer, an interval is refused (default 100)")
+    add(
+        "--min-homes",
+        type=int,
+        help=f"with fewer, an interval is refused (default {PRIVATE_HOMES}, which privacy needs; "
+        f"{TRIAL_HOMES} in a trial, which gives --auditor a loopback address)",
+    )
     add("--min-share", type=float, default=0.75, help="likewise, as a share of all homes (default 0.75)")
     add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
     add("--cell-hosts", type=int, default=CELL_HOSTS, help="smaller cells, for a trial (default %(default)s)")
@@ -88,10 +95,12 @@ def main(arguments: argparse.Namespace) -> int:
     timetable = timetable_of(arguments.period_s, arguments.first_gate_at, arguments.deadline_s)
     settings = Settings(timetable, _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments))
     calendar = arguments.zone or machines_calendar()
+    given = arguments.min_homes
+    min_homes = usual_min_homes(arguments.auditor or ()) if given is None else given
     register = Register.create(
         arguments.price_floor,
         arguments.price_cap,
-        arguments.min_homes,
+        min_homes,
         arguments.min_share,
         arguments.cell_hosts,
     )
@@ -129,7 +138,8 @@ def main(arguments: argparse.Namespace) -> int:
         print(f"Add a home: hushgrid enroll {arguments.folder} invite")
     address = "--address HOST:PORT " if arguments.direct else ""
     print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
-    print(f"Intervals are stale until the homes that take part number {arguments.min_homes:,} or more.")
+    print(f"Intervals are stale until the homes that take part number {min_homes:,} or more.")
+    print(what_it_costs(min_homes, arguments.folder))
     return 0
 
 

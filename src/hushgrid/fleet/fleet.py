@@ -20,6 +20,9 @@ from hushgrid.market.units import Flags, Floats, Index
 from hushgrid.system.calendar import Calendar
 
 SAMPLE_SIZE = 256
+PRIVATE_HOMES = 3000
+"""The smallest fleet in which a week of totals is measured to keep each home's consumption private."""
+
 PROTOCOL = 10
 """The pass that this release speaks."""
 
@@ -123,20 +126,17 @@ class Fleet:
     @cached_property
     def fewest_homes(self) -> int:
         """How many homes a fresh interval needs, unless the share is lowered."""
-        return self._homes_for(self.min_share)
+        return homes_needed(self.min_homes, self.min_share, self.home_count)
 
-    def fewest_homes_at(self, interval: int) -> int:
-        """Returns how many homes that interval needs to be fresh."""
-        return self._homes_for(self.min_share_at(interval))
+    def fewest_homes_at(self, interval: int, yet_to_run: int = 0) -> int:
+        """Returns how many homes that interval needs to be fresh, if so many have never taken part."""
+        return homes_needed(self.min_homes, self.min_share_at(interval), self.home_count - yet_to_run)
 
     def min_share_at(self, interval: int) -> float:
         lowered = self.lowered_share
         if lowered and lowered.covers(interval):
             return min(lowered.share, self.min_share)
         return self.min_share
-
-    def _homes_for(self, share: float) -> int:
-        return homes_needed(self.min_homes, share, self.home_count)
 
     @cached_property
     def host_sizes(self) -> Index:

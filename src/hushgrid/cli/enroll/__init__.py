@@ -62,9 +62,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     agents = action("agents", nodes.add_agents, "add homes or generators to a host")
     retire = action("retire", nodes.retire, "take agents out of the market, or a concentrator out of service")
     rate = action("rate", nodes.rate, "change the most that agents may bid, either way")
-    change_rules = action(
-        "rules", rules.change, "change the least share of homes that a fresh interval needs"
-    )
+    rules.add_arguments(action("rules", rules.change, "change how many homes a fresh interval needs"))
     rules.add_outage_arguments(action("outage", rules.outage, "lower that share for some hours"))
     programme.add_arguments(
         action("programme", programme.change, "allow peak events, or show what is allowed")
@@ -149,7 +147,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for command in (retire, rate):
         command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
     rate.add_argument("--rating-kw", type=parse_rating, required=True)
-    change_rules.add_argument("--min-share", type=float, required=True, help="from 0 to 1")
     # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
     # should shut the node out. Turn it on as the last step of a change of key.
     # See journal/design/identity.md.

@@ -35,7 +35,7 @@ def add_hosts(deployment: Deployment, arguments: argparse.Namespace) -> str:
             *(f"{peer_name(peer)} is {path.name}" for peer, path in zip(peers, paths, strict=False)),
             f"Enrolled {peer_name(peers[0])} to {peer_name(peers[-1])}. "
             f"Copy {deployment.folders.of_node(peers[0])} and the like to the nodes.",
-            f"Their homes count at once: a fresh interval now needs {fewest_homes:,}.",
+            f"Once they have all run, a fresh interval needs {fewest_homes:,} homes.",
         ]
     )
 

@@ -1,11 +1,19 @@
-"""`hushgrid enroll DIR rules` and `outage`: the least share of homes that a fresh interval needs."""
+"""`hushgrid enroll DIR rules` and `outage`: how many homes a fresh interval needs."""
 
 import argparse
 from datetime import UTC, datetime
 
 from hushgrid.authority import outage as outages
 from hushgrid.authority.deployment import Deployment
-from hushgrid.fleet.fleet import homes_needed
+from hushgrid.authority.register import check_min_homes
+from hushgrid.cli.fleet_size import what_it_costs
+from hushgrid.fleet.fleet import PRIVATE_HOMES, homes_needed
+from hushgrid.system.errors import BadInput
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--min-share", type=float, help="from 0 to 1")
+    parser.add_argument("--min-homes", type=int, help=f"privacy needs {PRIVATE_HOMES}")
 
 
 def add_outage_arguments(parser: argparse.ArgumentParser) -> None:
@@ -18,8 +26,19 @@ def add_outage_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    deployment.register.servers.change_charter(min_share=arguments.min_share)
-    return f"A fresh interval now needs {homes_for(deployment, arguments.min_share)} homes."
+    servers, min_homes = deployment.register.servers, arguments.min_homes
+    if arguments.min_share is None and min_homes is None:
+        raise BadInput("give --min-share, --min-homes or both")
+    if arguments.min_share is not None:
+        servers.change_charter(min_share=arguments.min_share)
+    if min_homes is not None:
+        check_min_homes(min_homes)
+        servers.change_charter(min_homes=min_homes)
+    needed, enrolled = homes_for(deployment, servers.charter.min_share), deployment.register.hosts.active()[0]
+    report = f"A fresh interval now needs {needed} homes."
+    if needed > enrolled:
+        report += f" Only {enrolled} are enrolled, so every interval will be stale."
+    return report if min_homes is None else f"{report}\n{what_it_costs(min_homes, deployment.folder)}"
 
 
 def outage(deployment: Deployment, arguments: argparse.Namespace) -> str:
