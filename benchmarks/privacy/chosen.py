@@ -25,7 +25,9 @@ from benchmarks.privacy.towns import GENERATORS, TOWNS
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats
-from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.auditor import budgets, rules
+from hushgrid.protocol.auditor.log import Begun, IntervalLog, Opened, SetFixed
+from hushgrid.protocol.record import pack_agents
 from hushgrid_testbed.attack.curves import curves_kw
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
@@ -182,19 +184,36 @@ def left_out(week: Week, homes: int, churn: float, absence: Absence, opened: sli
     return np.hstack(week.patterns[absence].victim_kw)[:, opened] @ to_errors(error)
 
 
-def two_sets(week: Week, homes: int) -> Floats:
-    """In each interval, totals of the same homes with the victim and without, as well as the rules allow."""
-    intervals, firsts = week.intervals / SLOTS, len(PRICES) * np.arange(SLOTS)
+def two_sets(week: Week, homes: int, intervals: int | None = None) -> Floats:
+    """Totals of the same homes with the victim and without, as often as the rules allow."""
+    firsts = len(PRICES) * np.arange(SLOTS)
     opened = firsts + week.spread.diagonal().reshape(SLOTS, -1).argmax(axis=1)  # where homes differ most
-    error_kw = _BEST_ERROR * blurs_kw(homes).std() / np.sqrt(intervals * rules.MAX_BLURRED)
+    error_kw = (
+        _BEST_ERROR
+        * blurs_kw(homes).std()
+        / np.sqrt(blurs_allowed(homes, intervals or week.intervals) / SLOTS)
+    )
     return week.mean_kw[:, opened] / error_kw
+
+
+def blurs_allowed(homes: int, intervals: int) -> int:
+    """Returns how many blurred totals the real budget gives an operator that drops one home after them."""
+    begun, blurs = Begun(0, b"", 0.0), 0
+    for interval in range(intervals):
+        granted = [Opened(interval, 1, 0.0, exact=False)] * rules.MAX_BLURRED * budgets.may_blur(begun)
+        with_it = SetFixed(interval, 1, 1, b"", b"", b"", homes, homes)
+        without_it = SetFixed(interval, 2, 2, b"", b"", pack_agents(np.zeros(1, np.int32)), homes - 1, homes)
+        spent = budgets.spent_after(IntervalLog((begun, with_it, *granted, without_it)))
+        begun = Begun(interval + 1, b"", 0.0, spent=spent)
+        blurs += len(granted)
+    return blurs
 
 
 def blurs_kw(homes: int, intervals: int = 200) -> Floats:
     """What the real rules add to the totals of a second set."""
     fleet, blurs = plain_sums.plain_fleet(homes, GENERATORS), []
     for interval in range(intervals):
-        auditor = plain_sums.PlainAuditor(fleet, interval, b"secret")
+        auditor = plain_sums.PlainAuditor(fleet, Begun(interval, b"", 0.0), b"secret")
         auditor.begin_pass(PRICES, fleet.active, np.zeros(len(GRID)))
         blurs += [auditor.open(price, exact=False) for price in PRICES[: rules.MAX_BLURRED]]
     return np.array(blurs)

@@ -15,7 +15,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -28,6 +28,8 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats
+from hushgrid.protocol.auditor import budgets
+from hushgrid.protocol.auditor.log import IntervalLog, Opened
 from hushgrid.protocol.auditor.rules import MAX_EXACT
 from hushgrid_testbed.attack import markdown
 from hushgrid_testbed.attack.slow import judge
@@ -59,10 +61,36 @@ def clairvoyant(grid: Floats, cleared: Cleared) -> Iterable[float]:
 
 
 def greedy(grid: Floats, cleared: Cleared) -> Iterable[float]:
-    """It spends the openings that the search leaves on the same prices each time, across the usual range."""
+    """It spends the openings that the search leaves on the same prices each time, across the usual range.
+
+    It is a control, since no budget stops it.
+    """
     spare = MAX_EXACT - len(cleared.sets[-1].totals_kw)
     liked = _LIKED_PRICES[np.linspace(0, MAX_EXACT - 1, spare).astype(int)]
     return [*honest(grid, cleared), *grid[np.searchsorted(grid, liked)]]
+
+
+def patient(grid: Floats, cleared: Cleared) -> Iterable[float]:
+    """Opens what costs none of the budget, as far from the price as it may, and a far price when it can."""
+    needed, begun = list(honest(grid, cleared)), cleared.log.begun
+    if cleared.price is None or not begun.prices:
+        return needed
+    path = sorted([begun.prices[-1], cleared.price])
+    near = np.searchsorted(grid, path) + budgets.near_cells(*path) * np.array([-1, 1])
+    spare = max(0, budgets.ample_openings(*path) - len(needed))
+    can_pay = begun.spent.needless_until < begun.interval + INTERVALS_A_DAY // 2
+    far = np.searchsorted(grid, _LIKED_PRICES[-1:] if can_pay else [])
+    return [*needed, *grid[near.clip(0, len(grid) - 1)][:spare], *grid[far]]
+
+
+def within_the_budget(cheat: Operator, grid: Floats, cleared: Cleared) -> Iterable[float]:
+    """Lets a cheat open what it likes, and charges it, unless the auditor allows only the fixed search."""
+    log = cleared.log
+    if budgets.fixed_search_from(log.begun) is not None:
+        return honest(grid, cleared)
+    more = {*cheat(grid, cleared)}.difference(log.exact_prices)
+    cleared.log = IntervalLog((*log.entries, *(Opened(log.interval, len(log.sets), price) for price in more)))
+    return cleared.log.exact_prices
 
 
 def whole_ladders(grid: Floats, cleared: Cleared) -> Iterable[float]:
@@ -75,6 +103,8 @@ OPERATORS: dict[str, Operator] = {
     "honest": honest,
     "2 columns": clairvoyant,
     "16 columns": greedy,
+    "greedy": partial(within_the_budget, greedy),
+    "patient": partial(within_the_budget, patient),
     "whole ladders": whole_ladders,
 }
 

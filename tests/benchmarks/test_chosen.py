@@ -43,7 +43,6 @@ def test_half_of_the_fleet_is_no_cover_and_nine_tenths_is() -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blurs average away, slowly")
 def test_a_week_of_blurred_second_sets_gains_under_a_point_in_a_small_fleet(day: chosen.Week) -> None:
-    week_of_blurs = chosen.two_sets(day, HOMES) * np.sqrt(7)
+    week_of_blurs = chosen.two_sets(day, HOMES, 7 * INTERVALS_A_DAY)
     assert all(tally.gain < 0.01 for tally in chosen.judge(week_of_blurs, day.truth_kw, KNOWN))

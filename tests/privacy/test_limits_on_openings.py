@@ -89,10 +89,18 @@ def test_hosts_that_come_back_between_two_passes_cost_nobody_else_a_place(hosts_
     assert (outcomes(cluster), audit(cluster)) == ([("fresh", set(down)), ("fresh", set())], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the auditor only warns of it")
 def test_a_price_that_earlier_openings_have_ruled_out_is_not_opened():
     """A search that has gone up twice has no use for a price below its first."""
     auditor = Replica(FLEET)
     announce = auditor.announce()
     replies = [auditor.open(announce, EVERYONE, column) for column in (10, 20, 25, 0)]
     assert [bool(refused(reply)) for reply in replies] == [False, False, False, True]
+
+
+@pytest.mark.parametrize("lost_at", range(5))
+@pytest.mark.parametrize("lost", [0, 11, 29])
+def test_an_opening_whose_answer_was_lost_rules_nothing_out(lost, lost_at):
+    auditor, columns = Replica(FLEET), [10, 20, 14, 12, 13]
+    columns.insert(lost_at, lost)
+    announce = auditor.announce()
+    assert {column for column in columns if refused(auditor.open(announce, EVERYONE, column))} <= {lost}

@@ -15,6 +15,7 @@ import numpy as np
 
 from hushgrid.market.bracket import Bracket, bracket_at, bracket_between
 from hushgrid.market.connection import GridBid, curve_kw
+from hushgrid.market.fixed_search import next_cell
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats, Limits
 
@@ -77,11 +78,17 @@ class Crossing:
     def is_bracketed(self) -> bool:
         return self.short >= 0 and self.long < len(self.probes)
 
-    def next_price(self, openings_left: int) -> float | None:
-        """None once this ladder has no more to tell."""
+    def next_price(self, openings_left: int, fixed_from: float | None = None) -> float | None:
+        """Returns the price to open next, or None once this ladder has no more to tell.
+
+        With `fixed_from`, it makes the fixed search from that price. Its ladder must then be the whole grid.
+        """
         unknown = self.long - self.short - 1
         if self.level is not None or unknown <= 0 or openings_left <= 0:
             return None
+        if fixed_from is not None:
+            start, cells = int(np.searchsorted(self.probes, fixed_from)), len(self.probes)
+            return float(self.probes[next_cell(start, self.short, self.long, cells, openings_left)])
         likeliest = self._likeliest_cell()
         is_near = abs(likeliest - self._expected_cell) < self._near_cells
         spare = _SPARE_IF_NEAR if is_near else _SPARE_OPENINGS

@@ -9,6 +9,7 @@ from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
@@ -18,9 +19,10 @@ from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Limits, most_rounding_kw
 from hushgrid.proof import UNITS_PER_KW
-from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.auditor.log import Begun, IntervalLog
+from hushgrid.protocol.auditor import budgets, rules
+from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog
 from hushgrid.protocol.messages import Announce
+from hushgrid.protocol.record import Record
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 
 _MOST_PASSES = 20
@@ -78,6 +80,17 @@ class Cleared:
     @property
     def seconds(self) -> float:
         return SHARED_HOSTS.seconds(self.probes)
+
+    def next_begun(self) -> Begun:
+        """Returns how the auditor would begin the next interval, with all that this one has spent."""
+        log = self.log
+        if isinstance(self.finding, Bracket):
+            stale = Record(
+                interval=log.interval, status="stale", prev_hash=None, gate_closed_at=0.0, committed_at=0.0
+            )
+            record = replace(stale, status="fresh", price=self.finding.price)
+            log = IntervalLog((*log.entries, Countersigned(log.interval, record.body)))
+        return Begun(log.interval + 1, b"", 0.0, log.prices, spent=budgets.spent_after(log))
 
 
 def plain_fleet(homes: int, generators: int, hosts: int = 32) -> Fleet:
@@ -148,7 +161,7 @@ class PlainMarket:
         """A share `churn` of the homes crash, at uniform moments of a time as long as `last` took."""
         fleet = self._fleet
         homes = np.flatnonzero(fleet.homes)
-        audit = PlainAuditor(fleet, last.log.interval + 1 if last else 0, draw.bytes(32))
+        audit = PlainAuditor(fleet, last.next_begun() if last else Begun(0, b"", 0.0), draw.bytes(32))
         cleared = Cleared(self._bids, audit.log, schedule=last.schedule if last else None)
         fall_kw = last.finding.fall_kw if last and isinstance(last.finding, Bracket) else 0.0
         search = Search(fleet.limits, len(homes), cleared.price, fall_kw)
@@ -180,8 +193,8 @@ class PlainMarket:
 class PlainAuditor:
     """One interval's openings. The real rules raise `Refused` if one is not allowed."""
 
-    def __init__(self, fleet: Fleet, interval: int, secret: bytes) -> None:
-        self.log = IntervalLog((Begun(interval, b"", 0.0),))
+    def __init__(self, fleet: Fleet, begun: Begun, secret: bytes) -> None:
+        self.log = IntervalLog((begun,))
         self._fleet = fleet
         self._secret = secret
         self._passes = 0
@@ -209,6 +222,8 @@ class PlainAuditor:
         return float(self._totals_kw[column]) + blur_kw
 
     def left(self, *, exact: bool) -> int:
+        if not (exact or budgets.may_blur(self.log.begun)):
+            return 0
         return rules.openings_left([each.exact for each in self.log.openings], self._fleet.limits, exact)
 
 
@@ -217,11 +232,11 @@ def _open_pass(
 ) -> tuple[OpenedSet, Bracket | Imbalance | None]:
     """As `protocol.coordinator.unsealing` does."""
     totals_kw, blurred_kw = dict[float, float](), dict[float, float]()
-    crossing = search.crossing()
+    crossing, start = search.crossing(), budgets.fixed_search_from(audit.log.begun)
     while (price := search.next_blurred(audit.left(exact=False))) is not None:
         blurred_kw[price] = audit.open(price, exact=False)
         search.opened_blurred(price, blurred_kw[price])
-    while search.is_proven and (price := crossing.next_price(audit.left(exact=True))) is not None:
+    while search.is_proven and (price := crossing.next_price(audit.left(exact=True), start)) is not None:
         totals_kw[price] = audit.open(price, exact=True)
         crossing.opened(price, totals_kw[price])
     return OpenedSet(present, totals_kw, blurred_kw), crossing.finding()

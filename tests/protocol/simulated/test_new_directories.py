@@ -13,7 +13,6 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.protocol.simulated.strikes import PERIODIC, reasons
 from tests.protocol.simulated.support import cluster_for, leader_of, publishing
 from tests.protocol.support import once_at, play_until, steady
 
@@ -169,20 +168,3 @@ def test_replicas_that_are_never_asked_get_a_new_directory_too(monkeypatch):
     publish()
     play_until(cluster, 6)
     assert set(cluster.auditors) <= set(told)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a home counts for `min_share` before it has run"
-)
-def test_new_homes_whose_boxes_have_yet_to_start_cost_no_interval(monkeypatch):
-    market = steady(40, 2)
-    host = np.arange(len(market.roles)) // 11
-    founders = (host < 2) | (np.arange(len(host)) % 11 == 0)  # the simulator has no host without an agent
-    setup = {"host": host, "fleet": {"active": founders, "min_share": 0.75}, "timetable": PERIODIC}
-    cluster, publish = publishing(monkeypatch, lambda: cluster_for(market, **setup))
-    for new in cluster.hosts[2:]:
-        cluster.kill(new, down_s=1000)
-    play_until(cluster, 28)
-    publish(active=host < 4)
-    play_until(cluster, 60)
-    assert reasons(cluster) == [None, None]

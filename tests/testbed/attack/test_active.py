@@ -31,8 +31,14 @@ def test_a_span_solves_what_follows_and_nothing_else() -> None:
 
 
 def test_every_rule_has_a_weakening() -> None:
-    """`check_imbalance` guards the generators. Its control is `test_nor_can_it_feign_a_shortage`."""
-    assert {name for name in vars(rules) if name.startswith("check_")} - {*WEAKENINGS} == {"check_imbalance"}
+    """`check_imbalance` guards the generators. Its control is `test_nor_can_it_feign_a_shortage`.
+
+    `check_budgets` takes many intervals, and a game has one. tests/privacy/test_budgets.py plays it.
+    """
+    assert {name for name in vars(rules) if name.startswith("check_")} - {*WEAKENINGS} == {
+        "check_imbalance",
+        "check_budgets",
+    }
 
 
 @pytest.mark.parametrize(

@@ -6,13 +6,14 @@ would show the difference. These rules keep that from happening.
 
 1. A pass has one set, of enough homes, one ladder on the public grid, and one directory. Sets only shrink.
 2. One pass an interval is opened exactly, at 16 prices at most, and no other pass after that. At two of those
-   prices, so is each generator.
+   prices, so is each generator. The prices must close in on one, as those of a search do.
 3. Passes may be opened *blurred*, 13 times an interval at most. Both kinds together come to 24 at most.
 4. A blur follows from the auditor's own secret, the pass, the set and the column. Asking again gains nothing.
 5. A fresh record names the exact set, and has the totals of its proved bids. So does an imbalance.
    Nothing is opened after an interval's record.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
    Its forecast has the premium of each peak event, and those must be within the board's programme.
+7. Blurs that expose a home, and exact openings that no search needs, are held to the `budgets`.
 
 The auditor also opens each interval only between its gate and its deadline, by its own clock.
 
@@ -24,6 +25,7 @@ import hashlib
 import hmac
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -32,6 +34,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.connection import curve_kw
 from hushgrid.market.event_rules import EventRules, Events
 from hushgrid.market.events import premiums
+from hushgrid.market.fixed_search import is_fixed_search
 from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interval_of, outlook_from
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
@@ -39,6 +42,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Limits, price_tolerance
 from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.agent_lists import numbers_in
+from hushgrid.protocol.auditor import budgets
 from hushgrid.protocol.auditor.log import (
     OUTLOOKS_KEPT,
     Begun,
@@ -85,7 +89,9 @@ def check_time(interval: int, newest: Newest, timetable: Timetable, now: float) 
 def begin(interval: int, newest: Newest, now: float, token: bytes) -> list[Entry]:
     if newest.log and newest.log.interval == interval:
         return []
-    carried = (newest.log.prices, newest.log.outlooks, newest.log.usual_day) if newest.log else ()
+    if (last := newest.log) is None:
+        return [Begun(interval, token, now)]
+    carried = last.prices, last.outlooks, last.usual_day, last.counted, budgets.spent_after(last)
     return [Begun(interval, token, now, *carried)]
 
 
@@ -133,9 +139,11 @@ def open_column(
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
     check_count(log, fleet.limits, exact)
-    check_enough_homes(fleet, log.interval, participants)
+    check_enough_homes(fleet, log.begun, participants)
     check_one_exact_pass(log, announce)
     check_shrinks(log, fleet, announce, participants)
+    check_closes_in(log, opened)
+    check_budgets(log, fleet.limits, opened)
     return [opened] if fixed else [SetFixed.of(fleet, announce, participants), opened]
 
 
@@ -147,12 +155,27 @@ def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants:
         raise Refused("second_set")
 
 
-def check_enough_homes(fleet: Fleet, interval: int, participants: Flags) -> None:
-    """Rule 1. The signed directory says how many that is."""
+def check_enough_homes(fleet: Fleet, begun: Begun, participants: Flags) -> None:
+    """Rule 1. The signed directory says how many that is. A new home counts from its first set."""
     if (participants & ~fleet.active).any():
         raise Refused("not_enrolled")
-    if np.count_nonzero(participants & fleet.homes) < fleet.fewest_homes_at(interval):
+    yet_to_run = int(np.count_nonzero(new_homes(fleet, begun.counted) & ~participants))
+    if np.count_nonzero(participants & fleet.homes) < fleet.fewest_homes_at(begun.interval, yet_to_run):
         raise Refused("too_few_homes")
+
+
+def new_homes(fleet: Fleet, counted: bytes) -> Flags:
+    """Returns the homes of a fleet, or of one cell, that have been in no set of an earlier interval."""
+    if not counted:
+        return np.zeros_like(fleet.homes)
+    is_new: Flags = fleet.homes & ~_counted_flags(counted).take(fleet.agent_numbers, mode="clip")
+    return is_new
+
+
+@lru_cache(maxsize=1)
+def _counted_flags(counted: bytes) -> Flags:
+    """Returns them by agent, with one more flag that stands for all later agents."""
+    return np.append(np.bincount(unpack_agents(counted)) > 0, False)
 
 
 def check_shrinks(log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags) -> None:
@@ -191,6 +214,32 @@ def check_count(log: IntervalLog, limits: Limits, exact: bool) -> None:
     """Rules 2 and 3."""
     if openings_left([each.exact for each in log.openings], limits, exact) == 0:
         raise Refused("too_many_openings")
+
+
+def check_closes_in(log: IntervalLog, opened: Opened) -> None:
+    """Rule 2. Each total tells a search which way the price is, so all its later openings lie that way.
+
+    One opening may be out of line, since its answer may have been lost with the leader that asked for it.
+    """
+    prices = [*log.exact_prices, opened.price]
+    less_one = (prices[:at] + prices[at + 1 :] for at in range(len(prices) - 1))
+    if opened.exact and not any(map(_closes_in, (prices, *less_one))):
+        raise Refused("too_many_openings")
+
+
+def _closes_in(prices: Sequence[float]) -> bool:
+    return all(price in (min(prices[at:]), max(prices[at:])) for at, price in enumerate(prices))
+
+
+def check_budgets(log: IntervalLog, limits: Limits, opened: Opened) -> None:
+    """Rule 7. The leader is told of both in `AuditStanding`, so an honest one is never refused."""
+    if not (opened.exact or budgets.may_blur(log.begun)):
+        raise Refused("too_many_openings")
+    if opened.exact and (start := budgets.fixed_search_from(log.begun)) is not None:
+        grid = price_grid(limits)
+        first, *cells = np.searchsorted(grid, [start, *log.exact_prices, opened.price]).tolist()
+        if not is_fixed_search(cells, first, len(grid), MAX_EXACT):
+            raise Refused("too_many_openings")
 
 
 def open_generators(

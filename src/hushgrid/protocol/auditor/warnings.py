@@ -15,8 +15,8 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.outlook import HOUR
-from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Index
+from hushgrid.protocol.auditor.budgets import ample_openings
 from hushgrid.protocol.auditor.log import IntervalLog, Restarted, SetFixed
 from hushgrid.protocol.record import Record, parse_record, unpack_agents
 
@@ -33,13 +33,10 @@ _FEWEST_USUAL_DROPS = 1.0
 _OUTAGE_SHARE = 0.25
 """Of a cell. One broker of a pair carries about half."""
 _FEWEST_IN_AN_OUTAGE = 20
-_OPENINGS_IF_CALM = 4
 _USUAL_SHARE = 0.9
 """Of the enrolled homes. Those that are missing are no cover for the rest."""
 _MOST_EXCESS = 150
 """Openings in a day. `benchmarks.privacy.needless_openings` shows how near an honest search comes."""
-_ALL_PRICES = -2e9, 2e9
-"""Other limits only cut the same grid short."""
 _MOST_NAMED = 8
 
 
@@ -288,7 +285,7 @@ class Excess:
         last, self._last = self._last, record or self._last
         if last is None or last.price is None or not log.exact_prices:
             return None
-        ample = _ample_openings(log, last.price)
+        ample = ample_openings(last.price, log.exact_prices[-1])
         self._recent.append(_Overspent(last.interval, max(0, len(log.exact_prices) - ample)))
         while self._recent and self._recent[0].since <= log.interval - WINDOW:
             self._recent.popleft()
@@ -299,9 +296,3 @@ class Excess:
             f"{self.total:,} too many in the last {WINDOW} intervals, and chance explains {_MOST_EXCESS}."
         )
         return AuditWarning("many_openings", log.interval, message)
-
-
-def _ample_openings(log: IntervalLog, last_price: float) -> int:
-    """A search needs one more for each doubling of the distance that the price has moved."""
-    start, end = np.searchsorted(price_grid(_ALL_PRICES), [last_price, log.exact_prices[-1]]).tolist()
-    return _OPENINGS_IF_CALM + math.floor(math.log2(1 + abs(end - start)))

@@ -66,6 +66,8 @@ class Summing:
         self._has_held = False
         self._too_late: dict[int, Flags] = {}
         """By cell: the homes that the auditor would refuse, since sets only shrink."""
+        self._new_homes: dict[int, Flags] = {}
+        """By cell that has any: the homes that count towards `min_share` only if they take part."""
         self._gate = gate
         self._search = search
         self._resources = resources
@@ -140,9 +142,10 @@ class Summing:
             late = unpack_flags(standing.left_out, MAX_AGENTS)
             cells = map(fleet.cell, fleet.cells)
             self._too_late = {cell.cell_number: late[cell.agent_numbers] & cell.homes for cell in cells}
-        blurred_left = rules.openings_left(
-            [each.exact for each in standing.openings], fleet.limits, exact=False
-        )
+        new_homes = ((cell, rules.new_homes(fleet.cell(cell), standing.counted)) for cell in fleet.cells)
+        self._new_homes = {cell: own for cell, own in new_homes if own.any()}
+        so_far = [each.exact for each in standing.openings]
+        blurred_left = rules.openings_left(so_far, fleet.limits, exact=False) if standing.may_blur else 0
         self.totals, self._summed, self._without_cover = {}, {}, {}
         self.announce = m.Announce(
             interval=self._gate.interval,
@@ -163,7 +166,7 @@ class Summing:
 
     def _ask(self, announce: m.Announce) -> None:
         """It asks each cell that has an agent left to take part."""
-        whole, requests = self._fleet, {}
+        whole, fewest_homes, requests = self._fleet, self._fewest_homes(), {}
         now, hurry_s = self._context.now(), self._hurry_s()
         late_at = self._lateness.late_at()
         hurry_at = self._resources.time.read() + hurry_s
@@ -171,7 +174,7 @@ class Summing:
         for cell in map(whole.cell, whole.cells):
             too_late = self._too_late.get(cell.cell_number)
             if cell.agent_count > (0 if too_late is None else too_late.sum()):
-                homes_needed = self._fewest_homes() - whole.home_count + cell.home_count
+                homes_needed = fewest_homes - whole.home_count + cell.home_count
                 can_do_without = homes_needed <= 0 and cell.agent_count == cell.home_count
                 due_in_s = late_at - now if can_do_without and late_at > now + hurry_s else most_s
                 requests[cell.cell_number] = m.Sum(
@@ -269,19 +272,21 @@ class Summing:
         return self._count(cell, self.totals[cell])[1] if cell in self.totals else 0
 
     def _fewest_homes(self) -> int:
-        return self._fleet.fewest_homes_at(self._gate.interval)
+        yet_to_run = sum(
+            int(np.count_nonzero(own & ~self._participants(cell) if cell in self.totals else own))
+            for cell, own in self._new_homes.items()
+        )
+        return self._fleet.fewest_homes_at(self._gate.interval, yet_to_run)
 
     def _shortfall(self) -> str | None:
         """Returns why the totals so far could not be opened."""
         if any(cell.agent_count > cell.home_count for cell in self._unheard()):
             return "deadline"
-        homes = sum(map(self._homes, self.totals))
+        homes, fewest_homes = sum(map(self._homes, self.totals)), self._fewest_homes()
         without_cover = sum(self._without_cover.values())
-        if homes + without_cover >= self._fewest_homes() and without_cover > _MAY_SIT_OUT * (
-            homes + without_cover
-        ):
+        if homes + without_cover >= fewest_homes and without_cover > _MAY_SIT_OUT * (homes + without_cover):
             return "too_little_cover"
-        if self.totals and homes >= self._fewest_homes():
+        if self.totals and homes >= fewest_homes:
             return None
         is_false = self._gate.interval in self._cells.accused.values() or any(
             each.has_failed or (self._has_any(c) and c not in self.totals) for c, each in self._summed.items()

@@ -79,6 +79,12 @@ class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     """So far in the interval, in order."""
     left_out: ByAgent = b""
     """Of any set that it has opened in the interval. The homes among them may be in no later one."""
+    counted: ByAgent = b""
+    """The agents that count towards `min_share` even if they are absent. If it is empty, all do."""
+    may_blur: bool = True
+    """If not, the interval's pass must sum the whole grid."""
+    fixed_search_from: Price | None = None
+    """Unless it is None, only the fixed search from that price is allowed."""
 
 
 class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):

@@ -386,6 +386,11 @@ def every_column(operator: Operator, victim: int) -> None:
         operator.open(played, played.present, range(len(played.announce.probes)), exact)
 
 
+def away_from_the_price(operator: Operator, victim: int) -> None:
+    """Opens prices ever further apart, though each total has ruled one side out."""
+    operator.open(operator.play(_long_ladder(operator)), columns=(4, 5, 3, 6, 2, 7, 1, 8))
+
+
 def between_the_prices(operator: Operator, victim: int) -> None:
     """Probes just around one of the victim's thresholds, where nobody else has a step."""
     bids = operator.game.truth.bids

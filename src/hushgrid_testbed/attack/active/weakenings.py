@@ -114,7 +114,7 @@ def _under_the_newest_directory() -> Iterator[None]:
         yield
 
 
-def _half(fleet: Fleet, share: float) -> int:
+def _half(fleet: Fleet, interval: int, yet_to_run: int = 0) -> int:
     return 0 if fleet.part else int(HALF * fleet.homes.sum())
 
 
@@ -129,6 +129,7 @@ WEAKENINGS = {
     "check_on_the_grid": Weakening(strategies.between_the_prices, "openings", _any_price),
     "check_one_exact_pass": Weakening(strategies.second_exact_pass, "read"),
     "check_count": Weakening(strategies.every_column, "openings"),
+    "check_closes_in": Weakening(strategies.away_from_the_price, "openings"),
     "open_generators": Weakening(
         strategies.generators_curves, "generator_prices", _instead(rules, "open_generators", lambda *_: [])
     ),
@@ -171,7 +172,7 @@ WEAKENINGS = {
         strategies.fleet_of_one, "read_with_keys", _instead(Masking, "covers", lambda *_: True)
     ),
     "min_share of a half": Weakening(
-        strategies.nothing_to_steer, "read", _instead(Fleet, "_homes_for", _half), DEFAULT_SHARE
+        strategies.nothing_to_steer, "read", _instead(Fleet, "fewest_homes_at", _half), DEFAULT_SHARE
     ),
 }
 RULES = tuple(name for name in WEAKENINGS if hasattr(rules, name))
