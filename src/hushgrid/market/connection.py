@@ -15,12 +15,14 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from hushgrid.market.bracket import Bracket
+from hushgrid.market.bracket import Bracket, bracket_between
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE, Floats, Limits
 
 UNLIMITED_KW = 1e9
 """Far beyond any fleet, yet a float still holds a total with it to a tenth of a milliwatt."""
+RESIDUAL_STEP_KW = 100.0
+"""It hides the homes that were left out. journal/design/coarse-residual.md measures smaller steps."""
 _DIGITS = 6
 
 Row = tuple[int, str, float, float, float, float]
@@ -138,6 +140,28 @@ def with_grid(bracket: Bracket, bid: GridBid | None, limits: Limits) -> Bracket:
     return dataclasses.replace(
         bracket, total_lo_kw=bracket.total_lo_kw + low_kw, total_hi_kw=bracket.total_hi_kw + high_kw
     )
+
+
+def with_a_coarse_residual(
+    bid: GridBid, bracket: Bracket, bound_kw: float, limits: Limits
+) -> tuple[GridBid, Bracket]:
+    """Returns the bid with its residual rounded, and the fleet's bracket with the fill that then follows.
+
+    The exact residual shows what the homes that were left out draw. It is rounded only where the grid takes
+    up the difference, at the same two prices and within its limits. Otherwise both are returned as they are.
+    """
+    coarse_kw = RESIDUAL_STEP_KW * round(bid.residual_kw / RESIDUAL_STEP_KW)
+    coarse = msgspec.structs.replace(bid, residual_kw=coarse_kw)
+    market = with_grid(bracket, coarse, limits)
+    if min(market.total_lo_kw, -market.total_hi_kw) <= bound_kw:
+        return bid, bracket
+    due = bracket_between(market.price_lo, market.price_hi, market.total_lo_kw, market.total_hi_kw, limits)
+    assert due
+    moved = dataclasses.replace(bracket, price=due.price, fill=due.fill)
+    least_kw, most_kw = (bid.residual_kw - end_kw for end_kw in ends_kw(bid, bracket, limits))
+    is_taken_up = least_kw <= moved.net_kw + bid.residual_kw <= most_kw
+    is_within_limits = not any(map(bid.terms.over_limit_kw, (least_kw, most_kw)))
+    return (coarse, moved) if is_taken_up and is_within_limits else (bid, bracket)
 
 
 def next_bid(

@@ -1,18 +1,20 @@
 """Attacks the transcripts of a real run."""
 
+import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from hushgrid.market.connection import RESIDUAL_STEP_KW
 from hushgrid.protocol.messages import Consensus
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.attack.controls import with_every_key
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow import judge
-from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Watch
+from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Residual, Watch
 from hushgrid_testbed.attack.trial import Case, Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.cluster.run_folder import RunFolder
@@ -48,7 +50,7 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
     limits = scenario.settings.price_floor, scenario.settings.price_cap
     watch = Watch(home & ~lookalikes, lookalikes, limits)
     control: dict[Case, Tally] = {}
-    cells = 1
+    cells, last = 1, None
     for interval, played in enumerate(read_run(scenario, folder)):
         trial.add(played)
         cells = max([cells, *(agent.cell + 1 for each in played.transcripts[:1] for agent in each.agents)])
@@ -57,8 +59,23 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
         if lookalikes.any() and (sets := played.opened_sets):
             judged = judge.is_judged(interval, intervals)
             watch.add(interval, sets, Committed.of(played.record), played.bids, judged)
+        if lookalikes.any() and last:
+            _add_residual(watch, scenario, last, played.record)
+        last = played
     slow = {target: judge.tally(cases) for target, cases in judge.cases_of(watch).items() if cases}
     return Attacked(trial.scores(), slow, int(watch.victims.sum()), control, cells)
+
+
+def _add_residual(watch: Watch, scenario: Scenario, played: Played, next_record: Mapping[str, Any]) -> None:
+    """The attacker is given the load outside the market, so only the homes that were left out remain."""
+    committed, interval = Committed.of(played.record), played.record["interval"]
+    if not (committed and scenario.grid) or scenario.grid.terms.island or next_record["meter_stale"]:
+        return
+    residual_kw = next_record["residual_kw"]
+    noise_kw = RESIDUAL_STEP_KW / math.sqrt(12) if residual_kw % RESIDUAL_STEP_KW == 0 else 0.0
+    residual = Residual(residual_kw - scenario.grid.other_kw[interval], noise_kw)
+    left_out = np.isin(np.arange(scenario.agents), played.record["left_out"])
+    watch.add_residual(interval, left_out, committed, played.bids, residual)
 
 
 def consensus_of(folder: Path) -> Consensus:

@@ -17,6 +17,8 @@ from hushgrid_testbed.check.records import Entry
 
 UNLIMITED_KW = 1e9
 """As docs/grid.md has it."""
+_STEP_KW, _ROUNDED_FROM_HOMES = 100.0, 3000
+"""Of the residual, likewise."""
 _WATT_KW = 0.001
 _DAY, _TWO_HOURS = 288, 24
 """How long a peak event's guard lasts, as docs/events.md has it."""
@@ -160,5 +162,18 @@ class Connection:
         elif previous:
             scheduled_kw = previous.homes_kw + sum(previous.generators.values())
             least_kw, most_kw = least_kw - scheduled_kw, most_kw - scheduled_kw
-        if not least_kw - _WATT_KW <= (entry.residual_kw or 0.0) <= most_kw + _WATT_KW:
+        residual_kw = entry.residual_kw or 0.0
+        off_kw = min(max(residual_kw, least_kw), most_kw) - residual_kw
+        is_exact = least_kw - _WATT_KW <= residual_kw <= most_kw + _WATT_KW
+        if not (is_exact or self._is_harmless_rounding(entry, off_kw)):
             blame.say(1, f"residual_kw is {entry.residual_kw}, and the meter gives {least_kw:.10g}")
+
+    def _is_harmless_rounding(self, entry: Entry, off_kw: float) -> bool:
+        """Returns whether the grid gives the true import too, at the record's prices, within its limits."""
+        if entry.price_lo is None or entry.price_hi is None or entry.homes_enrolled < _ROUNDED_FROM_HOMES:
+            return False
+        curves, true_kw = grid_curves(self._terms, entry), (entry.import_kw or 0.0) + off_kw
+        least_kw = -float(curves.most_kw(entry.price_lo)[1:].sum())
+        most_kw = -float(curves.least_kw(entry.price_hi)[1:].sum())
+        is_rounded = (entry.residual_kw or 0.0) % _STEP_KW == 0 and abs(off_kw) <= _STEP_KW / 2 + _WATT_KW
+        return is_rounded and not entry.over_limit_kw and least_kw - _WATT_KW <= true_kw <= most_kw + _WATT_KW

@@ -15,9 +15,8 @@ from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.check.central import Curves
 from hushgrid_testbed.scenario.markets import CAP, FLOOR, Market
 from hushgrid_testbed.simulator.audit import audit
-from tests.protocol.simulated.grid import HOMES, TERMS, connected, order, played, town
+from tests.protocol.simulated.grid import TERMS, connected, order, played, town
 from tests.protocol.simulated.support import TUNINGS, cluster_for
-from tests.protocol.support import once_at
 
 
 @pytest.mark.parametrize("tuning", ["tree", "gossip"])
@@ -170,13 +169,3 @@ def test_an_offer_under_the_cap_comes_before_any_excess(terms, unit_kw, inside, 
 def test_so_does_one_that_curtails_above_the_floor(inside, tuning):
     record = cleared((0, -100, FLOOR + inside), 1, CONNECTED, tuning)
     assert (record.generators[0], record.over_limit_kw) == pytest.approx((-30, 0), abs=0.01)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a home that is left out is in the residual")
-def test_the_published_residual_does_not_show_a_home_that_is_left_out():
-    """The load outside the market is steady, which is the worst case."""
-    cluster = connected(town(*[2.0] * 4), [60] * 4, [10] * 4, hosts=HOMES + 1)
-    once_at(cluster, "sending Prepare", 1, lambda: cluster.kill(cluster.hosts[7], down_s=1000))
-    cluster.network.run_until(lambda: cluster.interval == 4, 300)
-    records = cluster.ledger.records
-    assert records[3].residual_kw - records[0].residual_kw != pytest.approx(2.0, rel=0.5)

@@ -7,9 +7,12 @@ interval stale.
 
 from collections import deque
 
+from msgspec.structs import replace
+
 from hushgrid.consensus.ratio import Mass
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
 from hushgrid.market.bracket import Bracket
+from hushgrid.market.connection import with_a_coarse_residual
 from hushgrid.market.crossing import Imbalance
 from hushgrid.market.search import Search
 from hushgrid.market.units import balance_tolerance_kw
@@ -35,6 +38,7 @@ class Unsealing:
         search.begin(sealed.window, sealed.announce.ladder, sealed.bound_kw, sealed.operator.bid)
         self._crossing = search.crossing()
         self._used = [each.exact for each in standing.openings]
+        self._fixed_search_from = standing.fixed_search_from
         self._repeats = deque(
             each
             for each in standing.openings
@@ -109,8 +113,11 @@ class Unsealing:
             offers = dict(zip(generators, opened.lines_kw(0.0), strict=True))
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw, offers=offers)
         assert finding
+        if (bid := sealed.operator.bid) and self._fleet.home_count >= PRIVATE_HOMES:
+            bid, finding = with_a_coarse_residual(bid, finding, sealed.bound_kw, self._fleet.limits)
         return verdict._replace(
             bracket=finding,
+            operator=replace(sealed.operator, bid=bid),
             generators=dict(zip(generators, opened.lines_kw(finding.fill), strict=True)),
             pass_id=sealed.announce.pass_id,
             bound_kw=sealed.bound_kw,
@@ -119,7 +126,10 @@ class Unsealing:
     def _new_opening(self) -> m.OpenedPrice | None:
         exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
         left = rules.openings_left(self._used, self._fleet.limits, exact)
-        price = self._crossing.next_price(left) if exact else self._search.next_blurred(left)
+        if exact:
+            price = self._crossing.next_price(left, self._fixed_search_from)
+        else:
+            price = self._search.next_blurred(left)
         if price is None:
             return None
         self._used.append(exact)

@@ -125,7 +125,9 @@ class Watch:
         if judged:
             opened = np.concatenate([curve.prices for curve in curves])
             followed = bids.select((self.victims | self.sample)[bids.agent])
-            self.questions[interval] = Question(committed, opened.min(), opened.max(), followed, ~curves[-1].present)
+            self.questions[interval] = Question(
+                committed, opened.min(), opened.max(), followed, ~curves[-1].present
+            )
 
     def add_residual(
         self, interval: int, left_out: Flags, committed: Committed, bids: Bids, residual: Residual
