@@ -126,17 +126,20 @@ class Fleet:
     @cached_property
     def fewest_homes(self) -> int:
         """How many homes a fresh interval needs, unless the share is lowered."""
-        return homes_needed(self.min_homes, self.min_share, self.home_count)
+        return self._homes_for(self.min_share)
 
     def fewest_homes_at(self, interval: int, yet_to_run: int = 0) -> int:
         """Returns how many homes that interval needs to be fresh, if so many have never taken part."""
-        return homes_needed(self.min_homes, self.min_share_at(interval), self.home_count - yet_to_run)
+        return self._homes_for(self.min_share_at(interval), yet_to_run)
 
     def min_share_at(self, interval: int) -> float:
         lowered = self.lowered_share
         if lowered and lowered.covers(interval):
             return min(lowered.share, self.min_share)
         return self.min_share
+
+    def _homes_for(self, share: float, yet_to_run: int = 0) -> int:
+        return homes_needed(self.min_homes, share, self.home_count - yet_to_run)
 
     @cached_property
     def host_sizes(self) -> Index:

@@ -114,7 +114,7 @@ def _under_the_newest_directory() -> Iterator[None]:
         yield
 
 
-def _half(fleet: Fleet, interval: int, yet_to_run: int = 0) -> int:
+def _half(fleet: Fleet, share: float, yet_to_run: int = 0) -> int:
     return 0 if fleet.part else int(HALF * fleet.homes.sum())
 
 
@@ -172,7 +172,7 @@ WEAKENINGS = {
         strategies.fleet_of_one, "read_with_keys", _instead(Masking, "covers", lambda *_: True)
     ),
     "min_share of a half": Weakening(
-        strategies.nothing_to_steer, "read", _instead(Fleet, "fewest_homes_at", _half), DEFAULT_SHARE
+        strategies.nothing_to_steer, "read", _instead(Fleet, "_homes_for", _half), DEFAULT_SHARE
     ),
 }
 RULES = tuple(name for name in WEAKENINGS if hasattr(rules, name))
