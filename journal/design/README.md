@@ -148,6 +148,8 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A host gets grace while its silence may be a server's fault](grace.md) | | |
 | [Whose word counts once the servers have lost their past](a-lost-past.md) | | |
 | [After a jump of its clock, a host asks three others for the time](time-after-a-jump.md) | | |
+| [Budgets for openings, which cost no interval](budgets.md) | | |
+| [A coarse residual, where it changes nothing](coarse-residual.md) | | |
 
 ## The pages
 
