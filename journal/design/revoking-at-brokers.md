@@ -17,8 +17,8 @@ Pages don't travel on the beacons' subjects, which a host may subscribe to 2,048
 
 ## When the server is told
 
-Only when such a token is seen there. Each change to an account has the server check all its connections, and a fleet of 4,000,000 has 2,000 leavers a day, nearly all of them at other brokers.
-The price is that a revoked token gets in for a moment, once at each start of each server. Nodes refuse its certificate in any case.
+At first, only when such a token was seen there. Each change to an account has the server check all its connections, and a fleet of 4,000,000 has 2,000 leavers a day, nearly all of them at other brokers.
+But a revoked token then got in once at each start of each server: [K41](../bugs/K41-a-late-or-partial-revocation.md). Now the server is told of 2,000 before it listens, and at each change. The figures below are from before that.
 
 `python -m benchmarks.transport.guard --seconds 10 --no-floods`, with 15,000 connections, two threads for the server, and a busy machine. One run:
 

@@ -146,6 +146,18 @@ def test_a_broker_that_restarts_remembers_with_no_coordinator_up(net):
 
 
 @pytest.mark.processes
+def test_a_revoked_token_does_not_get_into_a_restarted_broker_even_once(net):
+    net.start(COORDINATOR)
+    net.revoke(net.serial(HOST_0), net.serial(OTHER_COORDINATOR))
+    net.until((net.folder(0) / KEPT_FILE).exists)
+    net.stop_broker(0)
+    *thieves, innocent = (net.holders(peer)[0] for peer in (HOST_0, OTHER_COORDINATOR, HOST_1))
+    net.brokers[0] = net.start_broker(0)
+    assert net.refuses(thieves) and net.connected([innocent])
+    assert [each.connections for each in thieves] == [0, 0]
+
+
+@pytest.mark.processes
 def test_a_broker_that_was_down_and_has_a_damaged_file_catches_up_on_many_pages(net):
     net.stop_broker(0)
     (net.folder(0) / KEPT_FILE).write_bytes(b"\x91\xc4\x03bad")

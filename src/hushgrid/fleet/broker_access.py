@@ -112,6 +112,11 @@ def key_in(nkey: str) -> bytes:
     return base64.b32decode(nkey)[1:-2]
 
 
+def user_named(key: bytes) -> str:
+    """Returns a user's public key as NATS spells it."""
+    return _spelt(_USER, key)
+
+
 class BrokerAccess:
     def __init__(self, authority: Authority) -> None:
         self._key = authority.key
@@ -184,7 +189,7 @@ class BrokerAccess:
         return _jwt(_ACCOUNT, self._account, claims, _BEARER | rights)
 
     def _user(self, serial: int | str) -> str:
-        return _spelt(_USER, user_key(self._key, serial))
+        return user_named(user_key(self._key, serial))
 
 
 class GuardAccess:

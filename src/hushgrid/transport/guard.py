@@ -8,9 +8,9 @@ alone. The limits grow with the agents that the token names, and are far lower f
 A host that does not read may be the victim of a flood, and one with many connections may be on a bad line.
 So those only lose a connection, and can dial again at once.
 
-The coordinators tell it which tokens the authority has revoked. There are too many to pass on to the server,
-which also checks all its connections at each change. So the guard closes any connection that such a token
-makes, and from then on has the server refuse that one.
+The coordinators tell it which tokens the authority has revoked, and it has the server refuse them. There may
+be more than a server can be told of. So the guard also closes any connection that such a token makes, and
+from then on puts that one first.
 """
 
 import asyncio
@@ -292,7 +292,7 @@ class Guard:
 
     def _update_refused(self) -> None:
         cut_off = self._debts.cut_off
-        refused = set([*cut_off, *self._to_refuse][:MOST_REFUSED])
+        refused = set([*cut_off, *self._to_refuse, *self._revoked.foremost][:MOST_REFUSED])
         if refused == self._refused or not self._system.up:
             return
         for user in (refused - self._refused) & cut_off.keys():

@@ -10,6 +10,7 @@ newer than its own, so a coordinator can neither revoke a token nor revive one.
 """
 
 import contextlib
+import heapq
 import logging
 import math
 import time
@@ -18,10 +19,10 @@ from pathlib import Path
 
 import msgspec
 
-from hushgrid.fleet.broker_access import GUARD, GuardAccess, key_in, subject
+from hushgrid.fleet.broker_access import GUARD, MOST_REFUSED, GuardAccess, key_in, subject, user_named
 from hushgrid.fleet.directory import BadDirectory, Directory
 from hushgrid.fleet.directory.parts import hash_of
-from hushgrid.fleet.directory.revoked_tokens import Place, open_page, unchecked_page
+from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, Place, open_page, unchecked_page
 from hushgrid.fleet.directory.roll import decode_keys
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import Rejected
@@ -114,26 +115,65 @@ class GuardFeed:
             self._client.publish(self._subject, message)
 
 
+class KeptPages:
+    """A broker's pages. They are kept in its folder, so that they hold as soon as it starts."""
+
+    def __init__(self, access: GuardAccess, folder: Path) -> None:
+        self.pages: Pages = {}
+        self.file = KeptFile(folder / KEPT_FILE)
+        self._access = access
+        self._urgency = dict.fromkeys(map(key_in, access.revoked_in_config), (False, 0))
+        """By user: whether it is a server, and the version of the page that first listed it."""
+        self.file.load(self._read)
+
+    def __contains__(self, user: str) -> bool:
+        return key_in(user) in self._urgency
+
+    def __len__(self) -> int:
+        return len(self._urgency)
+
+    def foremost(self) -> list[str]:
+        """Returns as many users as a server can be told to refuse: servers, and then the newest."""
+        return [*map(user_named, heapq.nlargest(MOST_REFUSED, self._urgency, self._urgency.__getitem__))]
+
+    def take(self, signed: bytes) -> bool:
+        """Returns whether it is news. Raises `BadDirectory`."""
+        page = open_page(signed, self._access.operator)
+        if page.place in self.pages and page.version <= self.pages[page.place][0]:
+            return False
+        self.pages[page.place] = page.version, signed
+        for user in page.users:
+            self._urgency.setdefault(user, (page.place.cell == OF_THE_CHARTER, page.version))
+        return True
+
+    def save(self) -> None:
+        self.file.save(msgspec.msgpack.encode([signed for _, signed in self.pages.values()]))
+
+    def _read(self, path: Path) -> None:
+        try:
+            for signed in msgspec.msgpack.decode(path.read_bytes(), type=list[bytes]):
+                self.take(signed)
+        except (msgspec.DecodeError, BadDirectory) as error:
+            raise Rejected(str(error)) from error
+
+
 class RevokedTokens:
-    """A guard's side of the exchange. It keeps its pages on disk, so that they hold as soon as it starts."""
+    """A guard's side of the exchange."""
 
     def __init__(self, client: NatsClient, access: GuardAccess, folder: Path) -> None:
         self._client = client
-        self._access = access
-        self._pages: Pages = {}
-        self._users = set(map(key_in, access.revoked_in_config))
+        self._kept = KeptPages(access, folder)
+        self.foremost = self._kept.foremost()
         self._has_news = False
         self._to_ask: set[bytes] = set()
-        self._kept = KeptFile(folder / KEPT_FILE)
-        self._kept.load(self._read)
-        self._digest = hash_of(_versions(self._pages))
+        self._digest = hash_of(_versions(self._kept.pages))
         # A wildcard would also match hosts, which may write to any name.
         names = [peer_name(Peer("coordinator", number)) for number in range(_MOST_COORDINATORS)]
         self._reply_to = {subject(name, GUARD).encode(): subject(GUARD, name).encode() for name in names}
         client.subscribe_to(set(self._reply_to))
 
     def __contains__(self, user: str) -> bool:
-        return key_in(user) in self._users
+        return user in self._kept
 
     def hear(self, sent_on: bytes, message: bytes) -> None:
         kind, body = message[:1], message[1:]
@@ -141,33 +181,19 @@ class RevokedTokens:
             self._to_ask.add(self._reply_to[sent_on])
         elif kind == PAGE:
             with contextlib.suppress(BadDirectory):
-                self._has_news |= self._take(body)
+                self._has_news |= self._kept.take(body)
 
     def tick(self) -> bool:
         """Returns whether any page has come since the last call."""
+        kept = self._kept
         while self._to_ask:
-            self._client.publish(self._to_ask.pop(), _versions(self._pages))
+            self._client.publish(self._to_ask.pop(), _versions(kept.pages))
         if not self._has_news:
-            self._kept.retry()
+            kept.file.retry()
             return False
         self._has_news = False
-        self._digest = hash_of(_versions(self._pages))
-        self._kept.save(msgspec.msgpack.encode([signed for _, signed in self._pages.values()]))
-        fields = {"version": max(version for version, _ in self._pages.values()), "tokens": len(self._users)}
+        self._digest, self.foremost = hash_of(_versions(kept.pages)), kept.foremost()
+        kept.save()
+        fields = {"version": max(version for version, _ in kept.pages.values()), "tokens": len(kept)}
         log.info(TOOK_REVOCATIONS, extra={"fields": fields})
         return True
-
-    def _take(self, signed: bytes) -> bool:
-        page = open_page(signed, self._access.operator)
-        if page.place in self._pages and page.version <= self._pages[page.place][0]:
-            return False
-        self._pages[page.place] = page.version, signed
-        self._users.update(page.users)
-        return True
-
-    def _read(self, path: Path) -> None:
-        try:
-            for signed in msgspec.msgpack.decode(path.read_bytes(), type=list[bytes]):
-                self._take(signed)
-        except (msgspec.DecodeError, BadDirectory) as error:
-            raise Rejected(str(error)) from error
