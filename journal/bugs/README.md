@@ -54,6 +54,7 @@ They also list some faults that have no file here.
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | partly fixed |
 | [K10](K10-unsealed-bids-are-cleared.md) | a bid file with no checks was cleared though it was cut or damaged | partly fixed |
 | [K2](K2-a-fork-after-a-lost-past.md) | A wiped log beside a restored ledger forked past absent hosts | partly fixed |
+| [K41](K41-a-late-or-partial-revocation.md) | a revocation can be late or partial | partly fixed |
 
 ## Closed
 
