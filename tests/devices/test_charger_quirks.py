@@ -375,11 +375,26 @@ def test_an_old_message_from_its_queue_does_not_free_a_car_that_waits(garage):
     assert fault_after(garage, "SuspendedEVSE", hours_ago=25) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile is not shortened for a slow clock")
-def test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow(garage):
-    fault_after(garage, "Charging", hours_ago=1)
-    valid_until = garage.now_s + 320
-    garage.device.port.give(Command(0.0, False, valid_until - 20, valid_until), 300)
+def is_held(garage, slow_s, after_s):
+    """Says whether a setpoint of zero holds, once a clock that was so slow reads `after_s` past its start."""
+    for _ in range(3):
+        garage.now_s += 30
+        fault_after(garage, "Charging", hours_ago=slow_s / 3600)
+    garage.device.port.give(Command(0.0, False, garage.now_s + 300, garage.now_s + 320), 300)
     schedule = garage.schedule()
-    starts_at = datetime.datetime.fromisoformat(schedule["startSchedule"]).timestamp()
-    assert starts_at + schedule["duration"] + 3600 == valid_until
+    into_s = garage.now_s + after_s - datetime.datetime.fromisoformat(schedule["startSchedule"]).timestamp()
+    begun = [each["limit"] for each in schedule["chargingSchedulePeriod"] if each["startPeriod"] <= into_s]
+    return into_s < schedule["duration"] and begun[-1] == 0
+
+
+ONLY_A_LITTLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be set right meanwhile")
+
+
+@pytest.mark.parametrize("slow_s", [pytest.param(120, marks=ONLY_A_LITTLE), 600, 3600, 20 * 3600])
+def test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow(garage, slow_s):
+    assert [is_held(garage, slow_s, after_s - slow_s) for after_s in (0, 315, 325)] == [True, True, False]
+
+
+@pytest.mark.parametrize("slow_s", [120, 600, 3600])
+def test_it_holds_as_long_if_that_clock_is_set_right(garage, slow_s):
+    assert [is_held(garage, slow_s, after_s) for after_s in (0, 315, 325)] == [True, True, False]

@@ -133,13 +133,46 @@ def test_and_after_the_charger_reboots_though_the_car_may_then_be_another(garage
 
 
 def test_so_it_is_after_the_agent_restarts(garage):
+    garage.meter(0.5, after_s=300)
     garage.tell(0)
     garage.stop()
     garage.session = charging_session.ChargingSession(garage.device.wiring.ocpp, garage.device.port)
     garage.connect()
     garage.say("Finishing")
     garage.tell(3.68)
-    assert (garage.needed_kwh, garage.starts_asked) == (20, 1)
+    assert (garage.needed_kwh, garage.starts_asked) == (19.5, 1)
+
+
+@pytest.mark.parametrize(
+    "rises_kwh", [[0.05, 15, -14.9, 0.05, 0.05], [11.5] * 5], ids=["one high reading", "Wh called kWh"]
+)
+def test_energy_that_there_was_no_time_to_give_ends_no_charge(garage, rises_kwh):
+    for rise_kwh in rises_kwh:
+        garage.meter(rise_kwh)
+    assert garage.needed_kwh >= 19.75
+
+
+@pytest.mark.parametrize(
+    ("status", "shown_kw", "asked"), [("Accepted", 2.3, 1), ("Accepted", 5, 2), ("Rejected", 5, 0)]
+)
+def test_a_charger_is_asked_to_show_its_cut_before_the_heating_must_make_room(
+    garage, status, shown_kw, asked
+):
+    garage.link.call_briefly.return_value = {"status": status}
+    asyncio.run(garage.charger._set_up())
+    garage.tell(7.36)
+    garage.meter(0.06, POWER | {"value": 7360})
+    for told_kw in 7.36, 7.36, 2.3:
+        garage.tell(told_kw)
+    calls, answered = garage.link.call_briefly, 0
+    calls.reset_mock()
+    for second in range(1, 30):
+        garage.tell(2.3, after_s=1)
+        if calls.call_count > answered:
+            assert calls.call_args.args[1]["requestedMessage"] == "MeterValues" and second < 10
+            garage.meter(0, POWER | {"value": 1000 * shown_kw}, after_s=0)
+            answered += 1
+    assert answered == asked
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ from tests.devices.simulated_home import (
     heat_pump,
     inverter,
 )
-from tests.devices.whole_house import modal_battery
+from tests.devices.whole_house import House, modal_battery
 
 GENERATOR = {"kind": "generator", "max_kw": 9, "ramp_kw_per_min": 30, "cost": {"a": 1, "b": 50}}
 MISBEHAVING = {
@@ -108,6 +108,34 @@ def test_a_charger_that_always_runs_is_noticed_though_every_other_setpoint_asks_
     home = SimulatedHome(it=charger(does=lambda _: 11.04))
     intervals = [interval for price in [DEAR, CHEAP] * 4 for interval in home.run(price)]
     assert worst_kw(intervals[3:]) < 0.05
+
+
+@pytest.mark.parametrize("share", [0.92, 0.95])
+def test_a_slow_generator_that_gives_a_little_less_than_it_is_told_is_not_run_down(share):
+    table = GENERATOR | {"max_kw": 9000, "ramp_kw_per_min": 150}
+    home = SimulatedHome(includes=[], it=Device(table, own_kw=-5000, does=lambda kw: share * kw))
+    intervals = home.run(DEAR, 24)
+    outputs_kw = [round(-interval.devices_kw[-1]) for interval in intervals[2:]]
+    assert outputs_kw == sorted(outputs_kw) and outputs_kw[-1] > 5000 and intervals[-1].error_kw < 1
+
+
+@pytest.mark.parametrize("names", [("modal", "other"), ("other", "modal")])
+def test_a_battery_bids_no_export_that_one_with_modes_would_store(names):
+    devices = {"modal": modal_battery(), "other": battery()}
+    house = House(**{name: devices[name] for name in names})
+    assert house.run(DEAR)[0].error_kw < 0.05 and devices["modal"].power_kw < 0.05
+
+
+def test_silence_is_reported_without_waiting_for_a_gate():
+    home = SimulatedHome(it=battery())
+    home.run(CHEAP)
+    home.now += 601
+    assert "silent" in home.shown("it")
+
+
+def test_two_like_batteries_with_modes_and_room_for_one_do_not_both_wait():
+    home = SimulatedHome(fuse_kw=7, includes=[], one=modal_battery(), other=modal_battery())
+    assert all(interval.counted_kw >= 5.5 for interval in home.run(CHEAP, 3))
 
 
 @pytest.mark.parametrize("volts", [216, 250])

@@ -1,5 +1,7 @@
 """A home that restarts remembers its heat pump's limits, a car's progress, and a missed departure."""
 
+import math
+
 import pytest
 
 from hushgrid.devices.adapters.charging_session import ChargingSession
@@ -60,6 +62,23 @@ def test_a_car_that_is_late_for_a_chosen_departure_still_hurries(tmp_path, stops
     assert restarted.must_kw(LATE)["car"] == must_kw
     restarted.choices.choose({"car/departure": "06:00"})
     assert restarted.must_kw(LATE)["car"] == 0
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("before_kwh", "after_kwh", "must_kw"), [(5, 30, 0), (0, 30, 0), (5, 5, FLAT_OUT_KW)]
+)
+def test_a_car_that_was_silent_at_its_departure_hurries_only_if_it_stayed(
+    tmp_path, restarts, before_kwh, after_kwh, must_kw
+):
+    home = Home(tmp_path)
+    home.choices.choose({"car/departure": "07:00"})
+    for needed_kwh, wall_s in (before_kwh, EVENING), (math.nan, EVENING + HOUR_S), (math.nan, LATE):
+        home = Home(tmp_path) if restarts else home
+        home.ports["car"].report("needed_kwh", needed_kwh)
+        home.choices.tick(wall_s)
+    home.ports["car"].report("needed_kwh", after_kwh)
+    assert home.must_kw(LATE)["car"] == must_kw
 
 
 class Garage(Home):

@@ -21,10 +21,10 @@ def two_days(device, outdoor_c, pick):
     """Each step's state, room temperature and setpoint. The pump runs when asked to, and at no other time."""
     port = device.port
     relays = Relays(device.wiring.sg_ready, port)
-    indoor_c = 20.5
+    indoor_c, state = 20.5, 2
     for now_s in range(0, 48 * 3600, STEP_S):
         if now_s % 300 == STEP_S:
-            port.report("power_kw", 0)
+            port.report("power_kw", 3 * (state > 2))
             port.report("indoor_c", indoor_c)
             port.report("outdoor_c", outdoor_c)
             least_kw, most_kw = limits_kw(port.model.bid(port.reading(), Outlook(1 / 12, 100, 100)))
@@ -53,6 +53,17 @@ def test_it_is_blocked_for_two_hours_and_three_times_a_day_at_most(outdoor_c):
     blocks_s = [lasts_s for state, lasts_s in spells(states) if state == 1]
     assert 2 <= len(blocks_s) <= 6 and max(blocks_s) <= 7200
     assert 3 not in states
+
+
+def test_a_second_relay_that_is_offline_does_not_leave_the_pump_blocked():
+    device = pump(on_state=4)
+    relays, states = Relays(device.wiring.sg_ready, device.port), []
+    for now_s in range(0, 3 * 3600, STEP_S):
+        device.port.command = Command(3, False, now_s + 300, now_s + 320)
+        states.append(STATES[relays.messages(now_s, now_s)["one"], "off"])
+        device.port.report("power_kw", 3 * (states[-1] == 2))
+    blocked, normal = spells(states)
+    assert blocked[0] == 1 and blocked[1] <= 15 * 60 and normal[0] == 2
 
 
 def test_a_lapsed_command_opens_both_relays():

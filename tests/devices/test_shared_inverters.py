@@ -46,6 +46,20 @@ def test_its_panels_may_give_its_whole_output_and_charge_its_battery_and_any_mor
         eventually(lambda: "nonsense" in problem(panels))
 
 
+class LossyHybrid(SimulatedHybrid):
+    """Its battery gives 0.3 kW more than reaches the house."""
+
+    def _put_output(self, output_kw):
+        super()._put_output(2.0)
+        self._put(160, 61, "H", 2300)  # DCW
+
+
+def test_a_hybrids_parts_add_up_to_its_output_at_night():
+    with LossyHybrid(sun_kw=0) as hybrid, all_connected(described(hybrid.port)) as (battery, panels, _):
+        eventually(lambda: battery.port.fixed_kw() and panels.port.has_reported_power)
+        assert battery.port.fixed_kw() + panels.port.fixed_kw() == pytest.approx(-2)
+
+
 @pytest.mark.slow
 def test_a_silent_unit_does_not_starve_the_others_at_its_address(monkeypatch):
     monkeypatch.setattr("hushgrid.devices.adapters.modbus._TIMEOUT_S", 3.0)

@@ -7,14 +7,17 @@ from itertools import groupby
 import pytest
 
 from tests.devices.homes import envelope
-from tests.devices.simulated_home import CHEAP, DEAR, battery, heat_pump, inverter
+from tests.devices.simulated_home import CHEAP, DEAR, Device, battery, heat_pump, inverter
 from tests.devices.whole_house import KW_PER_AMP, SLACK_AMPS, House, late_by, modal_battery, tank, wallbox
 
 OBEYS_WITHIN_S = 10
 """As docs/home-limits.md says: once for the first cut, and once more for each device that fails to obey."""
 SLOWEST_S = 5
 FLAWS = "stuck", "weak", "capped", "noisy", "slow", "offline"
-RATINGS_KW = {"battery": 5, "modal": 5, "pump": 3, "tank": 3, "solar": 3}
+RATINGS_KW = {"battery": 5, "modal": 5, "pump": 3, "tank": 3, "solar": 3, "generator": 2}
+GENERATOR = {"kind": "generator", "max_kw": 2, "ramp_kw_per_min": 2, "cost": {"a": 1, "b": 50}}
+WITH_A_GENERATOR = 1000
+"""The houses have one from this seed on."""
 
 
 class RandomHouse(House):
@@ -32,6 +35,8 @@ class RandomHouse(House):
             "solar": inverter(draw.uniform(0, 3)),
         }
         devices = {name: every[name] for name in names or draw.sample([*every], draw.randint(3, 6))}
+        if seed >= WITH_A_GENERATOR:
+            devices["generator"] = Device(GENERATOR)
         self.flaws = {name: draw.choice(flaws) for name in draw.sample([*devices], draw.randint(1, 2))}
         for name, device in devices.items():
             device.reports_every_s = 1 if name == "solar" else draw.choice([1, 5, 30])
@@ -50,7 +55,7 @@ class RandomHouse(House):
         return {
             None: lambda kw: kw,
             "offline": lambda kw: kw,
-            "stuck": lambda _: share * rating_kw,
+            "stuck": lambda _: share * rating_kw * (-1 if name == "generator" else 1),
             "weak": lambda kw: share * min(kw, rating_kw),
             "capped": lambda kw: min(max(kw, -share * rating_kw), share * rating_kw),
             "noisy": lambda kw: kw * noise.uniform(0.99, 1.01),
@@ -80,7 +85,7 @@ class RandomHouse(House):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(24), *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 6)])
 def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed):
     house = RandomHouse(seed, 300)
     reacts_within_s = (1 + len(house.flaws)) * (OBEYS_WITHIN_S + house.meter_every_s)
@@ -97,15 +102,15 @@ def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 23, 24, 32, *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 4)])
 def test_a_lasting_gap_between_the_ledger_and_the_house_is_reported(seed):
     house = RandomHouse(seed, 150)
     house.run(house.draw.choice([CHEAP, DEAR]), at={45: house.lose_devices, 60: house.change_the_load})
-    gaps_kw = [interval.error_kw for interval in house.run(house.draw.choice([CHEAP, DEAR]), 5)]
+    gaps_kw = [interval.error_kw for interval in house.run(house.draw.choice([CHEAP, DEAR]), 4)]
     blamed = {name for name, each in house.household.status().devices.items() if each.problem}
     assert blamed <= house.flaws.keys(), house.flaws
-    is_reported = blamed or any("off its setpoints" in house.shown(name) for name in house.devices)
-    assert is_reported or min(gaps_kw[1:]) < 0.4, (house.flaws, gaps_kw)
+    assert "offline" in house.flaws.values() or min(gaps_kw[1:]) < 0.4, (house.flaws, gaps_kw)
+    assert blamed or min(gaps_kw[1:]) < 0.4, (house.flaws, gaps_kw)
 
 
 @pytest.mark.slow

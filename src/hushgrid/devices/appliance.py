@@ -74,6 +74,8 @@ class Appliance:
     """Of a car that bids nothing, since others would leave it too little. It may still hold this much."""
     is_on_trial: bool = False
     """It is bid at half its power, to see whether the house's meter follows."""
+    may_export: bool = True
+    """It is false for a battery whose exports another battery in its home would store."""
     response: Response = field(default_factory=Response)
     told: deque[Told] = field(default_factory=lambda: deque(maxlen=_COMMANDS_KEPT))
     called_for: Trace = field(default_factory=Trace)
@@ -126,8 +128,13 @@ class Appliance:
 
     @property
     def measured_model(self) -> Model:
-        """Its model. One that can't be told less than its rating is rated at any more that it has drawn."""
+        """Returns its model as it works in this home.
+
+        One that can't be told less than its rating is rated at any more that it has drawn.
+        """
         model = self.port.model
+        if isinstance(model, Battery) and not self.may_export:
+            model = msgspec.structs.replace(model, export=False)
         draws, gives = (max(1.0, reach.share) for reach in (self.response.draws, self.response.gives))
         if isinstance(model, Switched) and draws > 1:
             return msgspec.structs.replace(model, max_kw=draws * model.max_kw)
@@ -207,6 +214,19 @@ class Appliance:
         if not 0 < len(bid) <= _MAX_SEGMENTS or len(rows.unsound_agents()):
             raise DeviceProblem("its model made a bid that is empty, reversed, too large or not a number")
         return bid
+
+    def tellable_kw(self, bid: list[Segment]) -> tuple[float, float]:
+        """Returns the least and the most that it may be told, so as to do what that bid of its model offers.
+
+        A car can be told more than it needs, and a generator more than it will ramp to.
+        """
+        least_kw, most_kw = map(float, limits_kw(bid))
+        match self.port.model:
+            case Car() as car:
+                return least_kw, float(car.max_amps * car.kw_per_amp)
+            case Generator() as generator:
+                return min(least_kw, -float(generator.max_kw)), most_kw
+        return least_kw, most_kw
 
     def to_tell_kw(self, power_kw: float) -> float:
         """The command at which it draws that power."""

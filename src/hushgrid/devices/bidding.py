@@ -29,7 +29,7 @@ from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
-from hushgrid.devices.own_power import keep_the_sun_for_batteries, with_own_power
+from hushgrid.devices.own_power import forbid_futile_exports, keep_the_sun_for_batteries, with_own_power
 from hushgrid.devices.phases import Fuse, Phases
 from hushgrid.devices.rooms import Limit, Rooms
 from hushgrid.market.bids import Bids
@@ -62,6 +62,7 @@ class Bidder:
         self.meters = meters_of(self.devices, includes, self.lag_s)
         self.counted = [device for device in self.devices if not device.is_meter]
         """The devices that share the room."""
+        forbid_futile_exports(self.counted)
         self.main_fuse_kw = min(main_fuse_kw, fuse.total_kw) if fuse else main_fuse_kw
         self._phases = Phases(fuse, self.devices, self.meters) if fuse else None
         self._limits = limits
@@ -194,10 +195,7 @@ class Bidder:
             return [fixed(meter.rest_kw())]
         if device.is_unsteered:
             return [fixed(device.port.fixed_kw())]
-        least_kw, most_kw = map(float, limits_kw(bid))
-        if isinstance(car := device.port.model, Car):  # it can be told more than it needs
-            most_kw = float(car.max_amps * car.kw_per_amp)
-        return capped(bid, *device.response.limits_kw(least_kw, most_kw))
+        return capped(bid, *device.response.limits_kw(*device.tellable_kw(bid)))
 
     def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""

@@ -11,9 +11,11 @@ it no longer knows all of the limits that it must keep.
 
 import datetime
 import math
+import operator
 import threading
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -34,6 +36,9 @@ from hushgrid.system.kept_file import KeptFile
 DEFAULT = "default"
 """This text takes a choice back, as an empty one does."""
 _KEPT_FILE = "devices.json"
+_LAST_NEED = "last need"
+"""Kept by a car's port, in whole kWh so that it is seldom written."""
+_LEAST_TRIP_KWH = 1.0
 _OPT_OUT = "(opt out)/"
 """An opt-out's key is this and its start. Its value is its end."""
 
@@ -82,8 +87,18 @@ _CONTROLS: dict[type, tuple[Control, ...]] = {
 class Choices:
     """Any thread may call it."""
 
-    def __init__(self, devices: Sequence[Device], path: Path, spares: Sequence[Path] = ()) -> None:
-        """It keeps the choices in `path`, and a copy in each of the `spares`."""
+    def __init__(
+        self,
+        devices: Sequence[Device],
+        path: Path,
+        spares: Sequence[Path] = (),
+        on_disk: Callable[[Callable[[], None]], None] = operator.call,
+    ) -> None:
+        """It keeps the choices in `path`, and a copy in each of the `spares`.
+
+        `on_disk` runs the part of each tick that writes. It may leave one out for a later one.
+        """
+        self._on_disk = on_disk
         self._devices = {device.name: device for device in devices}
         self._configured = {device.name: device.port.model for device in devices}
         self._lock = threading.Lock()
@@ -102,6 +117,8 @@ class Choices:
         """The choices that are in force."""
         self.unused: list[str] = []
         """A sentence for its owner on each choice that is kept, but is not in force."""
+        self._silent_cars: set[str] = set()
+        """The cars whose need was unknown at the last tick."""
         self._adopt()
 
     @property
@@ -152,9 +169,13 @@ class Choices:
         for control in self.controls.values():
             if control.name == "departure":
                 self._count_down(control, wall_s)
+        self._on_disk(partial(self._save_progress, self._kept()))
+
+    def _save_progress(self, kept: bytes) -> None:
+        for control in self.controls.values():
             if control.name == "charge_now" and control.key in self._chosen:
                 self._end_if_charged(control)
-        if (kept := self._kept()) != self._last_kept:
+        if kept != self._last_kept:
             self._kept_file.save(with_checksum(kept))
             self._last_kept = kept
         self._kept_file.retry()
@@ -178,7 +199,9 @@ class Choices:
         port = self._devices[name := control.device].port
         time_of_day = port.departure
         note = f"departure {time_of_day:%H:%M}" if time_of_day else ""
-        noted_at = port.kept.get(note, math.inf)
+        noted_at = math.inf if self._has_been_out(name) else port.kept.get(note, math.inf)
+        if time_of_day and (needed_kwh := self._needed_kwh(name)) is not None:
+            port.kept[_LAST_NEED] = math.ceil(needed_kwh)
         for key in list(port.kept):  # in place, since other threads keep other keys
             if key.startswith("departure "):
                 del port.kept[key]
@@ -189,6 +212,17 @@ class Choices:
         if self._needed_kwh(name) != 0:  # the clock may have been fast when it was noted
             port.kept[note] = leaves_at = min(leaves_at, noted_at)
         port.given = {"leaves_in_h": max(0.0, leaves_at - wall_s) / 3600}
+
+    def _has_been_out(self, name: str) -> bool:
+        """Says whether a car needs more after a silence. A charger's own count may only have begun afresh."""
+        device, needed_kwh = self._devices[name], self._needed_kwh(name)
+        was_silent = name in self._silent_cars
+        if needed_kwh is None or device.wiring.ocpp:
+            self._silent_cars.add(name)
+            return False
+        self._silent_cars.discard(name)
+        last_kwh = device.port.kept.get(_LAST_NEED, math.inf)
+        return was_silent and (last_kwh == 0 or needed_kwh > last_kwh + _LEAST_TRIP_KWH)
 
     def _needed_kwh(self, name: str) -> float | None:
         return self._devices[name].port.latest("needed_kwh")

@@ -436,7 +436,7 @@ class Household:
         """Returns a power beyond its cap for each retried device that only that cap holds back."""
         retries_kw = {}
         for device in (each for each in held_kw if each.own_bid and not each.is_unsteered):
-            least_kw, most_kw = map(float, limits_kw(device.own_bid))
+            least_kw, most_kw = device.tellable_kw(device.own_bid)
             wished_kw = self._at_the_price_kw(device)
             capped_kw = np.clip(wished_kw, *device.response.limits_kw(least_kw, most_kw))
             retried_kw = float(np.clip(wished_kw, *device.response.retried_limits_kw(least_kw, most_kw)))

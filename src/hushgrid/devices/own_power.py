@@ -16,6 +16,16 @@ from hushgrid.devices.models.model import Outlook
 _METER_NOISE_KW = 0.03
 
 
+def forbid_futile_exports(devices: Sequence[Appliance]) -> None:
+    """A battery with modes stores any surplus, unless it is told to export. So then no other can export."""
+    models = {device: device.port.model for device in devices}
+    storing = {
+        each for each, model in models.items() if isinstance(model, ModalBattery) and not model.gives_to_grid
+    }
+    for device in devices:
+        device.may_export = storing <= {device}
+
+
 def with_own_power(
     outlook: Outlook, battery: Appliance, devices: Sequence[Appliance], rest_kw: float
 ) -> Outlook:
@@ -49,7 +59,7 @@ def present_claim(device: Appliance, spans_kw: Mapping[Appliance, Sequence[float
 
     `spans_kw` has the powers that each device may be at: the one that it was told, and its reading.
     """
-    claim, model = device.claim, device.port.model
+    claim, model = device.claim, device.measured_model
     if not isinstance(model, Battery) or isinstance(model, ModalBattery):
         return claim
     others_kw = [span_kw for each, span_kw in spans_kw.items() if each is not device]

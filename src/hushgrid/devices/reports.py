@@ -51,13 +51,13 @@ class HouseholdStatus(msgspec.Struct, frozen=True):
 def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
     bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
     setpoint_kw = None if (command := device.port.command) is None else command.setpoint_kw
-    problem = device.problem or device.response.problem
+    problem = device.problem or device.port.silence or device.response.problem
     mode = command.mode if command else None
     return DeviceStatus(bid, setpoint_kw, problem, device.paused, [note for note in notes if note], mode)
 
 
 def why_cut(device: Appliance) -> str:
-    model = device.port.model
+    model = device.measured_model
     return (
         CUT_TO_OWN_POWER if isinstance(model, Battery) and not (model.grid_charge and model.export) else CUT
     )

@@ -7,6 +7,7 @@ Rules:
 - Some end their transaction at a limit of zero. We start another once the car may charge.
 - A charger that may be drawing is steered only once it has told its time, and we ask for that first.
 - A charger whose clock is slow would end a charge for part of an interval late, so a new profile ends it too.
+- It is asked to show a cut, since other devices must make room for one that it has not.
 - Its readings are passed on whatever becomes of steering, and however long it takes to answer.
 - We steer charging and don't police it: every tag is accepted.
 - The charger speaks first, since one that is booting may take no call until we have accepted it. One that has
@@ -48,12 +49,15 @@ from hushgrid.devices.adapters.ocpp_fields import (
 from hushgrid.devices.adapters.ocpp_link import Link
 from hushgrid.devices.adapters.port import POLL_S, Command, Port, uptime
 from hushgrid.devices.adapters.settings import ChargerConfig
+from hushgrid.devices.limits import METER_NOISE_KW
 from hushgrid.devices.models.car import Car
 
 _FIRST_WORD_S = 20.0
 _NEXT_WORD_S = 3.0
 """A charger that we have heard before may hold a limit that is about to lapse, or must be cut."""
 _RETRY_S = 30.0
+_SHOWS_A_CUT_AFTER_S = 4.0, 8.0
+"""The fuse's guard allows a device 10 s."""
 _HEARTBEAT_S = 60
 _METERING = {
     "MeterValuesSampledData": "Energy.Active.Import.Register,Power.Active.Import",
@@ -98,6 +102,9 @@ class Charger:
         """The ids of the profiles that it may have from us."""
         self._sent = _Sent()
         self._may_start_at = 0.0
+        self._meters_on_request = False
+        self._readings_due: list[float] = []
+        """The uptimes at which to ask for one, if it has not shown its limit by then."""
         session.connect(time.time())
 
     async def serve(self, stop: asyncio.Event) -> None:
@@ -128,6 +135,7 @@ class Charger:
         has_clock_moved = order is not None and self._clock.dial().differs_from(sent.dial)
         if order != sent.order or has_clock_moved or uptime() > sent.again_at:
             await self._follow(order)
+        await self._ask_to_show_a_cut()
         tag, session = self._config.start_tag, self._session
         must_start = (session.is_cut_off and not session.is_held) or (tag and session.status == "Preparing")
         if must_start and uptime() >= self._may_start_at:
@@ -201,7 +209,10 @@ class Charger:
         self._needs_setting_up = False
         connector = self._config.connector
         for message in "StatusNotification", "MeterValues":
-            await self._ask_for_setting_up("TriggerMessage", requestedMessage=message, connectorId=connector)
+            answer = await self._ask_for_setting_up(
+                "TriggerMessage", requestedMessage=message, connectorId=connector
+            )
+        self._meters_on_request = word(answer, "status") == "accepted"
         answer = await self._ask_for_setting_up("GetConfiguration", key=[*CONFIGURATION_KEYS, *_METERING])
         settings = configuration(answer)
         self._forms = self._forms_to_try = forms(settings, connector)
@@ -247,6 +258,21 @@ class Charger:
         self._sent = _Sent(order, dial, again_at, problem, limit or tried)
         is_limited = limit is not None and order is not None and limit.on_s > 0 and not problem
         self._session.allow(limit.amps if limit and is_limited else most_amps)
+        if self._allowed_kw(limit) < self._allowed_kw(tried):
+            first_at, last_at = (uptime() + after_s for after_s in _SHOWS_A_CUT_AFTER_S)
+            self._readings_due = [min([first_at, *self._readings_due]), last_at]
+
+    def _allowed_kw(self, limit: Limit | None) -> float:
+        return float(limit.amps * self._car.kw_per_amp) * (limit.on_s > 0) if limit else math.inf
+
+    async def _ask_to_show_a_cut(self) -> None:
+        """A charger that ignores the request holds up other calls, so it is not asked again."""
+        if not (self._meters_on_request and self._readings_due and uptime() >= self._readings_due[0]):
+            return
+        del self._readings_due[0]
+        if self._port.fixed_kw() > self._allowed_kw(self._sent.limit) + METER_NOISE_KW:
+            asked = {"requestedMessage": "MeterValues", "connectorId": self._config.connector}
+            self._meters_on_request = word(await self._try("TriggerMessage", **asked), "status") == "accepted"
 
     def _limit(self, order: _Order) -> Limit:
         command, wall_s = order.command, time.time()

@@ -16,6 +16,7 @@ DEFAULT_ID, TRANSACTION_ID = 4847, 4848
 """Of our two profiles. Each replaces the last one with its id."""
 _UNITS_KEY, _LEVEL_KEY = "ChargingScheduleAllowedChargingRateUnit", "ChargeProfileMaxStackLevel"
 _CONNECTORS_KEY = "NumberOfConnectors"
+_SET_RIGHT_WITHIN_S = 60.0
 CONFIGURATION_KEYS = [_UNITS_KEY, _LEVEL_KEY, _CONNECTORS_KEY]
 
 
@@ -41,7 +42,7 @@ class Form(NamedTuple):
     unit: str
     stack_level: int
     is_plain: bool
-    """In whole amps, and with no number of phases."""
+    """In whole amps, with no number of phases, and no gap for a slow clock."""
 
 
 def forms(configuration: dict[str, str], connector: int) -> list[Form]:
@@ -68,6 +69,15 @@ def profile(limit: Limit, car: Car, form: Form, dial: Dial, transaction: int | N
     is_absolute = form.kind != Kind.RELATIVE
     if is_absolute and 0 < limit.on_s < math.inf:
         rates[math.ceil(limit.made_at + limit.on_s) - start_s] = 0
+    gap = limit.valid_until - dial.slow_s, limit.made_at - _SET_RIGHT_WITHIN_S
+    if (
+        is_absolute
+        and not form.is_plain
+        and limit.made_at < limit.valid_until
+        and start_s < gap[0] < gap[1] - 1
+    ):
+        free_s, held_s = (math.ceil(at - start_s) for at in gap)
+        rates |= {free_s: _rate(float(car.max_amps), car, form), held_s: rates[0]}
     phases = {} if form.is_plain else {"numberPhases": int(car.phases)}
     purpose: Fields = {"chargingProfileId": DEFAULT_ID, "chargingProfilePurpose": "TxDefaultProfile"}
     if form.kind == Kind.STATION:
@@ -84,7 +94,7 @@ def profile(limit: Limit, car: Car, form: Form, dial: Dial, transaction: int | N
             **(span if is_absolute else {}),
             "chargingRateUnit": form.unit,
             "chargingSchedulePeriod": [
-                {"startPeriod": after_s, "limit": rate, **phases} for after_s, rate in rates.items()
+                {"startPeriod": after_s, "limit": rate, **phases} for after_s, rate in sorted(rates.items())
             ],
         },
     }

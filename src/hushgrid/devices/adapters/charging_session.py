@@ -93,7 +93,8 @@ class ChargingSession:
         self._count = EnergyCount(config.energy_kwh, self._full_kw, Moment(uptime(), math.inf), 0.0)
         self._noted: object = None
         """How far the count had come when the port was last given notes of it."""
-        if self._transaction is not None and self._transaction == port.kept.get(_COUNTED_IN):
+        is_the_same = self._transaction is not None and self._transaction == port.kept.get(_COUNTED_IN)
+        if is_the_same or self.is_cut_off:
             self._count.go_on_from(port.kept)
         else:
             self._forget_the_count()

@@ -11,6 +11,7 @@ from hushgrid.devices.models.model import METER_SLACK
 
 _COARSEST_KWH = 1.0  # of a register's steps
 _LONGEST_STEP_S = 300.0
+_TOGETHER_S = 5.0
 _READ, _DELIVERED = NOTE_PREFIXES = "register ", "delivered "
 
 
@@ -38,6 +39,8 @@ class _Register:
     """The latest reading, if it was below `last_kwh`."""
     stamp_s: float = -math.inf
     """Of `last_kwh`, by the charger's clock."""
+    moved: Moment | None = None
+    """When `last_kwh` was first read. None if that was before a restart."""
 
 
 class EnergyCount:
@@ -90,8 +93,8 @@ class EnergyCount:
         """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
 
         So a step is not counted if there was no time to give it. The charger's timestamps can vouch for five
-        minutes of that time. A register that is past the car's whole energy needs no such care for a lesser
-        step: if it is the session's, the car has had it.
+        minutes of that time. They vouch for all of it, if the register is past the car's whole energy and
+        the step is less: if it is the session's register, the car has had that.
 
         A register never takes energy back. A zero or one low reading is passed over, and a second low one
         shows that the register has begun again. A meter at the `Body` may be the whole station's, unless it
@@ -114,9 +117,12 @@ class EnergyCount:
         else:
             is_safe = register.last_kwh >= max(self._energy_kwh, register.highest_kwh)
             flat_s = min(now.seconds_since(register.flat_since), _LONGEST_STEP_S)
+            is_safe &= not self._is_too_soon(step_kwh, register.moved, now)
             counts = is_safe or self._could_give(step_kwh, flat_s)
         if counts:
             register.delivered_kwh += step_kwh
+        if step_kwh:
+            register.moved = now
         if step_kwh or not is_charging:
             register.flat_since = now
         register.last_kwh, register.last_at = register_kwh, now.uptime_s
@@ -130,7 +136,13 @@ class EnergyCount:
             continues and self._could_give(register_kwh - start_kwh, now.seconds_since(since))
         )
         first_kwh = start_kwh if continues else register_kwh
-        return _Register(first_kwh, first_kwh, since.uptime_s, since if continues else now, is_the_cars)
+        read = since if continues else now
+        return _Register(first_kwh, first_kwh, since.uptime_s, read, is_the_cars, moved=read)
+
+    def _is_too_soon(self, step_kwh: float, moved: Moment | None, now: Moment) -> bool:
+        """Readings that come together, with one timestamp, show nothing of the time between them."""
+        took_s = now.seconds_since(moved) if moved else math.inf
+        return took_s >= _TOGETHER_S and not self._could_give(step_kwh, took_s + _LONGEST_STEP_S)
 
     def _could_give(self, energy_kwh: float, in_s: float) -> bool:
         coarse_kwh = min(_COARSEST_KWH, self._energy_kwh)

@@ -41,6 +41,7 @@ _REPEAT_S = 10.0
 _TIMEOUT_S = 10.0
 _KEEPALIVE_S = 20
 _MAX_QUEUED = 1000
+_MAX_CHOICES_QUEUED = 32
 _UNUSED_TOPIC = "unused"
 
 log = logging.getLogger(__name__)
@@ -133,6 +134,7 @@ class Bridge:
         self.problem: str | None = "no MQTT broker: not connected yet"
         self._config, self._status, self._tls = config, status, tls
         self._choices = choices
+        self._to_choose: asyncio.Queue[dict[str, str]] = asyncio.Queue(_MAX_CHOICES_QUEUED)
         controls = list(choices.controls.values()) if choices else []
         self._controls = {command_topic(config, control): control.key for control in controls}
         self._announcements = announcements(config, [device.name for device in devices], controls)
@@ -196,11 +198,11 @@ class Bridge:
         await client.publish(availability, "online", qos=1, retain=True)
         self._complain(refusal(refused) if refused else None)
         async with asyncio.TaskGroup() as tasks:
-            listening = tasks.create_task(self._listen(client, backlog))
-            asking = tasks.create_task(self._ask_again(client, refused))
+            chores = self._listen(client, backlog), self._choose(client), self._ask_again(client, refused)
+            helpers = [tasks.create_task(chore) for chore in chores]
             await self._speak(client, backlog, stop)
-            listening.cancel()
-            asking.cancel()
+            for helper in helpers:
+                helper.cancel()
         await client.publish(availability, "offline", qos=1, retain=True)
 
     async def _ask_again(self, client: aiomqtt.Client, refused: list[str]) -> None:
@@ -231,19 +233,20 @@ class Bridge:
             if switch := self._switch_states.get(message.topic.value):
                 switch.hear(message.topic.value, message.payload, uptime())
             if message.payload and not message.retain and (key := self._controls.get(message.topic.value)):
-                await self._choose(client, key, message.payload.decode(errors="replace"))
+                await self._to_choose.put({key: message.payload.decode(errors="replace")})
 
     def _miss_the_time(self, source: Source) -> None:
         if source.time and source not in self._timeless:
             self._timeless.add(source)
             log.warning("%s has no time at %s, so its readings count as new", source.topic, source.time)
 
-    async def _choose(self, client: aiomqtt.Client, key: str, text: str) -> None:
-        assert self._choices
-        try:
-            await asyncio.to_thread(self._choices.choose, {key: text})
-        except BadInput as error:
-            await client.publish(f"{self._config.prefix}/refused", f"Nothing was changed: {error}")
+    async def _choose(self, client: aiomqtt.Client) -> None:
+        """Saves choices in turn, so that no reading waits for the disk."""
+        while self._choices:
+            try:
+                await asyncio.to_thread(self._choices.choose, await self._to_choose.get())
+            except BadInput as error:
+                await client.publish(f"{self._config.prefix}/refused", f"Nothing was changed: {error}")
 
     async def _speak(self, client: aiomqtt.Client, backlog: _Backlog, stop: asyncio.Event) -> None:
         sent: dict[str, Command | None] = {}

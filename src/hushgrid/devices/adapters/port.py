@@ -167,6 +167,16 @@ class Port:
         fault = self.fault
         return fault if fault == self._link_problem else None
 
+    @property
+    def silence(self) -> str | None:
+        """Says so if it has reported its power, and has since been silent for too long."""
+        sample = self._samples.get("power_kw")
+        return self._silence("power_kw", sample) if sample else None
+
+    def _silence(self, name: str, sample: Sample) -> str | None:
+        is_silent = self._now() - sample.at > self._silent_after_s
+        return f"silent: no {name} reading for over {self._silent_after_s:g} s" if is_silent else None
+
     def lose_link(self, problem: str) -> None:
         if self.fault is None or self.lost_link:
             self._link_problem = problem
@@ -249,8 +259,8 @@ class Port:
             sample = self._samples.get(name)
             if sample is None:
                 raise DeviceProblem(f"silent: no {name} reading yet")
-            if self._now() - sample.at > self._silent_after_s:
-                raise DeviceProblem(f"silent: no {name} reading for over {self._silent_after_s:g} s")
+            if silence := self._silence(name, sample):
+                raise DeviceProblem(silence)
             if name == "power_kw" and sample.value > high and self._could_be_drawn(sample.value):
                 raise DeviceProblem(
                     f"overload: it draws {sample.value:g} kW, which is well above its rating in your file, "

@@ -7,6 +7,7 @@ Rules, after the label's own:
 - They open by themselves after 30 s with no message, and a pump that was on then rests. It also rests if a
   relay reports that it has opened. After a leap of the clock, which may have been a suspension, such
   relays are told nothing until they have had time to report.
+- State 4 without its second relay is a block. So a pump that draws nothing in it gets state 3 for that run.
 - The home's limits come before the least run.
 - A restart opens them too, so a pump that was on or resting then rests. No clock can be trusted to say
   how long ago the last block was, so our own start counts as one.
@@ -16,10 +17,11 @@ import math
 
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.adapters.settings import SgReadyConfig
+from hushgrid.devices.following import is_near
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.model import runs_at
 
-_BLOCKED, _NORMAL = 1, 2
+_BLOCKED, _NORMAL, _ASKED = 1, 2, 3
 _CONTACTS = {1: (True, False), 2: (False, False), 3: (False, True), 4: (True, True)}
 _OPEN = "off", "0", "false"
 _LONGEST_BLOCK_S = 2 * 3600
@@ -27,6 +29,7 @@ _BETWEEN_BLOCKS_S = 8 * 3600
 _OPEN_AFTER_S = 30.0
 _REPORTS_WITHIN_S = 3.0
 _LEAP_S = 5.0
+_STARTS_WITHIN_S = 600.0
 _NEARLY_OVER_S = 30.0
 """A switch comes a little after a gate, so its time is up a little after another."""
 
@@ -45,6 +48,7 @@ class Relays:
         """When each last had a message. Whoever sends them keeps this."""
         self._switched_at = self._quiet_until = -math.inf
         self._wall_offset_s = math.inf
+        self._drew_at = -math.inf
 
     def hear(self, topic: str, payload: bytes, now_s: float) -> None:
         """Takes a relay's report of its state. One that comes just after a switch may be from before it."""
@@ -96,12 +100,18 @@ class Relays:
         if now_s >= self._free_at or has_no_room:
             self._switch(runs_at(command.setpoint_kw, pump.max_kw), now_s, free_at)
         if self._is_on:
-            return self._config.on_state
+            return self._on_state(now_s)
         if self._config.off_state == _BLOCKED and now_s >= self._blocked_at + _BETWEEN_BLOCKS_S:
             self._blocked_at = now_s
             return _BLOCKED
         goes_on = self._state == _BLOCKED and now_s < self._blocked_at + _LONGEST_BLOCK_S
         return _BLOCKED if goes_on else _NORMAL
+
+    def _on_state(self, now_s: float) -> int:
+        if not is_near(self._port.latest("power_kw") or 0.0, 0.0):
+            self._drew_at = now_s
+        may_be_blocked = now_s > max(self._switched_at, self._drew_at) + _STARTS_WITHIN_S
+        return _ASKED if may_be_blocked or self._state == _ASKED else self._config.on_state
 
     def _switch(self, is_on: bool, now_s: float, free_at: float) -> None:
         if is_on != self._is_on:

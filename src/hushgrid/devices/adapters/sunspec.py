@@ -151,7 +151,7 @@ class SunSpecLink:
                 report(reading, amps)
             report("power_kw", power_kw)
         elif self._kind == "battery":
-            report("power_kw", registers.battery_kw())
+            report("power_kw", registers.hybrids_battery_kw() if self._is_hybrid else registers.battery_kw())
             if "soc_percent" not in self._over_mqtt:
                 report("soc_percent", registers.soc_percent())
         else:

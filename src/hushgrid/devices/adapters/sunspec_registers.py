@@ -82,6 +82,10 @@ class Registers:
         battery_w, panels_w = self._inputs_w()
         return (-sum(battery_w) if battery_w else sum(panels_w) - self._output_w()) / 1000
 
+    def hybrids_battery_kw(self) -> float:
+        """Without sun to bear a hybrid's losses, its battery gives no more than its output."""
+        return max(self.battery_kw(), -self._output_w() / 1000)
+
     def panels_kw(self, is_hybrid: bool) -> float:
         """A hybrid's losses are put down to its panels, so that they and its battery add up to its output."""
         output_kw = self._output_w() / 1000

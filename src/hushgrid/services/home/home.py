@@ -4,6 +4,7 @@ import contextlib
 import math
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -24,6 +25,7 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.timeouts import RECORD_SLACK_S
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
+from hushgrid.services.home.chore import Chore
 from hushgrid.services.home.config import HomeConfig
 from hushgrid.services.home.costs import Costs, metered_at, timed_of
 from hushgrid.services.home.events import OPTED_OUT, HomeEvents, migrate_opt_outs
@@ -105,7 +107,10 @@ class _Home:
         self._started_at = runtime.now()
         self._ports = ports
         self._reach = runtime.reach
-        self._choices = Choices(config.devices, config.host.data_dir / "choices.json", _spare_choices(config))
+        self._noting, self._showing = Chore("notes"), Chore("status")
+        self._choices = Choices(
+            config.devices, config.host.data_dir / "choices.json", _spare_choices(config), self._noting.do
+        )
         self._costs = Costs(config.host.data_dir / "costs.json")
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
         migrate_opt_outs(config.host.data_dir, self._choices)
@@ -223,6 +228,8 @@ class _Home:
     def close(self) -> None:
         self._household.release()
         self.adapters.close()
+        self._noting.finish()
+        self._showing.finish()
         self._costs.save().result()
 
     @property
@@ -272,6 +279,10 @@ class _Home:
             return msgspec.json.encode(self._status)
         self._status = status = self._summing_up(self._present_status())
         encoded = msgspec.json.encode(status)
+        self._showing.do(partial(self._save_and_show, status, encoded))
+        return encoded
+
+    def _save_and_show(self, status: HomeStatus, encoded: bytes) -> None:
         with contextlib.suppress(OSError):  # a full disk or a closed terminal must not stop the devices
             if encoded != self._saved:
                 replace_file(self._status_path, encoded, durable=False, private=True)
@@ -279,7 +290,6 @@ class _Home:
             if (status.household.interval, status.missed_records) != self._shown:
                 self._shown = status.household.interval, status.missed_records
                 self._show(describe(status))
-        return encoded
 
     def _present_status(self) -> HomeStatus:
         household = self._household.status()
