@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The count was only in memory.
 
-**Fix.** The registers are noted every 0.1 kWh, with their transaction. A restart is treated as a reconnection, so any sign of another car still starts afresh.
+**Fix.** The registers are noted every 0.1 kWh, with their transaction, or with the note that the charger ended it at 0 A. A restart is treated as a reconnection, so any sign of another car still starts afresh.
 
 **Test.** `test_what_a_car_has_had_outlasts_restarts_unless_it_may_be_another` in `tests/devices/test_notes.py`, and `saves_just_after_a_restart_that_keeps_the_cars_progress` in `tests/pages/test_owners_choices.py`.

@@ -11,6 +11,7 @@ from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, bat
 from tests.devices.whole_house import KW_PER_AMP, House, late_by, modal_battery, tank, wallbox
 
 REACTS_WITHIN_S = 12
+EVERY_MODE = "charge", "hold", "normal", "discharge"
 
 
 @pytest.mark.parametrize("gives_kw", [0, 1.5])
@@ -39,8 +40,14 @@ def test_nor_is_one_that_goes_on_charging_taken_to_store_the_sun():
 
 
 def test_one_that_stores_what_another_battery_gives_is_reported():
-    house = House(other=battery(), battery=modal_battery())
+    house = House(other=battery(), battery=modal_battery(5, modes=EVERY_MODE))
     assert house.run(DEAR, 4)[-1].error_kw > 1 and "off its setpoints" in house.shown("battery")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both may export, so neither is kept from it")
+def test_one_that_could_export_too_stores_nothing_that_is_bid_as_an_export():
+    house = House(other=battery(), battery=modal_battery(5, modes=EVERY_MODE))
+    assert house.run(DEAR)[0].error_kw < 0.05
 
 
 @pytest.mark.parametrize(("volts", "power_factor"), [(212, 0.9), (212, 1), (230, 0.8)])

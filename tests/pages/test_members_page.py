@@ -57,6 +57,11 @@ def test_an_old_price_does_not_look_live(fields):
     assert "No price now" in page(**fields) and "No price now" not in page()
 
 
+def test_a_price_stops_looking_live_as_soon_as_the_console_says_that_the_next_is_late():
+    assert "It was set at" in page(TIMETABLE.period_s + 20)
+    assert "no new price" in page(TIMETABLE.period_s + 120)
+
+
 def test_a_log_that_has_not_been_read_is_not_one_without_warnings():
     assert "No warnings" in page(warned=set()) and "No warnings" not in page(warned=None)
 

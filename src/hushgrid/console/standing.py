@@ -8,11 +8,10 @@ from hushgrid.console.records import Recent
 from hushgrid.console.reissue import Reissue
 from hushgrid.console.views import Summary
 from hushgrid.market.timetable import Timetable
+from hushgrid.services.web.freshness import long_wait_s
 
 DOUBTS: tuple[ProblemCode, ...] = ("ledger_unreachable", "ledger_diverged", "overdue", "record_refused")
 """With any of these, the newest record may not be the one that devices follow."""
-_SLOW_SHARE = 0.25  # of the deadline
-_LEAST_SLOW_S = 30.0
 
 
 def standing_of(
@@ -31,6 +30,4 @@ def standing_of(
 
 def slow_for_s(recent: Recent, timetable: Timetable, now: float) -> float | None:
     """Returns how long the next interval has waited for its record, if that is far longer than is usual."""
-    if (gate_at := timetable.gate_at(recent.end)) is None or is_finished(recent, timetable):
-        return None
-    return now - gate_at if now - gate_at > max(_LEAST_SLOW_S, _SLOW_SHARE * timetable.deadline_s) else None
+    return None if is_finished(recent, timetable) else long_wait_s(recent.end, timetable, now)

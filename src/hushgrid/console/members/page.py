@@ -12,7 +12,7 @@ from hushgrid.market.events import to_come
 from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.timeouts import RECORD_SLACK_S
+from hushgrid.services.web import freshness
 from hushgrid.services.web.document import (
     card,
     details,
@@ -87,8 +87,7 @@ def _market(head: Record | None, charter: Charter, timetable: Timetable, now: fl
     fees = [fee.per_mwh for fee in charter.fees if fee.first_interval <= head.interval]
     outlook = [FIRST_OUTLOOK, *(each for each in head.outlooks if each.first_interval <= head.interval)][-1]
     tariff = Tariff(charter.currency, fees[-1] if fees else 0.0, outlook.usual_price, outlook.spread)
-    due = timetable.interval_at(now - timetable.deadline_s - RECORD_SLACK_S) or 0
-    is_live = head.status == "fresh" and head.interval >= due
+    is_live = freshness.is_live(head, timetable, now)
     note = f"<p class=faint>It was set at {local_clock(head.committed_at)}.</p>"
     if not is_live:
         note = paragraph(

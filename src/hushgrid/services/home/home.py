@@ -22,7 +22,6 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.timeouts import RECORD_SLACK_S
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.chore import Chore
@@ -44,6 +43,7 @@ from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.journal_entry import Damaged
 from hushgrid.services.host.last_told import LastTold, note_for
 from hushgrid.services.host.service import serve
+from hushgrid.services.web import freshness
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
@@ -325,7 +325,7 @@ class _Home:
         )
 
     def _is_live(self, record: Record) -> bool:
-        return record.status == "fresh" and not self._is_overdue(record)
+        return freshness.is_live(record, self._timetable, self.world.wall())
 
     def _reason(self, household: HouseholdStatus, own_problems: list[str]) -> str | None:
         if household.interval is not None and not household.stale_for:
@@ -354,9 +354,7 @@ class _Home:
         return reasons.with_a_record(record, fault, agents, is_over=record.interval < present)
 
     def _is_overdue(self, record: Record | None) -> bool:
-        """Says whether a newer record than this one should have come."""
-        due = self._timetable.interval_at(self.world.wall() - self._timetable.deadline_s - RECORD_SLACK_S)
-        return record is None or record.interval < (due or 0)
+        return freshness.is_overdue(record, self._timetable, self.world.wall())
 
     def _summing_up(self, status: HomeStatus) -> HomeStatus:
         """Plans and costs are worked out anew only after a setpoint or a choice, to spare each pass."""

@@ -1,0 +1,28 @@
+# Leads: what two testers of homes and devices had no time for
+
+Status: fixed
+
+**Found by.** Independent tests of a home over MQTT, and of chargers, inverters and gateways, by reading the code. Each lead that is called shown
+failed its test here before the fix. They were shown in one process, and not on a running market. The tests are in `tests/devices/`.
+
+| lead | how it showed | fix | test |
+|---|---|---|---|
+| A ceiling is learnt as a share | Shown | [Q4](Q4-ceiling-scales-up-a-cut.md) | There |
+| A meter's clock is a minute slow | Shown | [N720](N720-meter-in-parts-is-misdated.md) | There |
+| A charger is offline just at a gate | Shown | [N723](N723-blip-at-a-gate-frees-the-car.md) | There |
+| A slow generator gives 5 to 10% less than it is told | Shown: at a high price it was run down from 5,000 to 2,470 kW in 16 intervals | Its share is of its rating, and not of what it can ramp to | `test_a_slow_generator_that_gives_a_little_less_than_it_is_told_is_not_run_down` |
+| A departure passes while `needed_kwh` is silent | Shown: the next stay was bid at any price | A car that needs more after a silence has been out. An OCPP charger's count can't show that, so its car still hurries | `test_a_car_that_was_silent_at_its_departure_hurries_only_if_it_stayed` |
+| A slow disk | Shown: no reading was taken and nothing was cut, for as long as one flush hung | Notes, the status and choices are written beside the devices' thread | `test_slow_disk.py` |
+| A hybrid's losses at night | Shown: 2.3 kW was counted for an output of 2 | Its battery gives no more than its output | `test_a_hybrids_parts_add_up_to_its_output_at_night` |
+| `on_state = 4`, and the second relay is offline | Shown: blocked for all of three hours | After ten minutes with no power the pump gets state 3, which is then normal operation | `test_a_second_relay_that_is_offline_does_not_leave_the_pump_blocked` |
+| One high reading, or Wh that are called kWh | Shown: 15 or all 20 kWh were counted in three minutes | No step counts that there was no time to give | `test_energy_that_there_was_no_time_to_give_ends_no_charge` |
+
+They also noted these, without counting them.
+
+| seen | verdict |
+|---|---|
+| Of two like batteries with modes, and room for one, neither charged | It did not last in any of 24 simulated houses. `test_two_like_batteries_with_modes_and_room_for_one_do_not_both_wait` guards it |
+| A gate just after a cut bids `base` too low | [N791](N791-a-gate-lifts-a-cut.md) |
+| A command is cut between a gate and its record, or the last setpoint counts for 0.1 s after a restart | The docs allow both. Not tried |
+| A charger with no TriggerMessage is not steered after a restart, until it speaks | It is reported as silent, and can't be asked. Not tried |
+| A battery was cut just after the first gate, and an inverter was held low for 18 s after a cloud | Both keep the fuse, and a cut is eased after a minute. Not tried |
