@@ -502,6 +502,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N837](N837-last-interval-not-settled.md) | `settle` dropped an ended chain's last interval | fixed |
 | [N850](N850-upgrade-cancels-events.md) | one failed request at an upgraded VEN's first poll cancelled events | fixed |
 | [N851](N851-stale-rows-over-a-newer-backup.md) | `recover` overwrote a newer backup's kW | fixed |
+| [Leads](leads-of-homes-and-devices.md) | what two testers of homes and devices had no time for | fixed |
 
 ## Suspected, and tried without harm
 
