@@ -1,0 +1,33 @@
+"""The board signs no envelopes that leave a few homes alone in responding to the price."""
+
+import pytest
+
+from tests.authority.enrolled import hushgrid
+from tests.support import free_port
+
+HOMES = 20
+
+
+@pytest.mark.parametrize(
+    ("import_kw", "is_signed"),
+    [
+        ([2] * 19 + [11], False),
+        ([2] * 19, False),  # the last home has no limit
+        ([3] * 16 + [4] * 4, False),
+        ([2] * 19 + [2.5], True),
+        ([2] * 15, True),
+        ([4] * 19, True),
+        ([2], True),
+    ],
+)
+def test_tight_envelopes_for_the_crowd_and_a_wide_one_for_a_few_are_refused(tmp_path, import_kw, is_signed):
+    grid, envelopes = tmp_path / "grid", tmp_path / "envelopes.csv"
+    servers = (f"--{role}=127.0.0.1:{free_port()}" for role in ("auditor", "coordinator", "broker"))
+    assert hushgrid("init", grid, "--island", *servers)[0] == 0
+    assert hushgrid("enroll", grid, "host", "--homes", HOMES + 1, "--generators", 1)[0] == 0
+    assert hushgrid("enroll", grid, "retire", HOMES)[0] == 0
+    rows = (f"{agent},{kw},2\n" for agent, kw in enumerate(import_kw))
+    envelopes.write_text("agent,import_kw,export_kw\n" + "".join(rows))
+    before = (grid / "directory.signed").read_bytes()
+    code, _ = hushgrid("enroll", grid, "terms", "--envelopes", envelopes, "--trust-clock")
+    assert (code, (grid / "directory.signed").read_bytes() != before) == (0 if is_signed else 2, is_signed)
