@@ -35,7 +35,7 @@ def home_of(devices: int) -> Setpoints:
 
 def test_neither_its_size_nor_its_bytes_tell_what_a_home_has():
     copies = [copier().sealed(home_of(devices), 1) for devices in (0, 1, 8, 8)]
-    assert {len(copy) for copy in copies} == {512} and len({*copies}) == 4
+    assert {len(copy) for copy in copies} == {1024} and len({*copies}) == 4
     assert not any(part in copy for copy in copies for part in (b"battery", struct.pack("<d", 7.25)))
 
 
@@ -113,6 +113,5 @@ def test_a_large_host_sends_its_copy_only_after_it_has_said_that_it_acted(homes)
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy is padded for about eight devices")
 def test_its_size_does_not_tell_that_a_home_has_many_devices():
     assert len(copier().sealed(home_of(16), 1)) == len(copier().sealed(home_of(1), 1))

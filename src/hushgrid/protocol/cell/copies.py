@@ -3,11 +3,13 @@
 _BYTES_A_HOST = 352
 _BYTES_AN_AGENT = 160
 _SIZES = 5
+_LEAST_BYTES = 1024
 
 
 def copy_sizes(agents: int) -> list[int]:
-    """Returns the sizes that a host's copy may have. The least holds a home of eight devices."""
-    return [(_BYTES_A_HOST + _BYTES_AN_AGENT * agents) << doubled for doubled in range(_SIZES)]
+    """Returns the sizes that a host's copy may have. The least holds a home of about twenty devices."""
+    usual = _BYTES_A_HOST + _BYTES_AN_AGENT * agents
+    return [max(_LEAST_BYTES, usual << doubled) for doubled in range(_SIZES)]
 
 
 class Copies:
