@@ -55,6 +55,17 @@ def test_an_operator_that_keeps_closing_in_from_afar_is_held_to_the_fixed_search
     assert granted(8, fixed)[1] == len(fixed)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an honest search may overshoot as far")
+def test_so_is_one_that_only_adds_two_prices_near_the_answer():
+    auditor, replies = Replica(FLEET), []
+    for interval in range(24):
+        announce = auditor.announce(interval=interval)
+        replies += [auditor.open(announce, EVERYONE, column) for column in (0, 29, 15, 16)]
+        auditor.countersign(record_of(FLEET, announce, EVERYONE, (15, 16)))
+        auditor.clock.time += TIMETABLE.period_s
+    assert "too_many_openings" in map(refused, replies)
+
+
 @pytest.mark.parametrize("limits", [(-1000.0, 17_500.0), (-1e9, 1e9), (40.0, 41.0)])
 @pytest.mark.parametrize("share", [0.0, 0.06, 1.0])
 def test_the_fixed_search_finds_any_price_and_the_auditor_allows_each_of_its_openings(share, limits):

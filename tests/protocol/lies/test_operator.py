@@ -16,6 +16,7 @@ from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.term import Term
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from tests.protocol.lies.support import LIE_KW, adding, claiming, lie, only, trust_every_proof, with_more
+from tests.protocol.simulated.support import leader_of
 from tests.protocol.street import A_HOME, AUDITOR, GENERATORS, HOMES, LEADER, PRICE, Street, in_every_form
 from tests.protocol.support import play_until
 
@@ -244,3 +245,15 @@ def test_no_device_bears_out_a_forged_total_that_the_auditor_has_passed(monkeypa
     play_until(street.cluster, 50)
     assert len(street.cluster.own_prices(0)) == GENERATORS + HOMES
     assert street.that_tell_the_price() == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ratio that differs may be a neighbour's lie")
+@pytest.mark.parametrize("form", ["tree", "gossip"])
+def test_and_each_raises_the_alarm(monkeypatch, form):
+    forge(monkeypatch, with_a_commitment_to_match("inputs"))
+    for module in (auditor, unsealing):
+        monkeypatch.setattr(module, "digest_of_inputs", lambda _: b"any")
+    street = Street(form)
+    play_until(street.cluster, 50)
+    leader = street.cluster.network.processes[leader_of(street.cluster)].node.node
+    assert len(leader.health().price_checks.holding) == GENERATORS + HOMES

@@ -86,3 +86,39 @@ def test_homes_that_each_round_their_own_bid_alike_show_no_imbalance(load_kw, ra
 def test_a_flat_market_in_which_next_to_nothing_flows_is_cleared():
     cluster = played(HOMES, 0.0, Row(1, "ev", 0.5, 0.5, 0.0, 0.0), must_run(0.5), fleet={})
     assert cluster.ledger.records[0].reason is None
+
+
+ROUNDS_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each proof rounds its bid up")
+
+
+@pytest.mark.parametrize(
+    ("missing_kw", "reason"),
+    [
+        (0.0, None),
+        pytest.param(0.003, "shortage", marks=ROUNDS_UP),
+        pytest.param(-0.003, "surplus", marks=ROUNDS_UP),
+    ],
+)
+def test_with_the_largest_ratings_too_only_more_than_rounding_is_an_imbalance(
+    monkeypatch, missing_kw, reason
+):
+    monkeypatch.setattr("hushgrid_testbed.check.clearing._MOST_ROUNDING_KW", 1e-7)
+    cluster = played(HOMES, 1 / 3, must_run(10_000 - missing_kw), fleet={})
+    assert (cluster.ledger.records[0].reason, audit(cluster)) == (reason, [])
+
+
+@pytest.mark.parametrize("rating_kw", [10.0, 100.0, pytest.param(MAX_AGENT_KW, marks=ROUNDS_UP)])
+@pytest.mark.parametrize("missing_kw", [1.5e-7, -1.5e-7])
+def test_single_homes_are_cleared_to_a_tenth_of_a_milliwatt_each(monkeypatch, missing_kw, rating_kw):
+    monkeypatch.setattr("hushgrid_testbed.check.clearing._MOST_ROUNDING_KW", 1e-7)
+    fleet = {"rating_kw": np.full(25, rating_kw)}
+    assert audit(played(24, 1 / 3, must_run(8 - 25 * missing_kw), hosts=25, fleet=fleet)) == []
+
+
+@ROUNDS_UP
+@pytest.mark.parametrize("load_kw", [1 / 3, 0.25, 0.5e-7])
+def test_400_000_single_homes_that_bid_alike_round_by_under_half_a_watt(load_kw):
+    """It plays 24 of them, since their errors add up."""
+    fleet = {"rating_kw": np.full(25, 100.0)}
+    (record,) = played(24, load_kw, must_run(24 * load_kw), hosts=25, fleet=fleet).ledger.records
+    assert abs(record.total_lo_kw) * 400_000 / 25 < 0.0005

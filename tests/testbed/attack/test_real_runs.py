@@ -84,6 +84,19 @@ def test_runs_whose_homes_crash_are_recorded_whole_with_fresh_masks_and_hold(tmp
 
 
 @pytest.mark.processes(minutes=2)
+def test_hosts_that_are_killed_use_no_mask_twice(tmp_path: Path) -> None:
+    scenario, edges = tmp_path / "scenario", []
+    faults = Faults(seed=1, agent_churn=0.02, host_churn=0.2, loss=0.01, duplicate=0.01)
+    generate(scenario, Recipe(800, 10, intervals=5, hosts=5, faults=faults))
+    for run in tmp_path / "first", tmp_path / "second":
+        assert hushgrid("run", scenario, "--out", run, "--record-transcripts").returncode == 0
+        assert any(line["kind"] == "host_kill" for line in lines(run / "faults.jsonl"))
+        for played in read_run(load_scenario(scenario), run):
+            edges += [edge for transcript in played.transcripts for edge in transcript.edges]
+    assert len({Row(edge.mask).cell(0) for edge in edges}) == len(edges) > 50
+
+
+@pytest.mark.processes(minutes=2)
 def test_a_run_of_several_cells_behind_concentrators_is_recorded_and_attacked(tmp_path: Path) -> None:
     scenario, run = tmp_path / "scenario", tmp_path / "run"
     faults = Faults(seed=1, agent_churn=0.02, host_churn=0.1, loss=0.01)

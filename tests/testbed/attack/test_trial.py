@@ -36,6 +36,14 @@ def exposed(scores, attacker, victims):
 
 
 @cache
+def held_up(consensus):
+    """In a tree, a home that is held up before its proof seldom sends a row. So some are held up after it."""
+    effort = Effort((OPERATOR, NO_AUDITOR), classes=(mishaps.HELD_UP.label, ORDINARY))
+    moments = mishaps.HELD_UP, mishaps.HELD_UP._replace(moment=("sending Branch", 1))
+    return Rehearsal(150, tuning=Tuning(consensus), mishaps=moments, effort=effort).attack(seed=1)
+
+
+@cache
 def quiet_interval():
     rehearsal = Rehearsal(60)
     return next(rehearsal.play(rehearsal.bids(1), 1)), rehearsal.home
@@ -65,6 +73,14 @@ def test_nobody_gains_under_the_standard_faults():
     assert scores.tallies[Case(OPERATOR, ORDINARY, "consumption", TOGETHER)].verdict == "holds"
     assert not exposed(scores, OPERATOR, ORDINARY)
     assert {kind for attacker, _, kind in scores.exposures if attacker == NO_AUDITOR} == {Exposure.NONE}
+
+
+@pytest.mark.slow
+def test_nor_does_half_of_the_fleet_with_the_auditors_keys_on_enough_victims_to_tell():
+    effort = Effort(("random 50%",), classes=(ORDINARY,))
+    scores = Rehearsal(3000, 2, faults=STANDARD_FAULTS, mishaps=mishaps.CRASHES, effort=effort).attack(seed=1)
+    assert not failures(scores)
+    assert scores.tallies[Case("random 50%", ORDINARY, "consumption", TOGETHER)].verdict == "holds"
 
 
 @pytest.mark.slow
@@ -156,14 +172,16 @@ def test_a_liar_makes_every_row_reach_the_operator_but_exposes_no_home_that_stay
 @pytest.mark.slow
 @pytest.mark.parametrize("consensus", ["tree", "gossip"])
 def test_a_row_that_the_network_holds_up_is_a_known_exposure(consensus):
-    """With gossip, each row that is held up is a single home's. In a tree, that is so only by chance."""
-    effort = Effort((OPERATOR, NO_AUDITOR), classes=(mishaps.HELD_UP.label, ORDINARY))
-    scores = Rehearsal(150, tuning=Tuning(consensus), mishaps=(mishaps.HELD_UP,), effort=effort).attack(
-        seed=1
-    )
+    scores = held_up(consensus)
     assert not failures(scores)
-    assert consensus == "tree" or Exposure.LATE in exposed(scores, OPERATOR, mishaps.HELD_UP.label)
+    assert Exposure.LATE in exposed(scores, OPERATOR, mishaps.HELD_UP.label)
     assert not exposed(scores, OPERATOR, ORDINARY) | exposed(scores, NO_AUDITOR, mishaps.HELD_UP.label)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its neighbours show their keys meanwhile")
+def test_the_operator_and_the_auditor_read_no_late_home_by_listening():
+    assert not exposed(held_up("tree"), OPERATOR, mishaps.HELD_UP.label)
 
 
 @pytest.mark.parametrize(("consensus", "liars"), [("tree", 0), ("tree", 8), ("gossip", 0), ("gossip", 2)])
