@@ -6,6 +6,14 @@ Status: open
 
 **Cause.** Whoever holds the auditor's key can unseal totals with a home and without it.
 
-**Tried.** Nothing. The design rests on an honest auditor.
+**Tried.** They also read late homes by only listening. So in the simulator, a host kept its row until an ask showed that the cell could hear it. These are three fleets of 150 homes.
 
-**Test.** `test_the_operator_and_the_auditor_together_read_no_home` in `tests/findings/test_p9_p11_p13_a_chosen_home.py` is expected to fail.
+| homes held up for 4 s | read before | with that rule |
+|---|---|---|
+| from their first answer | 2 of 28 | 2 of 28 |
+| from their branch | 16 of 24 | 16 of 24 |
+
+A further handshake would only move that moment. Some message of a home's is the last that the total needs, and it can be late. The market can't wait for it, so it takes the total without the home.
+When the message comes, both totals can be worked out, and only the seals hide their difference. Hiding it from the auditor too takes a secret that several parties share, or several auditors that split the seal. Neither was built.
+
+**Test.** `test_the_operator_and_the_auditor_together_read_no_home` in `tests/findings/test_p9_p11_p13_a_chosen_home.py` is expected to fail. So is `read_no_late_home_by_listening` in `tests/testbed/attack/test_trial.py`.

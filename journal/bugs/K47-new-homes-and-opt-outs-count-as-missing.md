@@ -1,0 +1,17 @@
+# K47: new homes, and homes that opted out, counted as missing
+
+Status: partly fixed
+
+**Found by.** A reading of the manual against the promise that ordinary work costs no interval.
+
+**How it showed.** A batch of over a third of the fleet made intervals stale until it ran. So did a quarter of the homes opting out of an event.
+
+**Cause.** `min_share` was a share of all enrolled homes.
+
+**Fix.** A new home counts from the first set that has it, and for good. The auditor carries that list in its log, and gives it to the leader.
+A share of the last set would have been simpler, but an operator could then shrink the fleet by a quarter in each interval.
+
+**Cost.** An operator can keep new homes out, and so hold the share's base at an earlier size. The records list them as left out.
+A new log can't know who has run, so it counts all that are enrolled at its first set.
+
+**Test.** `tests/protocol/simulated/test_new_homes.py`.
