@@ -55,6 +55,13 @@ They also list some faults that have no file here.
 | [K10](K10-unsealed-bids-are-cleared.md) | a bid file with no checks was cleared though it was cut or damaged | partly fixed |
 | [K2](K2-a-fork-after-a-lost-past.md) | A wiped log beside a restored ledger forked past absent hosts | partly fixed |
 | [K41](K41-a-late-or-partial-revocation.md) | a revocation can be late or partial | partly fixed |
+| [K26](K26-the-default-fleet-is-too-small.md) | the default fleet was too small for privacy | partly fixed |
+| [K27](K27-the-residual-shows-who-was-left-out.md) | the residual showed what the homes that were left out draw | partly fixed |
+| [K36](K36-needless-openings.md) | needless openings hastened the slow leak | partly fixed |
+| [K37](K37-envelopes-thin-a-homes-cover.md) | envelopes could thin one home's cover | partly fixed |
+| [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | open |
+| [K39](K39-smaller-leaks.md) | a copy's size hinted at a home's devices, and other small leaks | partly fixed |
+| [K47](K47-new-homes-and-opt-outs-count-as-missing.md) | new homes, and homes that opted out, counted as missing | partly fixed |
 
 ## Closed
 
