@@ -17,7 +17,7 @@ from tests.proof.support import context_of
 PROBES = 3
 CONTEXT = context_of(PROBES)
 
-examples = settings(max_examples=60, deadline=None, derandomize=True)
+examples = settings(max_examples=100, deadline=None, derandomize=True)
 seeds = st.integers(0, 2**32)
 
 

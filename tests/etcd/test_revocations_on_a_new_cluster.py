@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import closing
+from itertools import product
 
 import pytest
 from cryptography import x509
@@ -12,7 +13,7 @@ from hushgrid.system.config import load_table
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from tests.authority.enrolled import Enrolled
-from tests.etcd.support import HONEST, STOLEN, let_in_by
+from tests.etcd.support import HONEST, STOLEN, deployment, let_in_by
 from tests.ledger.support import ALL, Cluster
 from tests.support import eventually, free_port
 
@@ -46,6 +47,25 @@ def test_a_new_cluster_refuses_a_revoked_key_although_no_coordinator_has_run(clu
     cluster.heal()
     eventually(lambda: let_in_by(cluster, enrolled.config(HONEST).ledger) == [*ALL], 90)
     assert not let_in_by(cluster, enrolled.config(STOLEN).ledger)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="members know only what their file says")
+def test_so_does_a_member_whose_file_is_older_than_the_revocation(tmp_path, cluster, enrolled):
+    enrolled.enroll(f"revoke {STOLEN}")
+    config = replace(load_table(cluster.etcd.member_files[0], MemberConfig), data_dir=tmp_path)
+    serial = read_certificate(enrolled.config(STOLEN).ledger.cert_file).serial_number
+    assert serial in refused_by(Clients(config))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the authority did not make the shared key")
+def test_the_key_that_a_revoked_coordinator_shares_is_refused_too(tmp_path, cluster):
+    with deployment(tmp_path, cluster, shares_a_key=True) as enrolled:
+        enrolled.enroll(f"revoke {STOLEN}")
+        cluster.kill(*ALL)
+        for file, certificate in product(cluster.etcd.member_files, enrolled.grid.glob("coordinators.crt")):
+            shutil.copy(certificate, file.parent)
+        cluster.heal()
+        assert not let_in_by(cluster, enrolled.config(STOLEN).ledger)
 
 
 def test_a_member_remembers_a_revocation_without_its_data_dir(tmp_path, cluster, enrolled):

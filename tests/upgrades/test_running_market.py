@@ -95,7 +95,7 @@ def test_a_fleet_goes_to_the_next_release_and_its_pass_and_back_with_no_stale_in
 
         move_all(new, 1)
         market.await_status(f"3 ready for {NEXT_PROTOCOL} (0 1 2)")
-        for protocol, cells in ((NEXT_PROTOCOL, "0-1"), (PROTOCOL, "all")):
+        for protocol, cells in ((NEXT_PROTOCOL, "1"), (NEXT_PROTOCOL, "all"), (PROTOCOL, "all")):
             assert market.switch(new, protocol, cells).homes == 20
         move_all(None, 0)
         assert market.next_record().homes == 20

@@ -80,8 +80,8 @@ class Telling:
         self._named: defaultdict[int, list[int]] = defaultdict(list)
         self._accused: dict[int, tuple[int, Complaint]] = {}
         """By host, the first lie that a cell held against it, and in which interval."""
-        self._totals: defaultdict[int, dict[tuple[int, int], CellTotal]] = defaultdict(dict)
-        """By interval, and then by pass and cell: the last that was added up."""
+        self._totals: defaultdict[int, list[CellTotal]] = defaultdict(list)
+        """By interval, all that were added up."""
         setup = dataclasses.replace(story.setup, wrap=self._wrap, membership=self.authority.membership)
         self.cluster = Cluster(setup, story.seed)
         most = self._draw.randint(2, 8) if most_blows is None else most_blows
@@ -223,7 +223,7 @@ class Telling:
 
         def watched(played: CellPass) -> CellTotal:
             announce, total = played.setting.announce, add_up(played)
-            self._totals[announce.interval][announce.pass_id, played._fleet.cell_number] = total
+            self._totals[announce.interval].append(total)
             return total
 
         with patch.object(CellPass, "_total", watched), patch.object(Roster, "note", noted):
@@ -273,18 +273,18 @@ class Telling:
                 yield f"interval {interval}: host {host} is honest, and was named: {complaint}"
         for interval, totals in self._totals.items():  # an examination would hide a wrong sum
             is_honest = SPOILERS.isdisjoint(self._story.misbehaving.values())
-            if is_honest and any(total.was_examined for total in totals.values()):
+            if is_honest and any(total.was_examined for total in totals):
                 yield f"interval {interval}: a total was false, though no host had spoiled it"
         period_s = self.cluster.setup.timetable.period_s or 0.0
         for record in self.cluster.ledger.records:
             if record.reason == "no_certificate":
                 yield f"interval {record.interval}: it used up its passes without a certificate"
-            amiss = [*without_their_own_price(self.cluster, record)]
+            amiss = [*without_their_own_price(story, self.cluster, record)]
             is_before = record.gate_closed_at - EPOCH + period_s <= self.nemesis.first_at
             if is_before or self._is_in_peace(record.gate_closed_at):
                 in_force = self.authority.published[0 if is_before else -1]
                 amiss += amiss_in_peace(story, self.cluster, in_force, record, is_before)
-                amiss += outside_the_trees(story, self._totals[record.interval].values())
+                amiss += outside_the_trees(story, self._totals[record.interval])
             yield from (f"interval {record.interval}: {what}" for what in amiss)
 
 

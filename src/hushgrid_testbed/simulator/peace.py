@@ -22,7 +22,7 @@ _TAKEOVER_S = 5.0
 _WITH_GOSSIP_S: dict[Severity, float] = {"mild": 2.0, "standard": 12.0, "harsh": 20.0}
 _HOSTS_FOR_A_TREE = 8
 _BY_TREE = 0.75
-_WITH_THEIR_OWN_PRICE = 0.99
+_WITH_THEIR_OWN_PRICE: dict[Severity, float] = {"mild": 1.0, "standard": 0.99, "harsh": 0.99}
 
 
 def amiss_in_peace(
@@ -54,7 +54,7 @@ def outside_the_trees(story: Story, totals: Iterable[CellTotal]) -> Iterator[str
                 yield f"trees carried only {total.by_tree} of a cell's {total.hosts} hosts"
 
 
-def without_their_own_price(cluster: Cluster, record: Record) -> Iterator[str]:
+def without_their_own_price(story: Story, cluster: Cluster, record: Record) -> Iterator[str]:
     """This holds in every fresh interval, for the agents that acted and stayed healthy through the next."""
     faults = (msgspec.convert(note, Fault) for note in cluster.notes)
     if any(_may_lose_the_masses(fault, record, cluster.setup.timetable.deadline_s) for fault in faults):
@@ -63,7 +63,7 @@ def without_their_own_price(cluster: Cluster, record: Record) -> Iterator[str]:
     healthy = _healthy(cluster, record.interval) & excuses.stayed_up_and_healthy(record.interval + 1)[1]
     due = healthy[acts.agent] & ~acts.stale & ~np.isnan(acts.acted_at)
     agents, without = (np.unique(acts.agent[rows]) for rows in (due, due & np.isnan(acts.own_price)))
-    if len(without) > (1 - _WITH_THEIR_OWN_PRICE) * len(agents):
+    if len(without) > (1 - _WITH_THEIR_OWN_PRICE[story.severity]) * len(agents):
         yield f"{len(without)} of {len(agents)} participants did not work out the price, first {without[0]}"
 
 

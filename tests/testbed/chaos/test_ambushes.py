@@ -43,7 +43,7 @@ BLOWS = {
 @pytest.mark.parametrize("whom", BLOWS)
 def test_every_interval_is_fresh_with_every_other_home_in_it(tmp_path, whom):
     (tmp_path / "scenario").mkdir()
-    generate(tmp_path / "scenario", Recipe(HOMES, 4, intervals=15))
+    generate(tmp_path / "scenario", Recipe(HOMES, 4, intervals=20))
     host = np.minimum(np.arange(HOMES + 4, dtype=np.int32), HOMES)
     scenario = dataclasses.replace(load_scenario(tmp_path / "scenario"), host=host)
     options = Options(brokers=4, concentrators=2, cell_hosts=6, period_s=4.0, deadline_s=30.0)
