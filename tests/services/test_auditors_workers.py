@@ -8,6 +8,7 @@ import socket
 import sys
 import time
 from contextlib import ExitStack, suppress
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
@@ -65,6 +66,7 @@ class Caller:
         connection.send(first_byte)
         self._tls = identity.dialling.wrap_socket(connection)
         self._file = self._tls.makefile("rb")
+        self.certificate = self._tls.getpeercert(binary_form=True)
         self.frame()
 
     def send(self, message) -> None:
@@ -193,6 +195,16 @@ def test_a_worker_answers_no_coordinator_and_no_revoked_concentrator(deployed):
         worker.frame()
     with pytest.raises(ConnectionError):
         deployed.call(CONCENTRATOR, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker shows its replica's certificate")
+@pytest.mark.processes
+def test_the_replicas_key_does_not_pass_for_a_remote_workers(tmp_path):
+    with ExitStack() as stack:
+        deployed = Deployed(tmp_path, stack, is_remote=True)
+        callers = [patiently(partial(deployed.call, CONCENTRATOR, worker)) for worker in (None, 0)]
+        replicas, workers = (each.certificate for each in callers)
+    assert replicas != workers
 
 
 def ask_as_a_cell(deployed, can_reach_workers: bool) -> dict[str, int]:

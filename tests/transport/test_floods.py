@@ -71,3 +71,22 @@ def test_only_the_flooder_is_left_out_and_it_is_named(
     assert last.left_out.tolist() == [HOME]
     assert {agent for record in launcher.records for agent in record.left_out.tolist()} == {HOME}
     assert all(f'"{NAME}"' in line for node in HONEST for line in cuts(launcher, node))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts tell no server whom they have cut off")
+def test_one_that_floods_only_hosts_is_named_too(tmp_path: Path) -> None:
+    scenario = with_one_home_on_its_own_host(tmp_path / "scenario")
+    with Launcher(scenario, tmp_path / "run", Options(period_s=2, brokers=0)) as launcher:
+        launcher.start()
+        launcher.wait_for(0)
+        launcher.nodes.kill(NAME, hold=True)
+        argv = [sys.executable, "-m", "tests.transport.flooder", launcher.run.config(NAME), "tiny", "host"]
+        with subprocess.Popen(argv, cwd=ROOT) as flooder:
+            try:
+                eventually(lambda: any(cuts(launcher, node) for node in HONEST))
+                launcher.poll()
+                launcher.wait_for(len(launcher.records) + 1)
+                status = hushgrid("status", launcher.run.config("coordinator-0")).stdout
+            finally:
+                flooder.kill()
+    assert f"host {ITS_HOST} was cut off" in status
