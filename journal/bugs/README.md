@@ -62,6 +62,10 @@ They also list some faults that have no file here.
 | [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | open |
 | [K39](K39-smaller-leaks.md) | a copy's size hinted at a home's devices, and other small leaks | partly fixed |
 | [K47](K47-new-homes-and-opt-outs-count-as-missing.md) | new homes, and homes that opted out, counted as missing | partly fixed |
+| [K40](K40-a-revoked-coordinator-gets-into-etcd.md) | a revoked coordinator can still get into etcd | open |
+| [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts is not named | open |
+| [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | open |
+| [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
 
 ## Closed
 
