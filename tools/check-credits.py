@@ -7,7 +7,9 @@ ZONE is the one that `settle` names, and is UTC by default.
 It exits 1 unless every account's credit is the same to the cent. It checks no hash or signature.
 """
 
+import base64
 import csv
+import io
 import json
 import sys
 from collections import Counter
@@ -30,11 +32,30 @@ def is_in_an_event(record: dict) -> bool:
     return False
 
 
-def agents_that_delivered(record: dict, following: dict) -> set[int]:
+def agents_that_took_part(record: dict) -> set[int]:
     if record["status"] != "fresh":
         return set()
     enrolled = {agent for first, last in record["enrolled"] for agent in range(first, last + 1)}
-    return enrolled - set(record["left_out"]) - set(following["not_acted"] or ())
+    return enrolled - set(record["left_out"])
+
+
+def unpacked(stream: io.BytesIO) -> list | str | int:
+    """Reads the kinds of MessagePack that late receipts have."""
+    kind = stream.read(1)[0]
+    if kind < 0x80:
+        return kind
+    width = {0xCC: 1, 0xCD: 2, 0xCE: 4, 0xD9: 1, 0xDC: 2}.get(kind)
+    number = int.from_bytes(stream.read(width), "big") if width else kind & (0x0F if kind < 0xA0 else 0x1F)
+    if kind < 0xA0 or kind == 0xDC:
+        return [unpacked(stream) for _ in range(number)]
+    return stream.read(number).decode() if kind < 0xC0 or kind == 0xD9 else number
+
+
+def late_receipts(record: dict) -> dict[str, set[int]]:
+    """Returns the agents that it says have acted, by an earlier record's hash."""
+    fields = map(base64.b64decode, record.get("later_fields", []))
+    acts = next((unpacked(io.BytesIO(each))[1] for each in fields if each.startswith(b"\x92\xa5acted")), [])
+    return {name: set().union(*map(range, bounds[::2], bounds[1::2])) for name, bounds in acts}
 
 
 def kw_of(member: dict[str, str], month: str) -> Decimal:
@@ -54,13 +75,18 @@ def main(month: str, rate: str, members_csv: str, ledger: str, credits_csv: str,
         for member in members
         for agent in f"{member['agent']} {member['earlier_agents']}".split()
     }
-    intervals, delivered = 0, Counter()
+    in_events, idle = {}, {}
     with Path(ledger).open(encoding="utf-8") as lines:
         for record, following in pairwise(map(json.loads, lines)):
             gate = datetime.fromtimestamp(record["gate_closed_at"], ZoneInfo(zone))
             if f"{gate:%Y-%m}" == month and is_in_an_event(record):
-                intervals += 1
-                delivered.update(set(map(account_of.get, agents_that_delivered(record, following))))
+                in_events[record["hash"]] = record
+                idle[record["hash"]] = set(following["not_acted"] or ())
+            for name, agents in late_receipts(following).items():
+                idle[name] = idle.get(name, set()) - agents
+    intervals, delivered = len(in_events), Counter()
+    for name, record in in_events.items():
+        delivered.update(set(map(account_of.get, agents_that_took_part(record) - idle[name])))
     owed = {}
     for member in members:
         amount = kw_of(member, month) * Decimal(rate) * delivered[member["account"]] / (intervals or 1)

@@ -32,7 +32,7 @@ def rows_of(path):
 def test_accounts_and_credits_are_as_they_were(grid, tmp_path, is_signed_anew):
     if is_signed_anew:
         assert hushgrid("enroll", grid, "recover", "--directory", tmp_path / "directory.signed")[0] == 0
-        invite(grid, "account,enrolled_kw\nnamed,8\njoined,3\n")
+        invite(grid, "account,enrolled_kw\nnamed,8\njoined,3\n", "--restored")
     listed = rows_of(tmp_path / "listed.csv")
     listed["second"]["earlier_agents"] = ""
     assert table(grid, "member") == {name: row | {"later_kw": ""} for name, row in listed.items()}

@@ -200,3 +200,12 @@ def test_the_token_of_a_forgotten_certificate_is_revoked_with_its_node(enrolled)
     lost = _forget_a_renewal(enrolled, "host-1")
     enrolled.enroll("revoke host-1")
     assert read_certificate(lost / "nodes/host-1/node.crt").serial_number in _revoked(enrolled)
+
+
+def test_a_coordinators_key_that_recover_ends_keeps_its_posts_until_it_is_revoked(enrolled):
+    enrolled.enroll(f"renew {COORDINATOR} --new-key")
+    enrolled.enroll(f"{_restore(enrolled)[1]} --drop-unknown")
+    charter = Register.load(enrolled.grid / "authority").servers.charter
+    assert charter.revoked_keys and not charter.stolen_keys
+    enrolled.enroll(f"revoke {COORDINATOR}")
+    assert Register.load(enrolled.grid / "authority").servers.charter.stolen_keys > charter.revoked_keys

@@ -322,3 +322,14 @@ def test_a_change_to_an_older_backup_takes_nothing_from_a_newer_one(board, tmp_p
     restore(board.grid, tmp_path / "tuesday")
     board.enroll("recover")
     assert paid(board)[0] == {"A": 90} and table(board.grid, "member")["A"]["state"] == "invited"
+
+
+def test_without_the_auditor_nobody_is_paid_until_the_board_has_given_its_newest_sheet(board):
+    enter(board, "A,2,1")
+    copy = shutil.copy(board.grid / "directory.signed", board.grid.with_name("coordinators.signed"))
+    enter(board, "A,9,1")
+    restore(board.grid, board.backup)
+    board.auditor.is_up = False
+    assert "--restored" in board.enroll(f"recover --directory {copy}") and paid(board)[0] is None
+    enter(board, "A,9,1", "--restored")
+    assert paid(board)[0] == {"A": 90}

@@ -13,7 +13,7 @@ from hushgrid.authority.settlement import credit
 from hushgrid.ledger.export import jsonl_lines
 from hushgrid.market.controls import Change, Controls
 from hushgrid.market.events import Event
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import LateAct, Record
 from tests.authority.accounts import invite
 from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Board
@@ -36,9 +36,9 @@ never,Ed,6,
 """
 
 
-def records(sign):
+def records(sign, late_bounds=()):
     """Agent 3 is retired after interval 4, and agent 4 is enrolled from 11."""
-    previous = None
+    previous, late = None, ()
     for interval in range(15):
         record = Record(
             interval=interval,
@@ -47,10 +47,13 @@ def records(sign):
             committed_at=FIRST_GATE_AT + 300 * interval + 5,
             prev_hash=previous and previous.hash,
             controls=Controls((Change(1, "operator", 0.0, "events"),), (), None, EVENTS),
+            late_acts=late if interval == 14 else (),
         )
         enrolled = [0, 1, 2, *[3] * (interval <= 4), *[4] * (interval >= 11)]
         lists = LEFT_OUT.get(interval, ()), NOT_ACTED.get(interval, ())
         yield (previous := sign(with_lists(record, *lists, enrolled)))
+        if late_bounds and interval in (2, 4):
+            late += (LateAct(previous.hash, late_bounds),)
 
 
 @pytest.fixture
@@ -135,3 +138,18 @@ def test_a_month_in_which_a_chain_began_needs_the_ledger_of_each(board):
 )
 def test_half_a_cent_goes_to_the_member(kw, rate, owed):
     assert str(credit(kw, Decimal(rate), 1, 2)) == owed
+
+
+@pytest.mark.processes
+def test_a_late_receipt_is_paid_unless_its_home_was_left_out(board):
+    late = records(board.committed, (1, 3, *range(200, 80_000, 1995)))
+    Path("ledger.jsonl").write_bytes(b"".join(jsonl_lines(late)))
+    paid = credits("2024-12")
+    assert (paid["idle"], paid["absent"]) == ("18.00", "13.50") and checked(board, "2024-12")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing shows what homes did in a stale interval"
+)
+def test_a_stale_interval_costs_nobody_anything(board):
+    assert credits("2024-12")["always"] == "27.00"

@@ -9,7 +9,7 @@ from hushgrid.console.controls import post_of
 from hushgrid.console.events.ven import BY, Ven
 from hushgrid.console.settings import VenConfig, parse_http
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
-from hushgrid.market.controls import Order
+from hushgrid.market.controls import Change, Controls, Order
 from hushgrid.market.events import Call
 from hushgrid.market.outlook import HOUR
 from hushgrid.protocol.record import FIELDS
@@ -307,3 +307,17 @@ def test_a_full_page_that_ignores_skip_withdraws_nothing_and_says_why(rig, monke
     page = [rig.event(hour, 0.3, kind="PRICE") for hour in range(50)]
     monkeypatch.setattr(rig.ven._supplier, "_page", lambda *_: page)
     assert rig.recorded() == [(6, 7, 3000)] and "ignores `skip`" in rig.alarm
+
+
+def test_a_leader_that_skips_lists_is_not_flooded_with_them(rig):
+    rig.vtn.events = [event := rig.event(6, 3000)]
+    rig.site.report(leading=False)
+    for number in range(1, 9):
+        rig.site.refresh(rig.board)
+        rig.ven.poll()
+        skipped = Change(number, BY, rig.site.posted().orders[-1].at, "")
+        rig.site.commit(controls=Controls((skipped,), (), None))
+    assert len(rig.site.posted().orders) == 2
+    rig.site.report(leading=True)
+    rig.site.refresh(rig.board)
+    assert rig.recorded(event) == [(6, 7, 3000)]

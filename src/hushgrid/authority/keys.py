@@ -46,11 +46,18 @@ def revoke(deployment: Deployment, peer: Peer, spare_newest: bool, compromised_s
     stolen = register.servers.charter.stolen_keys
     register.revoke(chosen, _last_interval(deployment, compromised_since))
     if compromised_since is not None or not spare_newest:
-        stolen |= {each.key for each in chosen}
+        stolen |= {each.key for each in chosen} | _forgotten_keys(deployment, peer)
     if peer.role == "coordinator":
         superseded = register.servers.charter.revoked_keys - stolen
         register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
     return Revoked(len(chosen), len(certificates), keeps_its_key)
+
+
+def _forgotten_keys(deployment: Deployment, peer: Peer) -> set[bytes]:
+    """Returns the keys of a coordinator whose certificates were lost in a restore."""
+    register = deployment.register
+    listed = register.servers.charter.record_keys[peer.number] if peer.role == "coordinator" else ()
+    return {key.public for key in listed} - {each.key for each in register.certificates(peer)}
 
 
 def same_key_warning(peer: Peer) -> str:

@@ -60,7 +60,8 @@ def recover(
     if all(directory.fleet.part for directory in held):
         lacking = "a host holds only its own cell's directory" if held else "no node answered"
         raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
-    own = [*filter(None, (register.directory, deployment.last_written()))]
+    written = deployment.last_written()
+    own = [*filter(None, (register.directory, written))]
     newest, every = _furthest_from(_newest_whole(held), own, register), [*held, *own]
     last_interval = deployment.last_closed_interval(newest.chain)
     paths = [*deployment.folders.handed_out(), *certificates]
@@ -71,6 +72,7 @@ def recover(
     books = _Books(register)
     for directory in every:
         books.keep_revocations_of(directory)
+    stolen = register.servers.charter.stolen_keys
     unlisted = books.revoke_unlisted()
     books.learn(map(Issued.of, found))
     books.revoke_by_date(last_interval)
@@ -82,6 +84,11 @@ def recover(
             "--certificate. For one that can't be had, add --drop-unknown"
         )
     books.drop_unknown_keys(last_interval)
+    superseded = register.servers.charter.revoked_keys - stolen
+    register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
+    has_the_auditors = not directories and any(peer.role == "auditor" for peer in answers)
+    if not (has_the_auditors or written) and register.accounts.all():  # only those two get a change at once
+        _note_lost_accounts(register, newest.index.signed_at if newest.index else time.time())
     auditor_keys = register.servers.charter.auditor.record_keys
     if needs_auditor_key := any(key.last_interval is not None for key in auditor_keys[-1:]):
         register.servers.add_auditor_key()
@@ -142,9 +149,14 @@ def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None
         deployment.touch(*deployment.nodes("auditor"))
     lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until, merged)
     if lost_from is not None:
-        store.note("accounts_lack_from", int(min(lost_from, store.fact("accounts_lack_from") or lost_from)))
+        _note_lost_accounts(register, lost_from)
     store.note("was_recovered", True)
     store.note("backed_up_version", None)
+
+
+def _note_lost_accounts(register: Register, lost_from: float) -> None:
+    store = register.store
+    store.note("accounts_lack_from", int(min(lost_from, store.fact("accounts_lack_from") or lost_from)))
 
 
 def _read_directory(register: Register, path: Path) -> Directory:

@@ -14,6 +14,7 @@ from hushgrid.authority.accounts import Accounts
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.ledgers import Ledgers
 from hushgrid.authority.membership import what_accounts_lack
+from hushgrid.authority.settled_months import note_settled, to_settle
 from hushgrid.authority.settlement import attendance, credit
 from hushgrid.cli.times import parse_month, parse_zone
 from hushgrid.ledger.chain import BrokenChain
@@ -62,12 +63,13 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
         _require_whole_books(deployment)
         accounts = Accounts(deployment.register)
         members, ledgers = accounts.members(accounts.all()), Ledgers(deployment)
+        fitted = to_settle(deployment, arguments.month)
     if not members:
         raise BadInput(
             f"{arguments.dir} has no accounts. Enter them with `hushgrid enroll DIR invite --from`"
         )
     calendar = arguments.zone or deployment.calendar
-    month = calendar.month(arguments.month)
+    month = calendar.month(arguments.month) if arguments.zone else fitted
     counted = attendance(members, map(ledgers.read, arguments.ledger), month)
     if (gaps := [*ledgers.lacking(month, arguments.month)]) and not arguments.so_far:
         raise BadInput("\n".join([*gaps, "For a look at the credits meanwhile, give --so-far"]))
@@ -87,7 +89,14 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
         f"{len(members):,} accounts are owed {total:,} in all, for the {counted.event_intervals:,} event "
         f"intervals of {arguments.month} in {calendar.zone}{' so far' * bool(gaps)}.{stale}"
     )
-    return "\nNote: ".join([report, *(gaps or ledgers.unconfirmed(month))])
+    notes = gaps or [*ledgers.unconfirmed(month)]
+    if not gaps:
+        with opened(arguments.dir) as deployment:
+            note_settled(deployment, arguments.month, month)
+    if month != calendar.month(arguments.month):
+        span = " to ".join(map(calendar.spelled, month))
+        notes.append(f"this goes from {span}, since the month beside it was settled in another zone")
+    return "\nNote: ".join([report, *notes])
 
 
 def _require_whole_books(deployment: Deployment) -> None:

@@ -175,6 +175,8 @@ class AtGate(msgspec.Struct, frozen=True):
     price_mark: PriceMark | None = None
     lacks_its_price: bool = False
     """A confirmed price may have been lost, so the interval must not be cleared."""
+    auditor_is_older: bool = False
+    """It runs release 0.3.0, which signs no record that has further fields."""
 
     @property
     def generators_out(self) -> tuple[int, ...]:
@@ -343,7 +345,8 @@ class Posted(msgspec.Struct, frozen=True):
         if self.price_posts is None or terms.island:
             return AtGate(bid, controls)
         mark = self.price_posts.mark_after(last.price_mark, interval)
-        return AtGate(bid, controls, mark, self.price_posts.lacks(last.price_mark, interval))
+        lacks_its_price = self.price_posts.lacks(last.price_mark, interval)
+        return AtGate(bid, controls, mark, lacks_its_price, not self.price_posts.auditor_takes_marks)
 
 
 def _applied(

@@ -13,6 +13,7 @@ SMALL_FIELDS_BYTES = 1 << 16
 
 _SIGNATURE_BYTES = 2200  # with the longest certificate
 _BYTES_A_NEIGHBOUR = 400  # a key, a seed and a commitment for an edge each way, and its number in a branch
+_RECEIPTS_BYTES_AN_AGENT = 2 * RECEIPT_BYTES + 4  # for the newest record, and a late one with its number
 _RECORD_BYTES_A_GENERATOR = 3 * 14  # its line, its offer and its step
 _DIRECTORY_GROWTH = 2  # a host may pass on a newer directory than the coordinator's
 _NEW_DIRECTORY_BYTES = 64 << 20  # a pilot's directory must be able to give way to a town's
@@ -33,7 +34,7 @@ def largest_frame_bytes(fleet: Fleet, directory_bytes: int, sender: Peer, receiv
         largest = widest_row_bytes(fleet.limits)
     else:
         agents = int(fleet.ever_on_host[sender.number])
-        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + RECEIPT_BYTES * agents
+        hello = HELLO_RECORDS_BYTES + _record_bytes(fleet) + _RECEIPTS_BYTES_AN_AGENT * agents
         largest = max(_hand_in_bytes(fleet, sender.number), hello + copy_sizes(agents)[-1])
     if sender.role == "host" and len(fleet.cells) == 1 and not fleet.part:
         largest = max(largest, _DIRECTORY_GROWTH * directory_bytes)

@@ -331,18 +331,3 @@ def test_a_leader_that_is_back_after_a_deadline_names_nobody_who_acted_though_ot
     play_until(cluster, 100)
     first, second = cluster.ledger.records
     assert (first.status, second.status, second.not_acted.tolist()) == ("fresh", "stale", [])
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a word that comes after the next record is lost"
-)
-def test_a_home_whose_line_fails_between_its_act_and_its_word_is_not_named():
-    cluster = cluster_of(2)
-
-    def cut_off(peer, moment):
-        if (peer, moment) == (IDLE, "after acting") and cluster.interval == 1:
-            cluster.network.cut([(IDLE, other) for other in cluster.nodes], 2 * PERIOD_S)
-
-    cluster.on_moment = cut_off
-    play_until(cluster, 3 * PERIOD_S)
-    assert cluster.ledger.records[1].not_acted.tolist() == []

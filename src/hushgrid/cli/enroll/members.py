@@ -131,6 +131,8 @@ def _save(deployment: Deployment) -> None:
     if is_news:
         deployment.folders.write_whole_directory(deployment.folder)
         witnesses.tell_auditor(deployment)
+        if not deployment.is_served:
+            print("No coordinator has a copy of this change yet. Run `backup`, or `serve`.", file=sys.stderr)
         if not register.servers.notes.accounts_changes[-1].encrypted:
             print("Warning: the nodes keep no copy of so large a change. Run `backup` now.", file=sys.stderr)
     if lacking := membership.what_accounts_lack(deployment):

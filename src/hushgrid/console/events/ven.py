@@ -38,6 +38,7 @@ from hushgrid.market.requests import (
     since,
 )
 from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.record import Record
 from hushgrid.system.errors import BadInput
 
 BY = "the supplier"
@@ -113,7 +114,8 @@ class Ven:
             reading = reading._replace(refused=frozenset(each.source for each in step.refusals))
             listing, names, failures = self._read(listed, reading)
             step = follow(replace(listing, inherited=inherited), gate)
-        if (step.events, step.followed) != (events, (followed or Followed()).since(gate.interval)):
+        is_news = (step.events, step.followed) != (events, (followed or Followed()).since(gate.interval))
+        if is_news and not self._would_be_skipped(seen, head):
             # An event also seems withdrawn if it moves to an earlier page in mid-reading.
             if self._read(self._supplier.events(), reading).listing != listing:
                 return [*failures, "its events changed while they were being read"]
@@ -121,6 +123,18 @@ class Ven:
                 Order(BY, board.records.clock.now(), listing=replace(listing, inherited=inherited)), seen
             )
         return [*dict.fromkeys(_refused(each, names) for each in step.refusals), *failures]
+
+    def _would_be_skipped(self, own: list[Order], head: Record | None) -> bool:
+        """A leader of release 0.3.0 skips lists, and many would push its own calls out of the newest orders.
+
+        So the pause doubles after each that was skipped, unless this coordinator leads.
+        """
+        board, recorded = self._board, head.controls if head else None
+        if recorded is None or recorded.supplier or ((live := board.live_report) and live.health.leading):
+            return False
+        skipped = [each.at for each in own if each.listing and each.at <= recorded.changes[-1].at]
+        pause_s = board.event_rules.period_s * (2 ** len(skipped) - 2)
+        return len(skipped) > 1 and bool(board.records.clock.now() < skipped[-1] + pause_s)
 
     def _units(self) -> Units | None:
         """Returns the units that the program gives, or None if it can't be read now."""

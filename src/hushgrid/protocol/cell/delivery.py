@@ -18,8 +18,9 @@ from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
-from hushgrid.protocol.receipts import RECEIPT_BYTES
-from hushgrid.protocol.record import Record, parse_stored
+from hushgrid.protocol.late_acts import in_turn
+from hushgrid.protocol.receipts import RECEIPT_BYTES, unpack
+from hushgrid.protocol.record import MOST_LATE_ACTS, Record, parse_stored
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
@@ -250,6 +251,23 @@ class Delivery:
         codes = (current[host].receipts[: sizes[host]].ljust(sizes[host], b"\0") for host in givers)
         receipts = m.Receipts(by_host.tobytes(), b"".join(codes))
         return cell.agent_numbers[acted & ~has_receipt], receipts
+
+    def late_receipts(self) -> tuple[m.Late, ...]:
+        """Returns those that hosts still give after the newest record, each for its own agents alone."""
+        cell, interval = self.cell, self.orders.next_interval
+        by_hash: dict[str, list[tuple[bytes, bytes]]] = {}
+        for host, said in self._last_words.items():
+            if said.late and said.next_interval == interval and host in cell.own_host:
+                agents, codes = unpack(m.Receipts(said.late.agents, said.late.codes))
+                own = cell.agent_numbers[cell.ever_agents_of(cell.own_host[host])]
+                agents, places, _ = np.intersect1d(agents, own.astype(np.int32), return_indices=True)
+                by_hash.setdefault(said.late.record_hash, []).append(
+                    (agents.tobytes(), codes[places].tobytes())
+                )
+        return tuple(
+            m.Late(each, *map(b"".join, zip(*by_hash[each], strict=True)))
+            for each in in_turn(by_hash, interval, MOST_LATE_ACTS)
+        )
 
     def price_checks(self) -> m.PriceChecks:
         """What the hosts last said of the newest record, or of the one before while they are at that."""

@@ -20,6 +20,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import agent_runs, timeouts
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.agent_lists import Runs, are_in
+from hushgrid.protocol.coordinator.late_receipts import LateReceipts
 from hushgrid.protocol.receipts import bundled_in, unpack
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.resend import Resend
@@ -60,6 +61,8 @@ class Acts:
         self.one_by_one: dict[int, float] = {}
         """The cells whose bundles have failed, and until when a record waits for their receipts."""
         self._has_warned = False
+        self.late = LateReceipts(context)
+        """Those on earlier records."""
 
     def notice(self) -> bytes | None:
         """Returns what a successor can `inherit`, or None if nobody has acted."""
@@ -83,11 +86,15 @@ class Acts:
     def hear_own(self, cell: int, health: m.HostsHealth) -> None:
         if self._is_about(health):
             self._add(cell, np.frombuffer(health.acted, np.int32).astype(np.int64))
+            self.late.hear_own(cell, health.late)
 
     def hear(self, cell: Fleet, health: m.HostsHealth) -> None:
         """Takes a concentrator's word."""
         number = cell.cell_number
-        if not self._is_about(health) or health.receipts == self._heard.get(number):
+        if not self._is_about(health):
+            return
+        self.late.hear(number, health.late)
+        if health.receipts == self._heard.get(number):
             return
         self._heard[number] = health.receipts
         if number not in self.one_by_one:
@@ -110,6 +117,7 @@ class Acts:
             self._bundles[cell] = [*kept[: _BUNDLES_KEPT - 1], new]
 
     def hear_auditor(self, replica: int, checked: m.ReceiptsChecked) -> None:
+        self.late.hear_auditor(checked)
         if checked.cell not in self._asked or self._asked[checked.cell][0].nonce != checked.nonce:
             return
         asked = self._asked.pop(checked.cell)[0].receipts
@@ -142,6 +150,7 @@ class Acts:
         self._replicas, now = replicas, self._context.now()
         if not (replicas and self.record):
             return
+        self.late.ask(replicas)
         for request, again in self._asked.values():
             if now >= again.due_at:
                 self._send(request, again, replicas)

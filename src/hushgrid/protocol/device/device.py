@@ -32,6 +32,7 @@ from hushgrid.protocol.device.passes import Passes
 from hushgrid.protocol.device.price_checks import PriceChecks
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
 from hushgrid.protocol.device.time_check import TimeCheck
+from hushgrid.protocol.late_acts import Owed, in_turn
 from hushgrid.protocol.receipts import codes_of
 from hushgrid.protocol.releases import SPOKEN
 from hushgrid.protocol.signing import hello_statement, sign_as_host, summary_of
@@ -350,7 +351,16 @@ class Device:
             receipts=self._receipts(next_interval, agents[has_followed])
             if cell.role == "concentrator"
             else b"",
+            late=self._late(account.owed),
         )
+
+    def _late(self, owed: Owed) -> m.Late | None:
+        key = self._membership.seal_key or self._key_of_the_pass if owed else None
+        if not key:
+            return None
+        (record_hash,) = in_turn(owed, self.next_interval, 1)
+        agents = owed[record_hash]
+        return m.Late(record_hash, agents.tobytes(), codes_of(repeat(key), record_hash, agents))
 
     def _receipts(self, next_interval: int, agents: Index) -> bytes:
         """A host that has left the directory since its pass uses the key that it had then."""

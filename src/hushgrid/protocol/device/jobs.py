@@ -12,6 +12,7 @@ from hushgrid.market.units import Index, Limits
 from hushgrid.proof import Context, Member, Proved
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.device.masking import Masking
+from hushgrid.protocol.late_acts import Owed
 from hushgrid.protocol.messages import Announce, Contradiction, Summon
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Job
@@ -61,6 +62,7 @@ class Account(NamedTuple):
     """As in a `Hello`."""
     told: Setpoints | None
     """What the devices were last told, if that was on a record."""
+    owed: Owed
 
 
 # To save.

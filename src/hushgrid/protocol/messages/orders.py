@@ -16,7 +16,7 @@ from hushgrid.protocol.messages.fields import (
     Seconds,
     Word,
 )
-from hushgrid.protocol.messages.outer import HelloSummary
+from hushgrid.protocol.messages.outer import HelloSummary, Late
 from hushgrid.protocol.messages.passes import Masses
 from hushgrid.protocol.messages.receipts import Receipts
 from hushgrid.protocol.messages.steps import AskSteps, CellSteps
@@ -185,6 +185,7 @@ class HostsHealth(msgspec.Struct, frozen=True, array_like=True):
     releases: Releases = Releases()
     receipts: Receipts = Receipts()
     """The agents that gave one are here, and not in `acted`. Only these count from a concentrator."""
+    late: Annotated[tuple[Late, ...], msgspec.Meta(max_length=16)] = ()
 
 
 class Witnesses(msgspec.Struct, frozen=True, array_like=True):

@@ -40,6 +40,16 @@ class PriceCheck(msgspec.Struct, frozen=True, array_like=True):
     unknown: Count
 
 
+class Late(msgspec.Struct, frozen=True, array_like=True):
+    """Agents that acted on an earlier record, and have yet to be credited: see `protocol.late_acts`."""
+
+    record_hash: Hash
+    agents: ByAgent
+    """int32, by their numbers in the whole fleet."""
+    codes: ByAgent
+    """The receipt of each."""
+
+
 class Acted(BaseMessage, frozen=True, tag="Acted"):
     """Where a host stands. It answers each `Commit` and `NewDirectory` with this, once it is dealt with."""
 
@@ -70,6 +80,7 @@ class Acted(BaseMessage, frozen=True, tag="Acted"):
     """Its newest setpoints, which only it can read: see `device.setpoints_copy`."""
     receipts: ByAgent = b""
     """To a concentrator, one for each agent that is not idle, in order: see `protocol.receipts`."""
+    late: Late | None = None
 
 
 class Summon(BaseMessage, frozen=True, tag="Summon"):

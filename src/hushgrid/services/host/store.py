@@ -16,6 +16,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from hushgrid.market.events import event_at
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
@@ -24,8 +25,17 @@ from hushgrid.protocol.device import steering
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.jobs import Account, ConfirmHead, FollowRecord, Hold, Recovered
 from hushgrid.protocol.device.judged import Judged, NotedPass, judge
-from hushgrid.protocol.device.memory import Memory, Rules, gates_since, steps_of, with_record, with_saved
+from hushgrid.protocol.device.memory import (
+    NOBODY,
+    Memory,
+    Rules,
+    gates_since,
+    steps_of,
+    with_record,
+    with_saved,
+)
 from hushgrid.protocol.device.steering import Offer, Offering, Silent, State
+from hushgrid.protocol.late_acts import Owed, named_wrongly, still_owed
 from hushgrid.protocol.messages import Summon, one_batch
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Senses
@@ -55,6 +65,7 @@ class Store:
         self.missed = 0
         """Of the last hour's worth of fresh records that it had bids for, those that no device followed."""
         self._missed: deque[bool] = deque(maxlen=HOUR)
+        self._owed: Owed = {}
         self._entries = entries
         self._bidding = bidding
         self._equipment = equipment
@@ -74,6 +85,7 @@ class Store:
         self._entries.journal.prepare()
         memory = self._replayed()
         head = memory.head
+        self._owed = self._owed_by_the_journal(head) if head and head.events else {}
         if head and not self._saved_setpoints(head.interval):
             head = self._newest_record(before=head.interval)  # so that it is sent again
         acted_through = memory.settled.interval if memory.settled and memory.settled.hash else -1
@@ -127,22 +139,40 @@ class Store:
         return self._with_its_account(memory)
 
     def _with_its_account(self, memory: Memory) -> Memory:
-        """Adds who followed the newest record. An agent with no device has no setpoint to show that."""
+        """Adds who followed the newest record."""
         if memory.head is None:
             return memory
-        judged, saved = self._judge(memory.head), self._saved_setpoints(memory.head.interval)
-        followed = memory.followed
-        if saved:
-            followed = saved.agent[(saved.stale_for == 0) & ~np.isnan(saved.acted_at)]
-        if saved and (len(followed) or not len(saved.agent)):  # or else the record came too late
+        judged = self._judge(memory.head)
+        return replace(memory, fault=judged.fault, followed=self._followed(judged, memory.followed))
+
+    def _followed(self, judged: Judged, known: Index) -> Index:
+        """Returns who followed a saved record. An agent with no device has no setpoint to show that."""
+        if not (saved := self._saved_setpoints(judged.record.interval)):
+            return known
+        followed: Index = saved.agent[(saved.stale_for == 0) & ~np.isnan(saved.acted_at)]
+        if len(followed) or not len(saved.agent):  # or else the record came too late
             able = judged.able_to_follow(self._membership.fleet.agent_numbers)
             followed = np.union1d(followed, able[~among(able, saved.agent)])
-        return replace(memory, fault=judged.fault, followed=followed)
+        return followed
+
+    def _owed_by_the_journal(self, head: Record) -> Owed:
+        """Goes through the records of peak events again, and through any after those that may credit them."""
+        owed: Owed = {}
+        for interval in self._entries.intervals("record"):
+            before = self._saved_record(interval - 1) if event_at(head.events, interval - 1) else None
+            if (before or owed) and (record := self._saved_record(interval)):
+                if before and named_wrongly(before, record, self._membership.fleet.agent_numbers):
+                    followed = self._followed(self._judge(before), NOBODY)
+                    owed = {**owed, **named_wrongly(before, record, followed)}
+                owed = still_owed(owed, record)
+        return owed
 
     # Records and holds.
 
     def follow(self, job: FollowRecord, is_last_queued: bool) -> None:
-        record = job.record
+        record, memory = job.record, self.state.memory
+        named = named_wrongly(memory.head, record, memory.followed) if memory.head else {}
+        self._owed = still_owed({**self._owed, **named}, record)
         with self._entries.put_off(not is_last_queued and not job.is_for_devices):
             self._save_what_was_not_taken()
             judged = self._judge(record)
@@ -223,7 +253,7 @@ class Store:
         memory, offer = self.state.memory, steering.newest_offer(self.state)
         told = offer.setpoints if offer and offer.setpoints.hash else None
         records = self._records_for(summons) if summons else []
-        return Account(memory.followed, memory.fault, self._entries.damaged, records, told)
+        return Account(memory.followed, memory.fault, self._entries.damaged, records, told, self._owed)
 
     def _as_of_now(self, offer: Offer) -> Setpoints:
         newest_gate = self._bidding.newest_gate

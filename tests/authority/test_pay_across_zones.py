@@ -1,0 +1,24 @@
+"""An event at the turn of a month is paid once, even if the board changes its zone."""
+
+import pytest
+
+from tests.authority.accounts import invite
+from tests.authority.joining import Board
+from tests.authority.pay import export, settled
+from tests.zones import clock_at, moment
+
+
+@pytest.mark.parametrize("settles_first", [True, False])
+@pytest.mark.parametrize(
+    ("zone", "hour"), [("Australia/Adelaide", 21), ("Europe/Berlin", 23), ("America/Los_Angeles", 25)]
+)
+def test_an_event_between_two_midnights_is_paid_once(tmp_path, zone, hour, settles_first):
+    with clock_at(start := moment("2026-01-31", "UTC")):
+        board = Board(tmp_path, 1, "--first-gate-at", start, "--period-s", 3600, "--zone", "UTC", broker=True)
+        invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
+        ledger = export(board, "ledger", 40, range(hour, hour + 1))
+        board.enroll(f"zone {'UTC' if settles_first else zone}")
+        january = settled(board.grid, "2026-01", [ledger])[0]["A"]
+        board.enroll(f"zone {zone}")
+        assert january + settled(board.grid, "2026-02", [ledger], "--so-far")[0]["A"] == 50
+        assert bool(january) == ((hour < 24) == settles_first)
