@@ -66,6 +66,7 @@ They also list some faults that have no file here.
 | [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts is not named | open |
 | [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | open |
 | [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
+| [K25](K25-a-server-cuts-a-members-pay.md) | a server can cut a member's pay | partly fixed |
 
 ## Closed
 
@@ -514,6 +515,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N850](N850-upgrade-cancels-events.md) | one failed request at an upgraded VEN's first poll cancelled events | fixed |
 | [N851](N851-stale-rows-over-a-newer-backup.md) | `recover` overwrote a newer backup's kW | fixed |
 | [Leads](leads-of-homes-and-devices.md) | what two testers of homes and devices had no time for | fixed |
+| [N852](N852-follower-floods-an-old-leader.md) | an upgraded follower's lists undid the operator's changes | fixed |
+| [N853](N853-a-kw-lost-with-the-boards-machine.md) | a kW was lost with the authority and the auditor, unnoticed | fixed |
+| [N854](N854-zone-leaves-an-event-unpaid.md) | after `zone`, an event at the turn of a month was paid never, or twice | fixed |
+| [N856](N856-drop-unknown-voids-posts.md) | `recover --drop-unknown` voided confirmed prices | fixed |
 
 ## Suspected, and tried without harm
 
