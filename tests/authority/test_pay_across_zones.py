@@ -5,7 +5,7 @@ import pytest
 from tests.authority.accounts import invite
 from tests.authority.joining import Board
 from tests.authority.pay import export, settled
-from tests.zones import clock_at, moment
+from tests.zones import ZONES, clock_at, machine_in, moment
 
 
 @pytest.mark.parametrize("settles_first", [True, False])
@@ -22,3 +22,20 @@ def test_an_event_between_two_midnights_is_paid_once(tmp_path, zone, hour, settl
         board.enroll(f"zone {zone}")
         assert january + settled(board.grid, "2026-02", [ledger], "--so-far")[0]["A"] == 50
         assert bool(january) == ((hour < 24) == settles_first)
+
+
+@pytest.mark.parametrize(
+    ("zone", "number"),
+    [*zip(ZONES, (4, 3, 3), strict=True), *zip(ZONES, (10, 11, 10), strict=True)],
+)
+def test_a_month_in_which_the_clocks_change_has_its_own_hours_on_any_machine(tmp_path, zone, number):
+    start, end = (moment(f"2026-{each:02}-01", zone) for each in (number, number + 1))
+    period_s = (end - start) / 40
+    with clock_at(start - period_s):
+        options = "--first-gate-at", start - period_s, "--period-s", period_s, "--zone", zone
+        board = Board(tmp_path, 1, *options, broker=True)
+        invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
+        ledger = export(board, "ledger", 44, range(2), range(39, 42))
+        for machine in ZONES:
+            with machine_in(machine):
+                assert "the 3 event intervals" in settled(board.grid, f"2026-{number:02}", [ledger])[1]

@@ -248,13 +248,20 @@ def test_an_earlier_release_that_is_tried_again_is_still_the_way_back(tmp_path):
     assert "all boxes run 1.0" in releases.do("plan", "2.0", "--share", 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the web server tells of a newer plan"
-)
 def test_a_web_server_cannot_hide_a_newer_plan(board, tmp_path):
     old = shutil.copytree(board.releases.public, tmp_path / "old")
     board.releases.give(tiny_release(tmp_path, "1.0"))
     board.enroll(f"updates {board.releases.url} --releases {board.releases.folder}")
     board.copy("directory.signed", "host-0")
+    serve_instead(board, old)
+    refuses(board, "plan")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the web server tells of a newer plan"
+)
+def test_nor_can_it_if_the_directory_does_not_name_that_plan(board, tmp_path):
+    old = shutil.copytree(board.releases.public, tmp_path / "old")
+    board.releases.give(tiny_release(tmp_path, "1.0"))
     serve_instead(board, old)
     refuses(board, "plan")

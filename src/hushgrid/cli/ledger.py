@@ -166,6 +166,8 @@ def _restore(arguments: argparse.Namespace) -> None:
                 lambda: _signed_records(source, arguments.into), posts, ledger, notices, timetable
             )
             remarks += vouch_for(posts, arguments.into)
+            if _directory_of(arguments.into) is None:
+                remarks.append(f"The signatures were not checked, since {arguments.into} gives no directory.")
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error
         print(*remarks, f"Added {added} records. The ledger now holds {_summary(ledger.head())}", sep="\n")

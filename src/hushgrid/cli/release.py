@@ -72,7 +72,7 @@ def _sign(arguments: argparse.Namespace) -> Iterator[str]:
     repository.publish(arguments.days)
     yield from _described(repository)
     yield f"Publish {folder / PUBLIC_FOLDER} on a web server."
-    if action == "init":
+    if action in ("init", "plan"):
         yield f"Then tell the boxes: hushgrid enroll GRID updates URL --releases {folder}"
 
 

@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from hushgrid.system.csv_table import CsvTable
 from hushgrid.system.unit_names import words_of
 
-_OF_PRICE = re.compile(r"\D*(/|\bper\b|\bpro\b)\s*[km]?wh\D*", re.IGNORECASE)
+_PER_ENERGY = re.compile(r"\D*(/|\bper\b|\bpro\b)\s*([kmg]?wh|[mg]j|therm|mmbtu)\D*", re.IGNORECASE)
+_PER_ANYTHING = re.compile(r"\D*(/|\bper\b|\bpro\b).+", re.IGNORECASE)
 _OF_POWER = re.compile(r"(kilo|mega|[kmg])?(wp?|watts?|va)|a|amps?|hp|%", re.IGNORECASE)
 _KILOWATTS = re.compile(r"k(ilo)?(wp?|watts?)", re.IGNORECASE)
 _UNIT = re.compile(r"unit|einheit|unidad|eenheid|enhe[td]|uom", re.IGNORECASE)
@@ -15,7 +16,9 @@ _UNIT = re.compile(r"unit|einheit|unidad|eenheid|enhe[td]|uom", re.IGNORECASE)
 def units_of_price(table: CsvTable) -> list[str] | None:
     """Returns the cells of the unread column that gives the prices' unit, if there is one."""
     found = {
-        tuple(cells): title for title, cells in _unclaimed(table) if any(map(_OF_PRICE.fullmatch, cells))
+        tuple(cells): title
+        for title, cells in _unclaimed(table)
+        if any(map((_PER_ANYTHING if _UNIT.search(title) else _PER_ENERGY).fullmatch, cells))
     }
     if len(found) > 1:
         table.refuse(0, f"{' and '.join(found.values())} both give units: name that of the prices `unit`")

@@ -40,6 +40,7 @@ class Mirror:
         """`folder` keeps what this box has come to trust."""
         self._folder = folder
         self._url = source.url.rstrip("/")
+        self._least_plan = source.least_plan
         folder.mkdir(parents=True, exist_ok=True)
         with self._explained():
             self._updater = Updater(
@@ -53,6 +54,8 @@ class Mirror:
         self.fetch(self.listing(PLAN_FILE), self._folder / PLAN_FILE)
         plan = msgspec.json.decode((self._folder / PLAN_FILE).read_bytes(), type=Plan)
         self._never_go_back(plan)
+        if plan.number < self._least_plan:
+            raise NoUpdate(f"{self._url}: it offers an older plan than the board's directory names")
         return plan
 
     def listing(self, target: str) -> TargetFile:

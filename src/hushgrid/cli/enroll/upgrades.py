@@ -9,7 +9,7 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.missing_ratings import runs_of
 from hushgrid.fleet.directory.charter import Updates
 from hushgrid.system.errors import BadInput
-from hushgrid.updates.repository import PUBLIC_FOLDER, first_root_hash
+from hushgrid.updates.repository import PUBLIC_FOLDER, Repository, first_root_hash
 
 
 def add_protocol_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,7 +27,8 @@ def updates(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if not re.fullmatch(r"https?://[^\s/?#][^\s?#]{0,500}", arguments.url):
         raise BadInput(f"{arguments.url[:80]!r} is not a web address such as https://example.org/releases")
     servers = deployment.register.servers
-    before, named = servers.charter.updates, Updates(arguments.url, first_root_hash(arguments.releases))
+    before, plan = servers.charter.updates, Repository.load(arguments.releases).plan
+    named = Updates(arguments.url, first_root_hash(arguments.releases), plan.number)
     servers.change_charter(updates=named)
     report = f"Boxes will look for releases at {named.url}."
     if before and before.first_root != named.first_root:

@@ -74,6 +74,8 @@ class Updates(msgspec.Struct, frozen=True, array_like=True):
     url: str
     first_root: str
     """The SHA-256, in hex, of the first list of the keys that sign releases."""
+    least_plan: int = 0
+    """No box follows a plan with a lower number."""
 
 
 class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
