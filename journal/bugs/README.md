@@ -67,6 +67,7 @@ They also list some faults that have no file here.
 | [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | open |
 | [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
 | [K25](K25-a-server-cuts-a-members-pay.md) | a server can cut a member's pay | partly fixed |
+| [K45](K45-a-web-server-hides-a-plan.md) | a web server could hide a newer plan | partly fixed |
 
 ## Closed
 
