@@ -17,6 +17,9 @@ It refused a set of those 12 and 8 others, which passes today. But so does a `mi
 And the list shows whose bid is a guessable zero. In the directory the operator reads it. Kept at the auditor it leaks too: at the limit, a set less one unmetered home was opened, and the set less one metered home was refused.
 That is the harm of the second attempt, so it was not kept.
 
+**What it costs the others.** A home whose bid is known is as good as absent. So a default fleet of 3,000, in which half bid a known zero, hides like one of 1,500. `benchmarks.privacy.week --homes 2100 1500` gave
+at most 0.2 points on consumption in a week, with a bound of 0.37. The default `min_homes` therefore has room for them, which one of 100 had not.
+
 **Test.** `tests/devices/test_household.py`: `only_device_is_an_idle_charger`, expected to fail.
 
 **No fix is left to try.** Such a home can be kept out, or be in the set and not count, or count like any other. The first two were tried, and each shows which homes they are.

@@ -53,5 +53,14 @@ and fleets under 1,000 homes have no such budget.
 
 ## The cost
 
+These are the shares of an honest week that ran on the whole grid, with 2% of homes crashing in each interval (`benchmarks.privacy.budgets`). It was always for the blurs, and never for the fixed search.
+Every interval had its answer.
+
+| market | 3,000 homes | 10,000 | 45,000 |
+|---|---|---|---|
+| calm | 0% | 0% | 0% |
+| the price jumps in four intervals of six | 84% | 7% | 0% |
+| inelastic | 96% | 66% | 0% |
+
 From 50,000 homes there are no budgets, since the whole grid could miss the deadline on an auditor's line of 100 Mbit/s.
 A leader of 0.3.0 does not know of them, so its intervals are stale while one is spent. A lost log forgets what was spent.

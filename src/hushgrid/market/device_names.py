@@ -6,6 +6,8 @@ from hushgrid.market.units import Index
 
 UNSTEERED = " (unsteered)"
 """This ends the name of a device while it is bid as fixed load, as when it is paused or silent."""
+OPTED_OUT = "(opted out)"
+"""A home that has opted out of a peak event bids 0 kW under this name, so that its host claims no credit."""
 
 
 def shared_names(

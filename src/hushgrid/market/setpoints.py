@@ -7,7 +7,7 @@ from typing import Self
 import msgspec
 import numpy as np
 
-from hushgrid.market.device_names import shared_names
+from hushgrid.market.device_names import OPTED_OUT, shared_names
 from hushgrid.market.units import Flags, Floats, Index, among
 
 _KINDS = (np.int32, np.int32, np.float64, np.int32, np.bool_, np.float64)
@@ -82,6 +82,13 @@ class Setpoints:
     @property
     def has_fresh_rows(self) -> bool:
         return not self.stale_for.all()
+
+    @property
+    def opted_out(self) -> Index:
+        """Returns the agents whose fresh setpoints are for a bid that opted out of a peak event."""
+        is_the_mark = np.array([name == OPTED_OUT for name in self.names], np.bool_)
+        agents: Index = self.agent[is_the_mark[self.device] & (self.stale_for == 0)]
+        return agents
 
     def select(self, rows: Flags) -> "Setpoints":
         return self._with_rows(self.names, (column[rows] for column in self._columns))

@@ -1,18 +1,19 @@
 """An event is called in the console's page, and an owner opts out on a phone, all on real processes."""
 
 import contextlib
+import itertools
 import shutil
 import time
 from datetime import datetime
 
-import httpx
 import pytest
 from selenium.webdriver.common.by import By
 
+from hushgrid.ledger.location import open_reader
 from hushgrid.market.outlook import HOUR
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.console.browser import click, open_browser
-from tests.console.support import answers, bearer
+from tests.console.support import answers
 from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
 from tests.services.page.support import PASSWORD, Phone
 from tests.support import eventually, free_port
@@ -29,7 +30,7 @@ devices.car.ocpp = {{ id = "garage", password = "{password}", energy_kwh = 10, d
 
 
 @pytest.mark.processes
-def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the_event_is_cancelled(tmp_path):
+def test_a_home_that_opts_out_is_unpaid_and_let_go_through_a_restart_until_the_event_is_cancelled(tmp_path):
     ports = {name: free_port() for name in ("mqtt", "ocpp", "page", "console")}
     url = f"http://127.0.0.1:{ports['console']}"
     with contextlib.ExitStack() as stack:
@@ -52,15 +53,15 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
         desk, browser = stack.enter_context(open_browser()), stack.enter_context(open_browser())
         timetable = market.config(HOME).timetable
 
-        def await_record(homes: int) -> None:
+        def await_record(idle: int) -> None:
             after = timetable.interval_at(time.time())
 
             def has_come() -> bool:
-                newest = httpx.get(f"{url}/api/schedule", headers=bearer(secret), timeout=60).json()
-                return (
-                    newest.get("status") == "fresh"
-                    and newest["interval"] > after
-                    and newest["homes"] == homes
+                with contextlib.closing(open_reader(market.config(COORDINATOR).ledger)) as reader:
+                    records = reader.read(after + 1, 1000)
+                return any(
+                    (record.status, record.homes) == ("fresh", 11) and len(following.not_acted) == idle
+                    for record, following in itertools.pairwise(records)
                 )
 
             eventually(has_come)
@@ -73,7 +74,7 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
             eventually(lambda: text in desk.find_element(By.ID, "events").text)
 
         eventually(lambda: answers(url) and listening(ports["page"]))
-        await_record(homes=11)
+        await_record(idle=0)
         eventually(lambda: charger.limit_amps(time.time()) is not None)
         desk.get(f"{url}/?token={secret}")
         await_at_the_desk("2 of 2 left this month")
@@ -91,7 +92,7 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
         phone.press("Opt out")
         phone.await_text("off for this peak event")
         assert phone.fits()
-        await_record(homes=10)
+        await_record(idle=1)
         eventually(lambda: charger.limit_amps(time.time()) is None)
         await_at_the_desk("kW scheduled, with no reading")
         market.stop(HOME)
@@ -99,12 +100,12 @@ def test_a_home_that_opts_out_is_left_out_and_let_go_through_a_restart_until_the
         phone.await_text("Sign in")
         phone.type("password", PASSWORD)
         phone.await_text("off for this peak event")
-        await_record(homes=10)
+        await_record(idle=1)
         assert charger.limit_amps(time.time()) is None
 
         press_at_the_desk("Cancel")
         await_at_the_desk("cancelled")
-        await_record(homes=11)
+        await_record(idle=0)
         eventually(lambda: charger.limit_amps(time.time()) is not None)
         phone.await_text("Smart control is on")
         assert "tell the board" not in phone.text() and not phone.text("#events")

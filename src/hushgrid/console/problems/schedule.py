@@ -10,6 +10,7 @@ from hushgrid.console.problems.market import cure_for_an_outage
 from hushgrid.console.problems.problem import MOST_NAMED, Problem, duration, problem, some
 from hushgrid.console.report import Report
 from hushgrid.console.views import explain, power_text
+from hushgrid.market.events import event_at
 from hushgrid.protocol.messages import PriceChecks
 from hushgrid.protocol.record import Record
 
@@ -99,6 +100,8 @@ def schedule_problems(head: Record) -> Iterator[Problem]:
             f"{len(idle_agents):,} participants did not confirm acting in interval {head.interval - 1}: "
             f"{some(idle_agents[: MOST_NAMED + 1].tolist())}."
         )
+        if event_at(head.events, head.interval - 1):
+            message += " That includes any homes that opted out of the peak event."
         yield problem(code="homes_not_acting", severity="warning", message=message)
 
 

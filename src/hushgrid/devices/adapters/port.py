@@ -104,7 +104,9 @@ class Port:
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self._link_problem: str | None = None
-        self.paused = False
+        self._paused = False
+        self.sits_out = False
+        """Its owner had opted out of the peak event that was running at the latest gate."""
         self.phases: int | None = None
         """How many it is wired to, if its file says."""
         self.spare_kw = 0.0 if isinstance(model, Solar) else math.inf
@@ -126,6 +128,15 @@ class Port:
         self._silent_after_s, self._fallback_kw = silent_after_s, fallback_kw
         self._now: Callable[[], float] = lambda: now() + self.slept_s
         self._samples: dict[str, Sample] = {}
+
+    @property
+    def paused(self) -> bool:
+        """Returns whether its owner has let it go, by a pause or an opt-out."""
+        return self._paused or self.sits_out
+
+    @paused.setter
+    def paused(self, paused: bool) -> None:
+        self._paused = paused
 
     @property
     def command(self) -> Command | None:

@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 
+from hushgrid.market.events import event_at
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.units import Index
 from hushgrid.protocol.auditor.budgets import ample_openings
@@ -222,6 +223,8 @@ class _Idle:
         self._recent: deque[Record] = deque(maxlen=HOUR)
 
     def see(self, record: Record) -> AuditWarning | None:
+        if event_at(record.events, record.interval - 1):  # those that opt out of an event are listed too
+            return None
         self._recent.append(record)
         lists = (each.not_acted for each in self._recent if each.interval > record.interval - HOUR)
         missed = [np.empty(0, np.int32), *(agents for agents in lists if agents is not None)]

@@ -282,8 +282,9 @@ def taken(state: Offering, told: Setpoints, is_in_time: bool) -> tuple[Steady, S
     memory, unsaved = state.memory, state.unsaved
     if memory.head and told.hash == memory.head.hash:
         able = unsaved.judged.able_to_follow(unsaved.agents) if unsaved and is_in_time else told.agent[:0]
+        opted_out = (unsaved.setpoints if unsaved else told).opted_out
         followed = np.concatenate([memory.followed, told.agent[told.stale_for == 0], able])
-        memory = replace(memory, followed=np.unique(followed))
+        memory = replace(memory, followed=np.setdiff1d(followed, opted_out))
     if unsaved is None:
         return Steady(memory, state.offer), None
     setpoints = unsaved.setpoints

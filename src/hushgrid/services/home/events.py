@@ -1,7 +1,8 @@
 """The peak events that a home knows of, and its owner's choice to opt out of one.
 
-A home that has opted out sits out the event's intervals, so the records list it as left out. Nothing else
-leaves the house. An opt-out is for the event's hours, so it holds for any event that overlaps them.
+A home that has opted out bids as a paused one does, so it still counts towards `min_share`. It does not say
+that it has acted, so the records list it in `not_acted`, and it earns no credit. Nothing else leaves the
+house. An opt-out is for the event's hours, so it holds for any event that overlaps them.
 """
 
 import threading
@@ -18,8 +19,6 @@ from hushgrid.market.outlook import DAY
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.system.errors import BadInput
-
-OPTED_OUT = "you have opted out of this peak event"
 
 
 class HomeEvent(msgspec.Struct, frozen=True):

@@ -1,7 +1,6 @@
 """One home's agent, or one generator's: a host of one agent whose equipment is real."""
 
 import contextlib
-import math
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -11,13 +10,14 @@ import msgspec
 import numpy as np
 
 from hushgrid.devices.adapters.adapters import Adapters
-from hushgrid.devices.choices import Choices
+from hushgrid.devices.choices import PAUSE, Choices
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.reports import HouseholdStatus
 from hushgrid.fleet.identity import date_problem
-from hushgrid.market.bids import Bids
-from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, forecast_from
+from hushgrid.market.bids import Bids, Row
+from hushgrid.market.device_names import OPTED_OUT
+from hushgrid.market.outlook import FIRST_OUTLOOK, forecast_from
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
@@ -27,7 +27,7 @@ from hushgrid.services.home import reasons
 from hushgrid.services.home.chore import Chore
 from hushgrid.services.home.config import HomeConfig
 from hushgrid.services.home.costs import Costs, metered_at, timed_of
-from hushgrid.services.home.events import OPTED_OUT, HomeEvents, migrate_opt_outs
+from hushgrid.services.home.events import HomeEvents, migrate_opt_outs
 from hushgrid.services.home.page.site import Site
 from hushgrid.services.home.status import (
     STATUS_FILE,
@@ -115,10 +115,6 @@ class _Home:
         self.adapters = Adapters(config.mqtt, config.ocpp, config.devices, self._tick, self._choices)
         migrate_opt_outs(config.host.data_dir, self._choices)
         self._events = HomeEvents(self._choices, config.host.timetable, lambda: self.host.newest_record[0])
-        self._opted_out = False
-        """Of the interval of the latest bid."""
-        self._last_sat_out = -math.inf
-        """The latest interval for which an opt-out made it refuse its bid."""
         self._choices_at_gate = self._choices.values()
         self._page = (
             Site(config.page, self._choices, ports, lambda: self._status, self._events)
@@ -182,9 +178,7 @@ class _Home:
         self.adapters.catch_up()
         if not self.take_outlook:
             self._household.take_terms(self._membership.fleet.terms_at(interval))
-        self._opted_out = self._events.sits_out(interval)
-        if self._opted_out:
-            self._last_sat_out = interval
+        opts_out = self._apply_opt_out(interval)
         self._choices_at_gate = self._choices.values()
         bids = self._household.bids(interval, agents)
         no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
@@ -192,7 +186,8 @@ class _Home:
             # A device may have yet to report. For a bid that is refused, the host holds every setpoint.
             return bids.refusing(agents)
         self._has_bid = True
-        return bids.refusing(agents) if self._opted_out else bids
+        marks = [Row(agent, OPTED_OUT, 0.0, 0.0, 0.0, 0.0) for agent in agents.tolist()]
+        return bids.joined(Bids.from_rows(marks)) if opts_out else bids
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
@@ -218,6 +213,7 @@ class _Home:
         """After a restart. The host says whether they are fresh, and none is once its interval is over."""
         if self._left_s(setpoints.interval) is None:
             setpoints = replace(setpoints, stale_for=setpoints.stale_for.clip(1))
+        self._apply_opt_out(setpoints.interval)
         if self._is_paused and setpoints.hash is None:  # the pause may be from before the gate
             setpoints = replace(setpoints, expired=np.ones_like(setpoints.expired))
         lasts_s = self._until_next_gate_s() or _USUAL_PERIOD_S
@@ -236,8 +232,15 @@ class _Home:
     def _is_paused(self) -> bool:
         return any(port.paused for port in self._ports.values())
 
+    def _apply_opt_out(self, interval: int) -> bool:
+        """Lets the devices go if their owner has opted out of that interval, and returns whether so."""
+        opts_out = self._events.sits_out(interval)
+        for port in self._ports.values():
+            port.sits_out = opts_out
+        return opts_out
+
     def _objection(self, bids: Bids) -> str | None:
-        return OPTED_OUT if self._opted_out else rating_problem(bids, self._membership.fleet.rating_of)
+        return rating_problem(bids, self._membership.fleet.rating_of)
 
     def _note(self, setpoints: Setpoints) -> None:
         """Call before the household gets them. An opt-out lets the devices go, even if no record comes."""
@@ -297,7 +300,6 @@ class _Home:
         clock_problem = clock.problem or date_problem(self._membership.certificate, self.world.wall())
         bid_problem = self.host.protocol_problem or self._household.bid_problem or self.host.outlook_problem
         record, fault = self.host.newest_record
-        has_sat_out = record is not None and record.interval <= self._last_sat_out + HOUR
         reach = self._reach()
         if not (reach and reach.hears_the_market and self._is_overdue(record)):
             self._awaits_record_since = None
@@ -310,7 +312,7 @@ class _Home:
             broker_problem=self.adapters.broker_problem,
             bid_problem=bid_problem,
             clock_problem=clock_problem,
-            missed_records=0 if has_sat_out else self.host.missed_records,
+            missed_records=self.host.missed_records,
             events=self._events.to_come(self.world.wall()),
             reason=self._reason(household, sitting_out(bid_problem, clock_problem)),
             check=reasons.own_check(None if household.stale_for else record, fault, self.host.own_prices),
@@ -330,6 +332,9 @@ class _Home:
     def _reason(self, household: HouseholdStatus, own_problems: list[str]) -> str | None:
         if household.interval is not None and not household.stale_for:
             is_paused = any(device.paused for device in household.devices.values())
+            sits_out = any(port.sits_out for port in self._ports.values())
+            if is_paused and sits_out and not self._choices.values().get(PAUSE.key):
+                return reasons.SITS_OUT if self._events.sits_out(household.interval) else reasons.SAT_OUT
             return (self._choices.problem or reasons.PAUSED) if is_paused else None
         if not len(agents := self.host.device.agents):
             return reasons.RETIRED
@@ -346,11 +351,6 @@ class _Home:
             is_ignored = waited_s > _RECOVERY_S + 2 * (self._timetable.period_s or _USUAL_PERIOD_S)
             return reasons.without_a_record(reach, now - self._started_at, is_ignored)
         present = self._timetable.interval_at(self.world.wall()) or 0
-        if self._is_live(record) and not fault:
-            if self._events.sits_out(present):
-                return reasons.SITS_OUT
-            if record.interval <= self._last_sat_out or self._events.sits_out(record.interval):
-                return reasons.SAT_OUT
         return reasons.with_a_record(record, fault, agents, is_over=record.interval < present)
 
     def _is_overdue(self, record: Record | None) -> bool:

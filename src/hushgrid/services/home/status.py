@@ -13,8 +13,8 @@ from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR
 from hushgrid.market.units import Floats, Index
 from hushgrid.protocol.auditor.warnings import MANY_MISSED
 from hushgrid.services.home.costs import CostsSoFar
-from hushgrid.services.home.events import OPTED_OUT, HomeEvent
-from hushgrid.services.home.reasons import SAT_OUT, SITS_OUT, Check
+from hushgrid.services.home.events import HomeEvent
+from hushgrid.services.home.reasons import Check
 from hushgrid.services.home.traffic import Traffic
 from hushgrid.services.web.prices import Tariff
 
@@ -82,21 +82,19 @@ class HomeStatus(msgspec.Struct, frozen=True):
 
     @property
     def live_price(self) -> float | None:
-        """Returns the price that holds now, if the home follows it or only an opt-out keeps it from that."""
-        if self.has_a_price:
-            return self.household.price
-        return self.market_price if self.reason in (SITS_OUT, SAT_OUT) else None
+        """Returns the price that holds now, if the home has it."""
+        return self.household.price if self.has_a_price else None
 
     @property
     def control(self) -> Literal["paused", "on", "opted out", "waiting"]:
         """Returns the state of smart control. An opt-out counts once it has let every device go."""
         if self.choices.get(PAUSE.key):
             return "paused"
-        if self.has_a_price:
-            return "on"
-        are_let_go = all(device.setpoint_kw is None for device in self.household.devices.values())
-        has_opted_out = any(event.is_running and event.opted_out for event in self.events)
-        return "opted out" if has_opted_out and are_let_go else "waiting"
+        devices = self.household.devices.values()
+        are_let_go = any(each.paused for each in devices) or all(each.setpoint_kw is None for each in devices)
+        if are_let_go and any(event.is_running and event.opted_out for event in self.events):
+            return "opted out"
+        return "on" if self.has_a_price else "waiting"
 
 
 def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | None:
@@ -114,7 +112,7 @@ def rating_problem(bids: Bids, rating_of: Callable[[Index], Floats]) -> str | No
 
 def sitting_out(bid_problem: str | None, clock_problem: str | None) -> list[str]:
     problems = ("is left out", bid_problem), ("sits out", clock_problem)
-    return [f"this home {how}: {problem}" for how, problem in problems if problem and problem != OPTED_OUT]
+    return [f"this home {how}: {problem}" for how, problem in problems if problem]
 
 
 def warnings(status: HomeStatus) -> list[str]:

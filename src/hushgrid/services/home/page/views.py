@@ -11,7 +11,6 @@ from hushgrid.services.home.page.costs import costs_card
 from hushgrid.services.home.page.devices import device_alert, device_card, switch
 from hushgrid.services.home.page.events import events_card
 from hushgrid.services.home.page.privacy import check_line, privacy_card
-from hushgrid.services.home.reasons import SITS_OUT
 from hushgrid.services.home.status import HomeStatus, warnings
 from hushgrid.services.web.document import card, details, document, live, local_clock, paragraph, zone_note
 
@@ -59,7 +58,7 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
     alone = "each device follows its own settings, whatever power costs."
     alone += " A car that is waiting starts to charge, as fast as it may." * has_a_car
     is_paused = status.control == "paused"
-    trouble = "" if status.has_a_price or status.reason == SITS_OUT else paragraph(status.reason or "")
+    trouble = "" if status.has_a_price else paragraph(status.reason or "")
     if is_paused:
         title, style = "Smart control is paused", "unwell"
         parts = [paragraph(status.choices_problem or f"You have paused it, so {alone}"), trouble]
@@ -90,7 +89,7 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
         parts.append(
             details("mqtt", "Technical detail of that link", paragraph(status.broker_problem, "faint"))
         )
-    if any(device.paused != is_paused for device in steered):
+    if any(device.paused != (status.control in ("paused", "opted out")) for device in steered):
         parts.append(paragraph("Your devices change over with the next price", "faint"))
     if is_paused:
         parts.append(switch(PAUSE, "off", "Resume smart control"))
