@@ -11,7 +11,10 @@ Status: partly fixed
 **Fix.** A new home counts from the first set that has it, and for good. The auditor carries that list in its log, and gives it to the leader.
 A share of the last set would have been simpler, but an operator could then shrink the fleet by a quarter in each interval.
 
+A home that opts out now bids what it draws, as a paused one does. Its frozen bid has a mark, so its host does not say that it acted, even after a restart, and it is not paid.
+A home of 0.3.0 still sits out. The auditor's `not_acting` no longer counts an event's intervals.
+
 **Cost.** An operator can keep new homes out, and so hold the share's base at an earlier size. The records list them as left out.
 A new log can't know who has run, so it counts all that are enrolled at its first set.
 
-**Test.** `tests/protocol/simulated/test_new_homes.py`.
+**Test.** `tests/protocol/simulated/test_new_homes.py`, and `homes_that_opt_out` in `test_events.py` beside it. On real processes, `tests/services/page/test_events.py`.

@@ -26,3 +26,4 @@ Nobody else has checked these rows yet. Paths are under `tests/`.
 | `test_setpoints_copy.py`: every copy has 512 bytes | the same | They all have 1,024 |
 | `test_enroll.py`: `min_homes` is 100 | the same | It is 3,000 |
 | `test_active.py`: `every_rule_has_a_weakening` | the same | It excuses the new `check_budgets`, which takes many intervals. `privacy/test_budgets.py` plays that |
+| `page/test_events.py`: `a_home_that_opts_out_is_left_out` | `is_unpaid` | The home must now be in the set, and in the next `not_acted`. The rest is the same |

@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from hushgrid.market.bids import Row
 from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Order, Posted
+from hushgrid.market.device_names import OPTED_OUT
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Programme
 from hushgrid.market.outlook import HOUR, NO_DAYS
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import Begun
+from hushgrid.protocol.auditor.warnings import Lookout
 from hushgrid.services.coordinator import coordinator
 from hushgrid.services.host.host import Host
 from hushgrid_testbed.faults import injection
@@ -23,6 +25,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated import support
+from tests.protocol.support import play_until
 
 PROGRAMME = Programme(400.0, events_a_month=1, most_hours=1)
 CALL = Call(HOUR, 2 * HOUR, cap_kw=15.0, guard_kw=25.0)
@@ -30,14 +33,16 @@ INTERVALS = 2 * HOUR + 2
 
 
 @pytest.fixture
-def cluster(monkeypatch):
+def cluster(monkeypatch, request):
     """Each of ten homes draws 3 kW at the wholesale price, and 1 kW from a price of 300."""
     taken = []
     monkeypatch.setattr(
         injection, "Host", partial(Host, take_outlook=lambda outlook, _: taken.append(outlook))
     )
     monkeypatch.setattr(support, "make_fleet", partial(make_fleet, programme=PROGRAMME))
-    market = Market(("home",) * 10, [[Row(home, "load", 3, 1, 100, 300) for home in range(10)]] * INTERVALS)
+    loads = [Row(home, "load", 3, 1, 100, 300) for home in range(10)]
+    marks = [Row(home, OPTED_OUT, 0, 0, 0, 0) for home in getattr(request, "param", ())]
+    market = Market(("home",) * 10, [loads + marks * (at // HOUR == 1) for at in range(INTERVALS)])
     grid = Grid(Terms(100.0, 100.0), np.full(INTERVALS, 60.0), np.zeros(INTERVALS))
     cluster = support.cluster_for(
         market, grid=grid, coordinators=2, timetable=Timetable(30.0, EPOCH + 30.0, 25.0, INTERVALS)
@@ -94,3 +99,18 @@ def test_the_auditor_signs_nothing_for_a_leader_that_goes_by_another_programme(c
     cluster.network.run_until(lambda: cluster.interval > 4, 200)
     assert cluster.ledger.records[4].status == "fresh"
     assert all((each.premium, each.end) == (400, CALL.end) for each in cluster.ledger.records[4].events)
+
+
+@pytest.mark.parametrize("cluster", [range(6)], indirect=True)
+def test_homes_that_opt_out_stay_in_the_set_and_claim_no_credit_even_after_a_restart(cluster):
+    post(cluster, CALL)
+    cluster.network.run_until(lambda: cluster.interval == HOUR + 4, 3600)
+    play_until(cluster, cluster.network.now + 5)
+    for host in cluster.hosts:
+        cluster.kill(host, down_s=1)
+    cluster.run()
+    lookout = Lookout()
+    assert not any(lookout.see(each) for each in cluster.audit_log.read(0, INTERVALS))
+    for record in cluster.ledger.records:
+        assert (record.status, record.homes, record.late_acts) == ("fresh", 10, ())
+        assert record.not_acted.tolist() == [*range(6)] * (HOUR < record.interval <= 2 * HOUR)

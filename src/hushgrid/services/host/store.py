@@ -146,14 +146,17 @@ class Store:
         return replace(memory, fault=judged.fault, followed=self._followed(judged, memory.followed))
 
     def _followed(self, judged: Judged, known: Index) -> Index:
-        """Returns who followed a saved record. An agent with no device has no setpoint to show that."""
+        """Returns who followed a saved record. An agent with no device has no setpoint to show that.
+
+        One that opted out of a peak event has followed nothing.
+        """
         if not (saved := self._saved_setpoints(judged.record.interval)):
             return known
         followed: Index = saved.agent[(saved.stale_for == 0) & ~np.isnan(saved.acted_at)]
         if len(followed) or not len(saved.agent):  # or else the record came too late
             able = judged.able_to_follow(self._membership.fleet.agent_numbers)
             followed = np.union1d(followed, able[~among(able, saved.agent)])
-        return followed
+        return np.setdiff1d(followed, saved.opted_out)
 
     def _owed_by_the_journal(self, head: Record) -> Owed:
         """Goes through the records of peak events again, and through any after those that may credit them."""
