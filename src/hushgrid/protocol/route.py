@@ -11,6 +11,8 @@ class Route(NamedTuple):
     """The last moment at which every healthy host is known to have been in reach, by the monotonic clock."""
     way_back_s: float
     """The longest that a healthy host needs to find another way, after its own has failed in silence."""
+    is_cut: bool = False
+    """No broker has worked for this node, for longer than it needs to change to another."""
 
 
 DIRECT = Route(math.inf, timeouts.REDIAL_S)

@@ -24,6 +24,8 @@ WAY_BACK_S = LEAVES_WITHIN_S + MOST_REDIAL_S + ANSWER_S
 """A host needs so long to give up a useless broker, wait for its turn, and log in at the other."""
 
 _IDLE_PROBE_EVERY_S = ANSWER_S / 3
+_OWN_WAY_BACK_S = 3 * ANSWER_S
+"""This node needs so long to doubt its own broker, give it up, and log in at the other."""
 
 
 class Returns:
@@ -47,7 +49,8 @@ class Returns:
         self._sent_at[broker] = max(self._sent_at[broker], sent_at)
 
     def route(self, now: float) -> Route:
-        return Route(min(self._in_use().values()) if now >= self._settled_at else -math.inf, WAY_BACK_S)
+        sound_at = min(self._in_use().values()) if now >= self._settled_at else -math.inf
+        return Route(sound_at, WAY_BACK_S, is_cut=now > max(self._sent_at.values()) + _OWN_WAY_BACK_S)
 
     def _in_use(self) -> dict[str, float]:
         """Returns the brokers that may still have hosts. None is written off while no other works."""

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from hushgrid.transport.route_check import Returns
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.simulator.cluster import LEDGER
@@ -93,3 +94,20 @@ def test_real_processes_on_etcd(tmp_path: Path) -> None:
         assert [(record.status, len(record.left_out)) for record in records] == [("fresh", 0)] * 3
         report = campaign.finish()
     assert report.ok, report.findings
+
+
+@pytest.mark.parametrize("moment", ["before the gate", "sending AskOpening"])
+def test_a_leader_that_loses_every_broker_gives_way_and_every_host_acts(moment):
+    story = Story()
+
+    def lose_the_brokers():
+        leader = story.network.processes[story.leaders[0]]
+        returns = Returns(["a", "b"], leader.now())
+        leader.node.node.concentrator.route_to = lambda _: returns.route(leader.now())
+        story.cut(leader.peer, story.hosts)
+
+    story.when(moment, lose_the_brokers)
+    story.network.run_until(lambda: False, GATE_S + 14)
+    acted = {act.host for act in story.cluster.acts if act.setpoints.interval == 1 and act.setpoints.hash}
+    assert len(acted) == len(story.hosts)
+    story.assert_nobody_is_left_out()

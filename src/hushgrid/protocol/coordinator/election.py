@@ -2,7 +2,7 @@
 
 A coordinator's *reach* is the agents that it could clear for. Without an auditor that is none. A link that is
 up proves little: TCP takes seconds to notice a silent cut, and never notices a stalled peer. So a peer that
-is in doubt is pinged, and stops counting until it answers.
+is in doubt is pinged, and stops counting until it answers. Nor do its own hosts while it has no broker.
 
 It is none, too, while the ledger says who leads but fails the leader's other requests, as when large packets
 are dropped on the way. It stays so for a while after that has cost an interval or the lead.
@@ -19,6 +19,7 @@ ledger can't make an offer. And a healthy cluster writes nothing and pings nobod
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 
 import msgspec
 
@@ -29,6 +30,7 @@ from hushgrid.protocol.coordinator.assignment import most_cells
 from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.route import Route
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, result_of
 from hushgrid.protocol.world import Membership
@@ -46,7 +48,11 @@ class Notice(msgspec.Struct, frozen=True):
 
 
 class Election:
-    def __init__(self, context: Context, number: int, membership: Membership) -> None:
+    def __init__(
+        self, context: Context, number: int, membership: Membership, route: Callable[[], Route]
+    ) -> None:
+        """`route` gives that to the hosts which this coordinator would run itself."""
+        self._route = route
         self._context = context
         self._number = number
         self._membership = membership
@@ -103,7 +109,8 @@ class Election:
 
     def reach(self) -> int:
         """Any concentrator could run any cell that is not this coordinator's own, up to its most."""
-        fleet, hosts = self._membership.fleet, self._answering("host")
+        fleet = self._membership.fleet
+        hosts = set() if self._route().is_cut else self._answering("host")
         central = sum(map(fleet.cell(0).size_of, hosts))
         agents = central if self._membership.concentrators else int(fleet.host_sizes[list(hosts)].sum())
         share = (
