@@ -15,6 +15,7 @@ import msgspec
 import pytest
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
+from hushgrid.ledger.audit.restarts import Restarts
 from hushgrid.ledger.audit.store import KEPT_INTERVALS
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.etcd_store import connect, only_value
@@ -330,6 +331,32 @@ def test_a_replica_counts_a_break_if_a_write_that_it_never_saw_is_undone(cluster
         away.append(before, entries_of(2))
     eventually(away.newest)
     assert (away.newest() == before, away.breaks > breaks) == (is_undone, is_undone)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("since", ["nothing", "a copy written back", "a blackout"])
+def test_a_replica_that_boots_in_mid_interval_traces_a_log_that_has_only_grown(cluster, opened, since):
+    log, keys = opened(cluster.ledger), ("audit/newest", "audit/pages/000000000000")
+    with connect(cluster.ledger) as client:
+        gateway = Gateway(client, cluster.ledger.endpoints)
+        eventually(lambda: Restarts(gateway).has_run_since(time.time() - 2))
+        add(log, [Begun(0, b"token", time.time())])
+        wheres = [{"key": encoded(cluster.ledger.prefix + key)} for key in keys]
+        copy = [where | {"value": encoded(only_value(gateway.call("kv/range", where)))} for where in wheres]
+        add(log, entries_of(0)[1:3])
+        if since == "a copy written back":
+            gateway.call("kv/txn", {"success": [{"request_put": each} for each in copy]}, within_s=90)
+    if since == "a blackout":
+        cluster.kill(*ALL)
+        cluster.heal()
+
+    def after_a_boot():
+        return eventually(lambda: opened(cluster.ledger).newest())
+
+    if since == "nothing":
+        eventually(lambda: after_a_boot().is_traced)
+    else:
+        assert (newest := after_a_boot()).log and not newest.is_traced
 
 
 def hang_up(log):

@@ -196,11 +196,17 @@ def test_no_disk_can_tell_a_power_cut_before_the_exact_opening_from_a_restore_af
     assert cut == restored and all(cut[1].values()) and (was_opened_before, was_opened_after) == (False, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replica remembers what was opened")
-def test_a_power_cut_at_every_replica_costs_no_interval():
+_NOBODY_REMEMBERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every disk may as well have been put back"
+)
+
+
+@pytest.mark.parametrize("at_their_etcd_too", [False, pytest.param(True, marks=_NOBODY_REMEMBERS)])
+def test_a_power_cut_at_every_replica_costs_no_interval(at_their_etcd_too):
     cluster = small_fleet(auditors=2)
 
     def strike():
+        cluster.audit_log.breaks += at_their_etcd_too
         for replica in cluster.auditors:
             cluster.kill(replica, 2, power_loss=True)
 

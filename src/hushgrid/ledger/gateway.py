@@ -11,6 +11,7 @@ import ssl
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Any
 
@@ -143,10 +144,21 @@ class Gateway:
             raise _no_answer({url: str(error) or type(error).__name__}) from error
 
     def metrics(self, url: str) -> str:
-        """Returns a member's page of metrics. It is patient only with the member that last answered."""
+        """Returns a member's page of metrics."""
+        return self._get(url, "metrics").text
+
+    def clock(self, url: str) -> float:
+        """Returns the Unix time at a member, rounded down to a second."""
+        try:
+            return parsedate_to_datetime(self._get(url, "version").headers.get("date", "")).timestamp()
+        except ValueError as error:
+            raise _no_answer({url: "it tells no date"}) from error
+
+    def _get(self, url: str, page: str) -> httpx.Response:
+        """It is patient only with the member that last answered."""
         timeout_s = _SLOWEST_WRITE_S if url == self.member else _FIRST_ATTEMPT_S
         try:
-            return self._client.get(f"{url}/metrics", timeout=timeout_s).text
+            return self._client.get(f"{url}/{page}", timeout=timeout_s)
         except _FAILURES as error:
             raise _no_answer({url: str(error) or type(error).__name__}) from error
 

@@ -282,12 +282,10 @@ def test_a_home_whose_evidence_takes_longer_than_its_patience_goes_on_answering_
     ("role", "down_s"), [("auditor", 0.5), ("auditor", 1000.0), ("coordinator", 0.5), ("concentrator", 0.5)]
 )
 def test_a_server_that_dies_while_a_liar_is_sought_costs_nobody_else_a_place(role, down_s, moment):
-    """An auditor that stays down has a second replica. A new leader, or lost proofs, may cost a pass."""
+    """An auditor that stays down has a second replica. A new leader may run a pass of its own."""
     liar, struck = A_HOME + 1, []
     street = Street("cells", prover=only({liar}, adding()), auditors=1 + (down_s > 1))
-    street.spare_passes = int(
-        role == "coordinator" or (role, down_s, moment) == ("auditor", 0.5, "AskOpening")
-    )
+    street.spare_passes = int(role == "coordinator")
     cluster = street.cluster
     once_at(cluster, f"sending {moment}", 0, lambda: struck.append(cluster.kill(Peer(role, 0), down_s)))
     left_out, named = street.outcome(liar)

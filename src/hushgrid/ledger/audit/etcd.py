@@ -15,7 +15,7 @@ import base64
 import hashlib
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from typing import Any, TypeVar
 
@@ -88,18 +88,27 @@ class EtcdAuditStore(EtcdStore):
         self._traced = last
         return heads
 
+    def heads_since(self, since: float) -> Iterator[bytes]:
+        if self._restarts.has_run_since(since):
+            yield from itertools.islice(self._back_from(self._head_read), _MOST_HEADS_TRACED)
+
     def _history(self, first: Any, last: Any) -> list[bytes] | None:
         was_deleted = 0 < int(first.get("mod_revision", 0)) < int(last.get("create_revision", 0))
         if was_deleted or not 0 <= _version(last) - _version(first) <= _MOST_HEADS_TRACED:
             return None
-        found = [last]
-        while _version(found[-1]) > _version(first) + 1:
-            request = {"key": self._head_key, "revision": int(found[-1]["mod_revision"]) - 1}
-            try:
-                found += self._gateway.call("kv/range", request).get("kvs", [{}])
-            except Unavailable:
-                return None
-        return [value_of(each) for each in (first, *reversed(found))]
+        try:
+            found = [*itertools.islice(self._back_from(last), max(1, _version(last) - _version(first)))]
+        except Unavailable:
+            return None
+        return [value_of(first), *reversed(found)]
+
+    def _back_from(self, found: Any) -> Iterator[bytes]:
+        """Yields this head and each before it, as far as the key's creation."""
+        yield value_of(found)
+        while _version(found) > 1:
+            request = {"key": self._head_key, "revision": int(found["mod_revision"]) - 1}
+            found = self._gateway.call("kv/range", request).get("kvs", [{}])[0]
+            yield value_of(found)
 
     def _note_restarts(self) -> None:
         if self._restarts.may_have_restarted():

@@ -11,6 +11,8 @@ import dataclasses
 import hashlib
 import logging
 import time
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -126,14 +128,26 @@ class StoredAuditLog(AuditReader):
         self._known: _State | None = None
         """The last that was read or written. While the head is the same, no page need be read."""
         self.breaks = 0
+        self._traced: tuple[bytes, int] | None = None
+        """The token of an interval that it has traced from its beginning, and the `breaks` by then."""
 
     def newest(self) -> Newest:
+        is_first_read = self._known is None
         self._known = self._look() or self._look()
         if self._known is None:
             raise Unavailable("the store does not keep the new log that it is given")
-        if self._timetable and (audit := self._known.newest.log):
+        audit = self._known.newest.log
+        if self._timetable and audit:
             _check_chain(audit, self._timetable)
-        return dataclasses.replace(self._known.newest, breaks=self.breaks)
+        if is_first_read and audit and not audit.committed:
+            self._trace_back(audit, self._known.newest.created_at)
+        is_traced = audit is not None and self._traced == (audit.begun.token, self.breaks)
+        return dataclasses.replace(self._known.newest, breaks=self.breaks, is_traced=is_traced)
+
+    def _trace_back(self, audit: IntervalLog, created_at: float) -> None:
+        with suppress(Unavailable):
+            if _has_only_grown(audit.interval, created_at, self._store.heads_since(audit.begun.at)):
+                self._traced = audit.begun.token, self.breaks
 
     def append(self, after: Newest, entries: list[Entry], end: ChainEnd | None = None) -> None:
         before, newest, page = self._head_of(after), after.extended(entries, end or after.end), None
@@ -234,6 +248,19 @@ def _only_go_forward(heads: list[bytes]) -> bool:
     except (Damaged, BadRecord):
         return False
     return places == sorted(places)
+
+
+def _has_only_grown(interval: int, created_at: float, heads: Iterable[bytes]) -> bool:
+    """Returns whether these heads, newest first, lead to before that page, and none is an old copy."""
+    pages: list[bytes] = []
+    for head in (_checked(each, _Head, "the log's head") for each in heads):
+        if head.created_at != created_at or head.page_checksum in pages[:-1]:
+            return False
+        if head.interval != interval:
+            return head.interval is None or head.interval < interval
+        if head.page_checksum not in pages:
+            pages.append(head.page_checksum)
+    return False
 
 
 def _has_forgotten(now: Newest, before: Newest) -> bool:

@@ -15,6 +15,7 @@ from hushgrid.protocol.ledger import Unavailable
 
 _STARTED_AT = re.compile(r"^process_start_time_seconds (\S+)", re.MULTILINE)
 _HAS_NO_LEADER = re.compile(r"^etcd_server_has_leader 0", re.MULTILINE)
+_START_KNOWN_WITHIN_S = 1.0
 _OUT_OF_SIGHT_S = 1.5
 """A replica reads the log every second. After a longer gap, the other members may have gone on without it."""
 
@@ -40,6 +41,17 @@ class Restarts:
         self._connection = connection
         self._asked_at = time.time()
         return has_restarted
+
+    def has_run_since(self, since: float) -> bool:
+        """Returns whether a majority has run together since then. Each counts its age by its own clock."""
+        running = 0
+        for member in self._gateway.endpoints:
+            with suppress(Unavailable, ValueError):
+                page, its_time = self._gateway.metrics(member), self._gateway.clock(member)
+                [started_at] = map(float, _STARTED_AT.findall(page))
+                is_older = its_time - started_at - _START_KNOWN_WITHIN_S > time.time() - since
+                running += is_older and not _HAS_NO_LEADER.search(page)
+        return 2 * running > len(self._gateway.endpoints)
 
     def _has_a_new_quorum(self) -> bool:
         """Returns whether another member has restarted, and no majority is seen to have stayed together."""

@@ -2,7 +2,7 @@
 
 import sqlite3
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -43,6 +43,9 @@ class SqliteStore:
 
     def trace(self) -> list[bytes]:
         return []
+
+    def heads_since(self, since: float) -> Iterator[bytes]:
+        return iter(())
 
     def set_aside(self) -> bytes:
         self._file.close()

@@ -1,7 +1,7 @@
 """What the auditor's log needs of a store: one *page* of bytes for each interval, and a *head*."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple, Protocol, TypeVar
 
 T = TypeVar("T")
@@ -44,6 +44,9 @@ class Store(Protocol):
 
         A store to which no other replica can write lists no heads. Call it between a snapshot and a swap.
         """
+
+    def heads_since(self, since: float) -> Iterator[bytes]:
+        """Yields the last snapshot's head and some before it, unless a restore since then could be hidden."""
 
     def set_aside(self) -> bytes:
         """Make way for a new log, and add that to the reports. Returns the head to swap from."""

@@ -2,7 +2,7 @@
 
 A copy from the middle of an interval has that interval's token, but not all that was opened, and any copy may
 lack records. So the replica keeps a note where no backup reaches. The note outlasts the process, but not the
-machine's next boot.
+machine's next boot. After that, only an etcd that has kept running can vouch for the interval's log.
 
 It can't note what another replica signs between two of its reads. So it believes a shared log only as far as
 it can trace every write since its last read. After a *break* in that, it does not vouch for the end that it
@@ -40,13 +40,15 @@ class Recall:
         self._since = senses.now() - kept_for_s
         self._keep = keep
 
-    def vouches_for(self, log: IntervalLog) -> bool:
+    def vouches_for(self, newest: Newest) -> bool:
         """Whether the log has all that this replica has ever allowed in its interval. If so it is noted."""
+        if (log := newest.log) is None:
+            return True
         token, entries = log.begun.token, len(log.entries)
         if noted := self._seen.get(token):
             if noted[1] > entries or noted != _mark(log, noted[1]):
                 return False
-        elif self._senses.wall() - log.begun.at > self._senses.now() - self._since:
+        elif not newest.is_traced and self._senses.wall() - log.begun.at > self._senses.now() - self._since:
             return False  # it began before the note did
         if not noted or noted[1] < entries:
             oldest = log.interval - _INTERVALS_KEPT  # not by count, or other tokens could push this one out

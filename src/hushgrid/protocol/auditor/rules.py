@@ -73,7 +73,7 @@ class Refused(Exception):
 # Every request.
 
 
-def check_time(interval: int, newest: Newest, timetable: Timetable, now: float) -> None:
+def check_time(interval: int, newest: Newest, fleet: Fleet, timetable: Timetable, now: float) -> None:
     """With no period there is no clock to check, and intervals must only rise."""
     if newest.log and interval < newest.log.interval:
         raise Refused("interval_is_over")
@@ -82,8 +82,17 @@ def check_time(interval: int, newest: Newest, timetable: Timetable, now: float) 
         return
     if not gate_at <= now <= gate_at + timetable.deadline_s:
         raise Refused("outside_its_time")
-    if gate_at < newest.created_at:
+    if gate_at < newest.created_at and not _is_a_safe_first_start(interval, newest, fleet):
         raise Refused("log_lost")  # it can't know what it has allowed already
+
+
+def _is_a_safe_first_start(interval: int, newest: Newest, fleet: Fleet) -> bool:
+    """Returns whether the market has never had a price, and its hosts alone rule out a second set.
+
+    A host takes one token an interval. So if a set needs most homes, only one log's token can gather one.
+    """
+    has_a_price = newest.end.record is not None and newest.end.record.price is not None
+    return not has_a_price and 2 * fleet.fewest_homes_at(interval) > fleet.home_count
 
 
 def begin(interval: int, newest: Newest, now: float, token: bytes) -> list[Entry]:

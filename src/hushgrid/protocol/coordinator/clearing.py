@@ -73,6 +73,8 @@ class Clearing:
         self._token: bytes | None = None
         self._resumed: set[int] = set()
         """The passes that it has read back. Each gets one try."""
+        self._proved_again: set[int] = set()
+        """Likewise, those whose proofs the auditor has lost."""
         self._work = self._run()
 
     def advance(self) -> bool:
@@ -278,6 +280,10 @@ class Clearing:
             raise StartOver("the auditor has moved on")
         if reason in _ANOTHER_LEADERS_DOING and self.phase.after(ClearingPhase.SUMMING):
             return self._end_pass("overtaken")
+        own = self.summing.announce
+        if reason == "unproved" and own and own.pass_id not in self._proved_again:
+            self._proved_again.add(own.pass_id)
+            return ClearingPhase.CONSULTING  # the cells still have the proofs
         if reason in ("unproved", "unconfirmed"):  # the saved totals may be undamaged
             return self._end_pass("unproved")
         return self._decide(Verdict("auditor_refused"))

@@ -78,10 +78,11 @@ class Summing:
         self._tuning = resources.tuning
 
     def run(self, standing: m.AuditStanding) -> Work[SealedTotals | None]:
-        if self._own_passes == self._tuning.max_passes:
+        """Begins a pass, or asks for the totals again if the last has not been ended."""
+        if self.announce is None and self._own_passes == self._tuning.max_passes:
             self.reason = "no_certificate"
             return None
-        announce, began_at = self._begin_a_pass(standing), self._context.now()
+        announce, began_at = self.announce or self._begin_a_pass(standing), self._context.now()
         were_all_proved = True
         self._lateness.begin_a_pass()
         self._ask(announce)
