@@ -351,7 +351,9 @@ def test_a_replica_that_boots_in_mid_interval_traces_a_log_that_has_only_grown(c
         cluster.heal()
 
     def after_a_boot():
-        return eventually(lambda: opened(cluster.ledger).newest())
+        booted = opened(cluster.ledger)
+        eventually(booted.newest)
+        return booted.newest()
 
     if since == "nothing":
         eventually(lambda: after_a_boot().is_traced)

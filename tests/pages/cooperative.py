@@ -26,8 +26,6 @@ from tests.support import PATIENCE_S, eventually, free_port
 HOME, GENERATORS_HOST = "home", "host-0"
 SERVERS = ("broker-0", AUDITOR, COORDINATOR)
 PERIOD_S = 3
-_START_S = 15
-"""Until the first gate. The auditor serves no gate that closed before its first start."""
 _NAMES = {"market": "Valley Energy", "generator-5": "Mill Lane hydro"}
 _OPTIONS = f"--period-s {PERIOD_S} --currency eur --limit-kw 150 --export-limit-kw 0 --wholesale-price 355"
 _TOPIC = "hushgrid/home"
@@ -39,8 +37,9 @@ def change_config(path: Path, **tables: object) -> None:
 
 class Cooperative:
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
-        options = *_OPTIONS.split(), "--first-gate-at", math.ceil(time.time()) + _START_S
-        self.market = market = stack.enter_context(Board(folder, 6, *options, broker=True, island=False))
+        self.market = market = stack.enter_context(
+            Board(folder, 6, *_OPTIONS.split(), broker=True, island=False)
+        )
         ports = {name: free_port() for name in ("console", "members", "page", "mqtt", "ocpp")}
         self.console_url, self.home_url = (f"http://127.0.0.1:{ports[name]}" for name in ("console", "page"))
         self._auditor_url, self._page_port = f"http://127.0.0.1:{ports['members']}", ports["page"]

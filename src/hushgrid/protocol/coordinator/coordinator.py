@@ -50,7 +50,7 @@ class CoordinatorMachine:
         self._auditor = AuditorLink(context, membership)
         self._auditor_for_terms = AuditorLink(context, membership)
         self._heads = HeadRelay(context, "auditor")
-        self._election = Election(context, number, membership)
+        self._election = Election(context, number, membership, lambda: self.concentrator.route_to(0))
         self._resources = Resources(
             context,
             number,
