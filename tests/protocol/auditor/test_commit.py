@@ -336,3 +336,13 @@ def test_hosts_may_lack_the_last_record_that_the_earlier_release_allowed(reason,
     behind, shown = auditor.witnessed(), replace(last, reason=reason)
     auditor.term(term, head=shown)
     assert refused(auditor.sign(stale_after(shown), term, witnessed=behind)) == refusal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host that a thief leaves out looks dead")
+def test_an_auditor_that_has_lost_its_log_does_not_sign_on_the_word_of_most_hosts(signed):
+    auditor, _, (first, _) = signed
+    auditor.log.put_back(0)
+    auditor = Auditor(twin=auditor)
+    term = auditor.term(head=first).number
+    all_but_its_holder = auditor.witnessed(hosts=[0, 1, 2])
+    assert refused(auditor.sign(stale_after(first, reason="second"), term, witnessed=all_but_its_holder))

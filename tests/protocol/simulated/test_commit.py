@@ -103,7 +103,6 @@ def test_a_leader_that_wakes_up_deposed_has_nothing_signed():
 @pytest.mark.parametrize("write_s", [1.5, 3.0])
 @pytest.mark.parametrize("stalls", [False, True], ids=["its disk", "its whole process"])
 def test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader(write_s, stalls, monkeypatch):
-    """One that stalls between its answers to two coordinators seems out of the first one's reach."""
     workers, append = {}, SharedAuditLog.append
 
     def wrap(peer, world, build):
