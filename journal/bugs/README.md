@@ -68,6 +68,11 @@ They also list some faults that have no file here.
 | [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
 | [K25](K25-a-server-cuts-a-members-pay.md) | a server can cut a member's pay | partly fixed |
 | [K45](K45-a-web-server-hides-a-plan.md) | a web server could hide a newer plan | partly fixed |
+| [K5](K5-a-thief-after-a-lost-log.md) | A thief can fork the ledger after the auditor's log is lost | partly fixed |
+| [K51](K51-a-power-cut-at-every-replica.md) | A power cut at the auditor in mid-clearing costs the interval | partly fixed |
+| [K54](K54-a-founding-waits-for-every-member.md) | With one member down, a second's restart stops the ledger | open |
+| [K55](K55-clocks-that-are-ahead.md) | Clocks that are ahead use up the future | open |
+| [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | open |
 
 ## Closed
 
@@ -520,6 +525,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N853](N853-a-kw-lost-with-the-boards-machine.md) | a kW was lost with the authority and the auditor, unnoticed | fixed |
 | [N854](N854-zone-leaves-an-event-unpaid.md) | after `zone`, an event at the turn of a month was paid never, or twice | fixed |
 | [N856](N856-drop-unknown-voids-posts.md) | `recover --drop-unknown` voided confirmed prices | fixed |
+| [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | fixed |
+| [N812](N812-a-leader-with-no-broker.md) | A leader that had lost its brokers kept the lead | fixed |
 
 ## Suspected, and tried without harm
 
