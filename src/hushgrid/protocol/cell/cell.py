@@ -220,6 +220,7 @@ class Cell:
             acted=runs_of_ascending(acted).tobytes(),
             releases=delivery.releases(),
             receipts=receipts,
+            late=delivery.late_receipts(),
         )
 
     def follow_directory(self) -> None:

@@ -1,0 +1,114 @@
+"""A home that acted in a peak event is paid once it can say so, and one that did not act never is."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.authority.accounts import Home, Member
+from hushgrid.authority.settlement import attendance
+from hushgrid.fleet.names import Peer
+from hushgrid.market.connection import Terms
+from hushgrid.market.controls import Order, Posted
+from hushgrid.market.events import Call, Programme
+from hushgrid.market.outlook import HOUR
+from hushgrid.market.price_marks import PricePosts
+from hushgrid.protocol import messages as m
+from hushgrid.system.calendar import Month
+from hushgrid_testbed.scenario.grid import Grid
+from hushgrid_testbed.simulator.audit import audit
+from tests.protocol.simulated.cells import PERIOD_S, altering, cluster_of
+from tests.protocol.support import play_until
+
+pytestmark = pytest.mark.slow
+
+INTERVALS = 6
+HOME = Peer("host", 1)
+LEADER = Peer("coordinator", 0)
+
+
+def post(cluster, **fields):
+    order = Order("ana", 1.0, call=Call(0, HOUR, 500.0, 500.0))
+    cluster.ledger.notices["grid"] = Posted((order,), **fields).to_bytes()
+
+
+def in_an_event(fails="after acting", **setup):
+    """The home's line fails at that moment of interval 1, and is back after record 2."""
+    grid = Grid(Terms(1000.0, 1000.0, 1000.0), np.full(INTERVALS, 60.0), np.zeros(INTERVALS))
+    cluster = cluster_of(INTERVALS, grid=grid, **setup)
+    object.__setattr__(cluster.setup.fleet, "programme", Programme(400.0, 1))
+    post(cluster)
+
+    def cut_off(peer, moment):
+        if moment == fails and (peer, cluster.interval) in ((HOME, 2), (LEADER, 1)):
+            paths = [path for other in cluster.nodes for path in ((HOME, other), (other, HOME))]
+            cluster.network.cut(paths, 1.5 * PERIOD_S)
+
+    cluster.on_moment = cut_off
+    return cluster
+
+
+def paid_for(cluster):
+    """Returns whether `settle` pays the home for interval 1. The next record must have named it."""
+    play_until(cluster, INTERVALS * PERIOD_S)
+    records, (agent,) = cluster.ledger.records, cluster.setup.fleet.agents_of(HOME.number).tolist()
+    assert records[1].event and agent in records[2].not_acted
+    member, at = Member(None, (Home(agent, HOME.number, True),), 0, False), records[1].gate_closed_at
+    return attendance([member], [records], Month(at, math.nextafter(at, math.inf))).delivered.tolist() == [1]
+
+
+def with_health(change):
+    """Has each concentrator send `change(health)`."""
+
+    def altered(state):
+        return replace(state, health=state.health and change(state.health))
+
+    def alter(_, said):
+        is_states = isinstance(said, m.CellStates)
+        return (
+            replace(said, cells={n: altered(each) for n, each in said.cells.items()}) if is_states else said
+        )
+
+    return altering(alter)
+
+
+@pytest.mark.parametrize("concentrators", [0, 2])
+def test_a_home_whose_line_fails_between_its_act_and_its_word_is_paid_and_credited_once(concentrators):
+    cluster = in_an_event(concentrators=concentrators)
+    assert paid_for(cluster)
+    assert [each for each in audit(cluster) if "interval 2: 1 of the 24 homes" not in each] == []
+    assert sum(len(record.late_acts) for record in cluster.ledger.records) == 1
+
+
+def test_one_that_got_the_record_too_late_is_not():
+    assert not paid_for(in_an_event(fails="before appending"))
+
+
+def test_its_claim_waits_for_an_older_auditor_and_outlasts_restarts():
+    cluster = in_an_event()
+    post(cluster, price_posts=PricePosts((), 0, auditor_takes_marks=False))
+    play_until(cluster, 3.5 * PERIOD_S)
+    assert not any(record.late_acts for record in cluster.ledger.records)
+    for peer in HOME, LEADER:
+        cluster.kill(peer, down_s=2)
+    post(cluster)
+    assert paid_for(cluster)
+
+
+def test_a_concentrator_cannot_make_a_late_receipt_up():
+    def forge(health):
+        agents = cluster.setup.fleet.agents_of(HOME.number).astype(np.int32).tobytes()
+        return replace(
+            health, late=tuple(m.Late(each.hash, agents, b"12345678") for each in cluster.ledger.records[1:2])
+        )
+
+    cluster = in_an_event(fails="before appending", wrap=with_health(forge))
+    assert not paid_for(cluster)
+
+
+def test_receipts_that_a_concentrator_withholds_count_once_it_is_replaced():
+    def withhold(health):
+        return replace(health, receipts=m.Receipts(), late=()) if 2 <= health.next_interval <= 3 else health
+
+    assert paid_for(in_an_event(fails=None, wrap=with_health(withhold)))
