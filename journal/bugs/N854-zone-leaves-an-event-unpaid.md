@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `settle` took both ends of a month from the present zone.
 
-**Fix.** The register notes the ends of each month that is settled whole, and its neighbours are fitted to those. `--zone` overrides that.
+**Fix.** The register notes the ends of each month that is settled, and its neighbours are fitted to those. `--zone` overrides that.
 Nothing records what 0.3.0 settled, or what was settled since a backup that is restored.
 
 **Test.** `test_an_event_between_two_midnights_is_paid_once`.

@@ -90,7 +90,7 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
         f"intervals of {arguments.month} in {calendar.zone}{' so far' * bool(gaps)}.{stale}"
     )
     notes = gaps or [*ledgers.unconfirmed(month)]
-    if not gaps:
+    if not (gaps and arguments.zone):  # a mere look at another zone binds no later month
         with opened(arguments.dir) as deployment:
             note_settled(deployment, arguments.month, month)
     if month != calendar.month(arguments.month):
