@@ -53,7 +53,7 @@ def test_a_host_on_a_slow_line_is_never_left_out(homes, delay_s):
 def test_a_host_whose_reply_comes_too_late_is_never_waited_for():
     cluster = on_a_slow_line(2, 7.8)
     assert outcomes(cluster) == [ODD_OUT] * INTERVALS
-    assert max(clearing_s(cluster)) < 2 * SILENCE_S
+    assert max(clearing_s(cluster)) < 1.5 * SILENCE_S
 
 
 @pytest.mark.slow

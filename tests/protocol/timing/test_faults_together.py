@@ -150,12 +150,12 @@ def test_gossip_goes_on_without_a_home_that_no_neighbours_seed_has_reached():
 
 
 def test_a_cell_is_not_late_for_the_time_that_the_leader_was_paused():
-    street = Street("cells", concentrators=0, deadline_s=30.0)
+    street = Street("cells", concentrators=0, deadline_s=32.3)  # so the record is due within 30 s
     network = street.cluster.network
-    street.slow_job(A_HOME, NotePass, 26.0)
-    network.after(3.3, lambda: network.processes[LEADER].pause(24.0))
+    street.slow_job(A_HOME, NotePass, 28.0)
+    network.after(3.3, lambda: network.processes[LEADER].pause(26.0))
     assert street.outcome() == (set(), {})
-    assert street.clearing_s[0] > 26.0
+    assert street.clearing_s[0] > 28.0
 
 
 def test_a_cell_that_looks_for_cover_until_the_deadline_is_not_dropped_for_being_late():

@@ -84,20 +84,37 @@ def test_nor_are_a_third_of_the_hosts_whose_packets_are_all_lost_four_times():
     assert outcomes(stalling(dict.fromkeys((5, 6, 7), resending_s(4)))) == [("fresh", set())]
 
 
-ALONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lone stall of 3 s looks like death")
-
-
-@pytest.mark.parametrize("losses", [3, pytest.param(4, marks=ALONE)])
+@pytest.mark.parametrize("losses", [3, 4])
 def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out(losses):
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: resending_s(losses)})
     assert outcomes(cluster) == [("fresh", set())] * 4
 
 
 @pytest.mark.slow
-def test_hosts_that_have_stalled_win_a_dead_one_no_time():
+def test_two_hosts_that_stall_win_a_third_no_time():
+    cluster = stalling(*({host: resending_s(2)} for host in (5, 6, 5, 6)), {7: 30.0})
+    assert outcomes(cluster)[-1] == ("fresh", {7})
+    assert clearing_s(cluster)[-1] < clearing_s(stalling({7: 30.0}))[0] + 0.1 < 2.0
+
+
+@pytest.mark.slow
+def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
-    assert max(clearing_s(cluster)[-2:]) < clearing_s(stalling({7: 30.0}))[0] + 0.1 < 2.0
+    assert clearing_s(cluster)[-2] < 4.0 and clearing_s(cluster)[-1] < 1.5
+
+
+@pytest.mark.parametrize("first_losses", [2, 3, 4])
+def test_the_one_home_on_a_lossy_line_is_not_left_out_again(first_losses):
+    street, losses, plans = Street(intervals=4), [first_losses, 4, 0, 3], set()
+
+    def stall_s(hand_in):
+        is_the_first = hand_in.plan not in plans
+        plans.add(hand_in.plan)
+        return resending_s(losses[street.cluster.interval]) if is_the_first else 0.0
+
+    street.delay(A_HOME, stall_s, m.HandIn, queued=True)
+    assert street.outcomes[1:] == [ALL_IN] * 3
 
 
 def test_a_dead_host_is_waited_for_little_longer_than_three_lost_packets_would_hold_up_a_live_one():

@@ -1,5 +1,7 @@
 """A server's fault may cost time, but the price is that of the same run without the fault."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.clocks import NO_DEADLINE
+from hushgrid.protocol.device.gates import Gates
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -101,6 +105,21 @@ def test_a_dead_generator_costs_no_interval_and_is_waited_for_once(fault, deadli
     assert street.outcomes == [("fresh", {GENERATOR.number})] * 3
     first_s, *later_s = street.clearing_s
     assert first_s < min(timeouts.REDIAL_S, deadline_s / 2) + 1 and max(later_s) < 1
+
+
+@pytest.mark.parametrize("away_s", [25.0, 57.0, 80.0, 122.0])
+@pytest.mark.parametrize("late", [GENERATOR, Peer("host", A_HOME)], ids=["a generator", "a home"])
+def test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leader(late, away_s):
+    """It comes early in a clearing, at half of its deadline, after that, or just before the next gate."""
+    street = Street(homes=HOMES, deadline_s=DEADLINE_S, intervals=1 + (away_s > DEADLINE_S))
+    cluster = street.cluster
+    cluster.network.rerouted_at[LEADER] = away_s + timeouts.REDIAL_S
+    play_until(cluster, 1.0)
+    for host in cluster.hosts:
+        cluster.kill(host, away_s - 1 + 8.0 * (host == late))
+    cluster.kill(LEADER, 0.5)
+    with patch.object(Gates, "read_by", lambda *_: NO_DEADLINE):  # these hosts are only out of reach
+        assert street.outcomes[-1] == ALL_IN
 
 
 def test_a_concentrator_that_loses_its_brokers_hands_its_cell_on_within_the_interval():

@@ -7,12 +7,21 @@ from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.device.jobs import FreezeBids
+from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid_testbed.faults.injection import Faults
-from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street, at_every_place, home_at, in_every_form
+from tests.protocol.street import (
+    A_HOME,
+    ALL_IN,
+    GENERATORS,
+    HOMES,
+    Street,
+    at_every_place,
+    home_at,
+    in_every_form,
+)
+from tests.protocol.support import play_until
 
 INTERVALS = 3
-LIKE_A_SLOW_DISK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host has a history")
 EVERYONE = {*range(GENERATORS + HOMES)}
 
 
@@ -35,16 +44,27 @@ def test_a_home_that_never_pays_is_named_and_costs_one_patience(how):
     assert max(street.clearing_s) < 3.6
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        "falls silent",
-        pytest.param("its bid read hangs", marks=LIKE_A_SLOW_DISK),
-        pytest.param("keeps talking", marks=LIKE_A_SLOW_DISK),
-    ],
-)
+@pytest.mark.parametrize("how", ["falls silent", "its bid read hangs", "keeps talking"])
 def test_it_costs_under_a_second_from_its_second_interval_on(how):
     assert max(that_never_pays(how).clearing_s[1:]) < 1
+
+
+def left_out_in(saves_s: list[float]) -> list[int]:
+    """Returns the intervals that lack a home whose disk takes so long in each."""
+    street = Street(homes=12, intervals=len(saves_s), deadline_s=25.0)
+    for interval, save_s in enumerate(saves_s):
+        street.slow_job(A_HOME, NotePass, save_s)
+        play_until(street.cluster, 26.0 * interval + 20)
+    return [interval for interval, outcome in enumerate(street.outcomes) if outcome != ALL_IN]
+
+
+@pytest.mark.parametrize("usual_s", [0.0, 1.5])
+def test_a_disk_that_hangs_once_costs_its_home_that_interval_alone(usual_s):
+    assert left_out_in([usual_s, 9.0, usual_s, usual_s]) == [1]
+
+
+def test_one_that_has_become_slow_since_gets_its_full_time_again():
+    assert max(left_out_in([0.0, 9.0, 1.5, 1.5, 1.5, 1.5])) <= 3
 
 
 @in_every_form
@@ -59,10 +79,15 @@ def test_a_home_that_dies_before_it_has_handed_in_costs_only_its_own_place(kind,
 
 
 @at_every_place
-def test_one_that_dies_afterwards_stays_in(place):
+@pytest.mark.parametrize("down_s", [1.0, 1e6])
+def test_one_that_dies_afterwards_stays_in(place, down_s):
     street, dead = Street(), home_at(place).host
-    street.alter("coordinator", m.AskSeals, lambda said: street.cluster.kill(Peer("host", dead), 1.0) or said)
-    assert street.outcome(dead).left_out == set()
+    street.alter(
+        "coordinator", m.AskSeals, lambda said: street.cluster.kill(Peer("host", dead), down_s) or said
+    )
+    assert street.outcomes == [ALL_IN]
+    no_row = f"a participant's device has no row (1 in all; first 'base' of agent {dead})"
+    assert [each.split(": ", 1)[1] for each in street.findings(dead)] == [no_row] * (down_s > 1)
 
 
 @at_every_place

@@ -70,6 +70,13 @@ def test_a_home_on_a_thin_line_takes_part_though_its_row_has_the_whole_grid(kbit
     assert street.outcome() == (set(), {})
 
 
+def test_so_does_one_whose_branch_gets_the_line_before_its_proof():
+    street, home = Street(limits=USUAL_LIMITS, **AHEAD), home_at("leaf").host
+    street.cluster.network.uplink_bytes_a_s[Peer("host", home)] = 360e3 / 8
+    street.delay(home, 0.005, m.HandIn)
+    assert street.outcome() == (set(), {}) and street.begun[home].role.parent is not None
+
+
 def test_so_does_one_whose_branch_gets_the_line_before_a_proof_of_twice_the_length():
     highly_rated = {"rating_kw": np.full(GENERATORS + HOMES, 200.0)}
     street, home = Street(limits=USUAL_LIMITS, fleet=highly_rated, **AHEAD), home_at("leaf").host

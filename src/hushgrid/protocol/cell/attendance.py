@@ -13,6 +13,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.copies import Copies
+from hushgrid.protocol.cell.history import History
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.route import Route
 from hushgrid.protocol.step import Context
@@ -37,8 +38,7 @@ class Attendance:
         self._context = context
         self.route = route
         self.connected: set[int] = set()
-        self.given_up: set[int] = set()
-        """The hosts that were waited for in vain, and have neither answered a pass nor said hello since."""
+        self.history = History()
         self.copies = copies
         self._unanswered: dict[int, _Summons] = {}
         self._answered: set[int] = set()
@@ -105,7 +105,7 @@ class Attendance:
         """Takes note of its answer."""
         if self._context.now() - self._unanswered.pop(host).first_sent_at > timeouts.PROMPT_HELLO_S:
             return False
-        self.given_up.discard(host)
+        self.history.note_hello(host)
         if host not in self._answered:  # only the first time, or one host could put a leader off for ever
             self._answered.add(host)
             self._newcomer_at = self._context.now()
@@ -124,14 +124,6 @@ class Attendance:
         if host in self.connected:
             return if_connected
         return max(self._left_at.get(host, -math.inf), self.listening_since)
-
-    def is_expected(self, host: int) -> bool:
-        """Returns whether a missing host is worth a wait: it has been here, or has had no time to come."""
-        if host in self.given_up:
-            return False
-        if host in self.connected or self.left_since(host, self.listening_since):
-            return True
-        return self._context.now() < self.listening_since + self.route().way_back_s
 
     def is_enough(self, heard: Set[int], hosts: Set[int]) -> bool:
         """Whether a new leader may begin, having heard from these of those."""

@@ -25,6 +25,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd, share_of_supply
 from hushgrid.protocol.cell.far_watch import FarWatch
 from hushgrid.protocol.cell.grace import Grace
+from hushgrid.protocol.cell.history import History
 from hushgrid.protocol.cell.last_calls import LastCalls
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
@@ -70,7 +71,13 @@ class Setting:
 
 class CellPass:
     def __init__(
-        self, context: Context, membership: Membership, roster: Roster, setting: Setting, grace: Grace
+        self,
+        context: Context,
+        membership: Membership,
+        roster: Roster,
+        setting: Setting,
+        grace: Grace,
+        history: History,
     ) -> None:
         self.setting = setting
         self.present = set(setting.hosts)
@@ -86,6 +93,7 @@ class CellPass:
         self._membership = membership
         self._roster = roster
         self._grace = grace
+        self._history = history
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
@@ -151,6 +159,7 @@ class CellPass:
             silent = self._without_grace(silent)
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
                 silent = []
+            self._remember(silent)
             self._ask(to_ask)
             self._debtors.sound_out_neighbours(self.setting.plan.neighbours_of, len(self.present))
             lost = sorted({*silent} | (owing & self._gone.keys()))
@@ -169,6 +178,14 @@ class CellPass:
         covered = self._grace.covers(silent_since)
         self._is_away = {host: True for host in covered if silent_since[host] is not None} | self._is_away
         return [host for host in absent if host not in covered]
+
+    def _remember(self, absent: list[int]) -> None:
+        numbers, trips_s = self._fleet.host_numbers, self.setting.extra_trips_s
+        near = (host for host in self._debtors.stalling() if trips_s[host] <= timeouts.PROMPT_S)
+        self._history.note_silence((numbers[host] for host in near), self.book.plan, self._context.now())
+        for host in absent:
+            if host not in self.book.members and self._debtors.has_overrun(host):
+                self._history.note_overrun(numbers[host])
 
     def _are_too_many(self, lost: set[int], hurry_at: float) -> bool:
         """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
@@ -256,6 +273,10 @@ class CellPass:
         return self._patiences(host, host not in self.book.members and host not in self.behind)
 
     def _patience(self, host: int, is_bidding: bool) -> Patience:
+        usual = self._usual_patience(host, is_bidding)
+        return self._history.patience(usual, self._fleet, host, self.setting.pace)
+
+    def _usual_patience(self, host: int, is_bidding: bool) -> Patience:
         """A host has time for its disk only while it bids. It gets that once, however late the cell is."""
         agents, homes = self._fleet.host_sizes.item(host), self._fleet.host_homes.item(host)
         extra_trip_s = self.setting.extra_trips_s[host]
@@ -358,6 +379,7 @@ class CellPass:
         ):
             raise Rejected("impossible_bid")
         self.book.take(host, bid)
+        self._history.note_bid(self._fleet.host_numbers[host], self._debtors.owed_for_s(host))
         homes = self.book.members[host].homes
         if bid.lacks_cover or (homes and len(homes.agents) == 1):
             self._note_its_last_home(host, bid.lacks_cover)

@@ -48,7 +48,8 @@ class CellSumming:
         self._context = context
         self._membership = membership
         self._settings = settings
-        self._attendance = attendance
+        self._history = attendance.history
+        self._history.begin(interval)
         self._grace = Grace(context, fleet, attendance)
         pace = Pace(settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s))
         self.planner = Planner(context, self.roster, pace, is_up_to_date)
@@ -93,7 +94,7 @@ class CellSumming:
             self.current = self._result = self._best = None
             self._grace.begin_a_pass(request.announce.gate_closed_at - offset_s + self._settings.deadline_s)
         self._grace.given_s = 0.0
-        yield from self._await_the_missing()
+        yield from self._grace.await_the_missing(self._missing, self.planner.ready)
         if self._is_worth_a_run(request):
             if is_asked_again:  # after an outage hosts come back one by one
                 yield from self._await(self.roster.hosts() - self.planner.ready(), 0, hurry_at)
@@ -116,13 +117,6 @@ class CellSumming:
         return m.Gossiped((yield from gossip.run(give_up_at)), gossip.rounds)
 
     # Running a pass.
-
-    def _await_the_missing(self) -> Work[None]:
-        def missing() -> set[int]:
-            return self._missing() - self.planner.ready()
-
-        yield from self._grace.await_the_missing(missing)
-        self._attendance.given_up |= self._numbers(missing())
 
     def _put_off(self, hurry_at: float, due_at: float) -> float:
         """Returns when to hurry, if the grace that has been given since the last call is not to count."""
@@ -150,7 +144,7 @@ class CellSumming:
             setting = yield from self.planner.plan(request)
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(
-                self._context, self._membership, self.roster, setting, self._grace
+                self._context, self._membership, self.roster, setting, self._grace, self._history
             )
             self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
             if isinstance(self._result, m.CellTotal) and not (
@@ -170,8 +164,8 @@ class CellSumming:
             self._do_without_small_generators(played)
             yield from self.planner.prepare(self.roster.hosts_with_generators())
             silent = {host for host in played.lost if self.roster.complaints[host] == "silent"}
-            self._attendance.given_up -= self._numbers(setting.hosts)
-            self._attendance.given_up |= self._numbers(silent)
+            self._history.given_up -= self._numbers(setting.hosts)
+            self._history.given_up |= self._numbers(silent)
             hurry_at = self._put_off(hurry_at, due_at)
             if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
                 hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again

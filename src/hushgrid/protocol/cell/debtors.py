@@ -1,8 +1,8 @@
 """The one timing rule: a host that owes something is absent after three asks and a patience of silence.
 
 Silence is timed by the `echo_clock`. A host's patience follows from the directory, the ladder and its round
-trip, and grows once most echoes have come back late. No host has a history. One that answers without paying
-is at work. It has a fixed time for that, unless so many are at work that they are probably in one queue.
+trip, and grows once most echoes have come back late. Its `history` adjusts it. One that answers without
+paying is at work. It has a fixed time for that, unless so many are at work that they may be in one queue.
 While a large queue is getting shorter, nobody in it is asked again, since that would only lengthen it.
 
 Such waits follow one another, so each is also held to a share of the time until the cell's total is due.
@@ -169,6 +169,19 @@ class Debtors:
         """Returns when a debtor was last heard, by the clock that shows `now`. None if it is answering."""
         silent_s = self.clock.now - self._debts[host].heard_at
         return now - silent_s if silent_s > self._silence_s else None
+
+    def stalling(self) -> list[int]:
+        """Returns the debtors that have been silent for longer than one lost packet explains."""
+        since = self.clock.shows - timeouts.STALL_S
+        return [host for host, debt in self._debts.items() if debt.asks >= _ASKS and debt.heard_at < since]
+
+    def owed_for_s(self, host: int) -> float:
+        return self.clock.now - self._debts[host].since if host in self._debts else 0.0
+
+    def has_overrun(self, host: int) -> bool:
+        """Returns whether a debtor has answered without paying after its time for work was up."""
+        debt = self._debts[host]
+        return debt.heard_at > debt.since + self._patience(host).work_s
 
     def start_again(self, host: int) -> None:
         """Whatever it still owes is a new debt, and is asked for at once."""

@@ -6,6 +6,7 @@
   have found another. That is once: it gets no more grace until it has taken part, or has connected anew.
 
 No grace outlasts half of the time that a pass had, so a host that is really dead costs no interval.
+But while no broker works and no host is there, nothing counts: grace begins anew when the first is back.
 """
 
 import math
@@ -29,7 +30,8 @@ class Grace:
         self._fleet = fleet
         self._attendance = attendance
         self._prepared_at = context.now()
-        self._ends_at = -math.inf
+        self._ends_at = self._deadline_at = -math.inf
+        self._is_cut_off = False
         self._waited_at = -math.inf
         self._missed_at: dict[int, float] = {}
         """By host that is missing: when its patience ran out."""
@@ -38,6 +40,7 @@ class Grace:
 
     def begin_a_pass(self, deadline_at: float) -> None:
         now = self._context.now()
+        self._deadline_at = deadline_at
         left_s = deadline_at - now
         self._ends_at = now + min(timeouts.GRACE_SHARE * left_s, left_s - timeouts.A_HOMES_WORK_S)
 
@@ -45,17 +48,27 @@ class Grace:
     def is_being_given(self) -> bool:
         return self._context.now() < self._waited_at + timeouts.LONGEST_TICK_S
 
-    def await_the_missing(self, missing: Callable[[], set[int]]) -> Work[None]:
+    def await_the_missing(self, hosts: Callable[[], set[int]], ready: Callable[[], set[int]]) -> Work[None]:
         """Before a plan, waits for those of the hosts that are not ready which may be on their way."""
         attendance, numbers = self._attendance, self._fleet.host_numbers
-        while self.covers(
-            {
-                host: attendance.gone_since(numbers[host], self._prepared_at)
-                for host in missing()
-                if attendance.is_expected(numbers[host])
-            }
-        ):
+        given_up = attendance.history.given_up
+        while True:
+            self._mind_an_outage(here := ready())
+            missing = {host for host in hosts() - here if numbers[host] not in given_up}
+            since = {host: attendance.gone_since(numbers[host], self._prepared_at) for host in missing}
+            if not self.covers(since):
+                break
             yield from sleep(self._context, timeouts.REVIEW_EVERY_S)
+        if not self._is_cut_off:
+            given_up.update(numbers[host] for host in missing)
+
+    def _mind_an_outage(self, ready: set[int]) -> None:
+        if not ready and self._attendance.route().sound_at < self._context.now() - timeouts.PAUSE_S:
+            self._is_cut_off = True
+            self._attendance.history.given_up.clear()
+        elif self._is_cut_off:
+            self._is_cut_off = False
+            self.begin_a_pass(self._deadline_at)
 
     def covers(self, silent_since: Mapping[int, float | None]) -> set[int]:
         """Takes all the hosts whose patience has run out, and returns those that are waited for even so.
@@ -80,4 +93,5 @@ class Grace:
         if fleet.host_sizes[host] == fleet.host_homes[host]:
             return False
         back_by = self._silent_since.get(host, -math.inf) + route.way_back_s
-        return self._context.now() < back_by and fleet.host_numbers[host] not in self._attendance.given_up
+        has_had_its_grace = fleet.host_numbers[host] in self._attendance.history.given_up
+        return self._context.now() < back_by and not has_had_its_grace
