@@ -15,9 +15,9 @@ under an ended key (N704). And a true head under such a key found too few witnes
 | `ledger restore` leaves a mark | A disk that is put back leaves none |
 | The log lacks the head, and the coordinator has not watched the ledger since the next gate | Chosen. No record exists before its gate, so either server's memory of that time is enough |
 
-The watch begins with the process, and again whenever the ledger is seen to have lost records.
-It costs an override when the log is lost, every coordinator restarts after a gate that has no record, and a host is away.
-A standby reads no records, so a store that is put back beneath it while the leader is dead goes unseen. The runbook stops them all first.
+The watch begins with the lease, and again whenever the ledger is seen to have lost records.
+It costs an override when the log is lost, the lead moves after a gate that has no record, and a host is away.
+We first began it with the process. But a standby reads no records, and [forked](../bugs/N870-a-standby-had-watched-nothing.md) once the store was put back beneath it.
 
 ## A head under an ended key
 

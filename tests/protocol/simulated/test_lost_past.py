@@ -7,8 +7,8 @@ from tests.protocol.simulated.stories import INTERVALS, Story, in_any_layout
 pytestmark = pytest.mark.slow
 
 
-def with_a_record_that_only_two_absent_hosts_hold(layout, until):
-    story = Story(layout)
+def with_a_record_that_only_two_absent_hosts_hold(layout, until, **setup):
+    story = Story(layout, **setup)
     story.play_to(1.5)
     story.stop(story.hosts[2:], until=3)
     story.play_to(2.95)
@@ -31,6 +31,14 @@ def test_they_wait_for_the_hosts_that_are_away(layout, kept, logged):
 
 def test_so_does_a_leader_whose_ledger_is_cut_while_it_runs():
     story = with_a_record_that_only_two_absent_hosts_hold("one cell", until=5.5)
+    del story.ledger.records[2:]
+    story.put_the_log_back(0)
+    story.assert_one_chain_that_clears()
+
+
+def test_and_a_standby_that_has_run_throughout():
+    story = with_a_record_that_only_two_absent_hosts_hold("one cell", until=5.5, coordinators=2)
+    story.stop([story.leader])
     del story.ledger.records[2:]
     story.put_the_log_back(0)
     story.assert_one_chain_that_clears()

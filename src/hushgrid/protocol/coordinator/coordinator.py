@@ -241,6 +241,7 @@ class CoordinatorMachine:
         if self._problem:
             log.info("the ledger is available again")
         self._problem = None
+        self._resources.ledger_watch.note_lease(is_held=not why_not_lead)
         if why_not_lead:
             self._step_down(why_not_lead)
         elif self.leader is None:

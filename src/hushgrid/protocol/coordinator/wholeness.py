@@ -48,7 +48,7 @@ class Evidence:
     is_long_after_the_first_gate: bool
     is_overridden: bool = False
     has_watched_the_ledger: bool = True
-    """This coordinator has run since before the next record's gate, and has seen no record lost since."""
+    """This coordinator has led since before the next record's gate, and has seen no record lost since."""
 
 
 def objection(evidence: Evidence) -> Objection | None:
