@@ -527,6 +527,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N856](N856-drop-unknown-voids-posts.md) | `recover --drop-unknown` voided confirmed prices | fixed |
 | [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | fixed |
 | [N812](N812-a-leader-with-no-broker.md) | A leader that had lost its brokers kept the lead | fixed |
+| [N870](N870-a-standby-had-watched-nothing.md) | A standby that kept running forked a restored ledger beside a wiped log | fixed |
 
 ## Suspected, and tried without harm
 
