@@ -7,4 +7,4 @@ Status: partly fixed
 - **Cause.** The auditor hears of hosts only through a leader, and took a head under an ended key on the word of hosts that were behind.
 - **Fix.** The second way needs most hosts to hold that head, or a record that it merely repeats. See [the design](../design/a-lost-past.md).
 - **Test.** `test_hosts_that_are_behind_bear_out_only_a_held_repeat_of_their_own_record`. `test_an_auditor_that_has_lost_its_log_does_not_sign_on_the_word_of_most_hosts` is expected to fail.
-- **Left.** The first way. The auditor gets the same messages from that thief as from an honest leader with a few dead hosts, and must serve that one, or its one lost disk would stop the market. `test_the_loss_of_the_log_alone_waits_for_no_dead_host` is that case.
+- **Left.** The first way, as a trade-off: an auditor that demanded every sampled host would close it in a small fleet. The auditor gets the same messages from that thief as from an honest leader with a few dead hosts, and must serve that one, or its one lost disk would stop the market. `test_the_loss_of_the_log_alone_waits_for_no_dead_host` is that case.

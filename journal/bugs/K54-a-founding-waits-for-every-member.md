@@ -5,5 +5,5 @@ Status: open
 - **Found by** a reading of the manual.
 - **How it showed.** The ledger is unavailable until the third is back.
 - **Cause.** A member that restarts trusts no disk of its own, and a founding waits for all three.
-- **Why it is open.** A record is confirmed on two disks. If the absent member has one and the restarted member's was put back, the two that are left read just as if the record had never been written. The auditor could give a record back, but the same supervisor runs the auditor's own log, which nobody can. No fix was built.
+- **Why it is open.** A record is confirmed on two disks. If the absent member has one and the restarted member's was put back, the two that are left read just as if the record had never been written. The auditor could give a record back, but the same supervisor runs the auditor's own log, which nobody can. A fix for the ledger alone is possible, and was not built.
 - **Test.** `test_two_members_with_whole_disks_go_on_while_the_third_is_down` is expected to fail.

@@ -13,4 +13,4 @@ One xfail was changed as its bug was fixed.
 
 | test | promise | guarded now by |
 |---|---|---|
-| `test_or_none` | Lost large packets cost no interval at a deadline of 6 s | The same test and deadline. Its fault now also drops the lease's renewals, which are padded. `test_a_leader_whose_large_packets_are_dropped_loses_the_lead_before_it_has_to_write` shows that on a real etcd |
+| `test_or_none` | Lost large packets cost no interval at a deadline of 6 s | The same test. The old case is still a strict xfail. A new one passes, whose fault also drops the lease's renewals, which are padded. `test_a_leader_whose_large_packets_are_dropped_loses_the_lead_before_it_has_to_write` shows that on a real etcd |

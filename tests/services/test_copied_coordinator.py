@@ -18,8 +18,9 @@ def test_a_running_copy_of_the_coordinator_stands_back_until_the_first_has_gone(
         without_its_past = shutil.ignore_patterns("data", "log")
         shutil.copytree(enrolled.machine(COORDINATOR), enrolled.machine(COPY), ignore=without_its_past)
         enrolled.start(COPY)
-        logs = [enrolled.machine(name) / "log" for name in (COORDINATOR, COPY)]
-        eventually(lambda: any("so this one stands back" in log.read_text() for log in logs))
+        reports = [enrolled.machine(name) / "data/health.json" for name in (COORDINATOR, COPY)]
+        eventually(reports[1].exists)
+        eventually(lambda: any('"is_superseded":true' in report.read_text() for report in reports))
         enrolled.await_fresh(10)
         enrolled.stop(COORDINATOR)
         enrolled.await_fresh(10)

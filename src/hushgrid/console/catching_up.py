@@ -2,6 +2,7 @@
 
 A restored or rolled-back ledger looks like one of a market that stands still. So a console takes its ledger
 for whole only once it has had the record of the present interval, or its own leader has found nothing newer.
+It takes that back if the coordinator finds that another serves the market, or that the head may be forged.
 """
 
 from hushgrid.console.records import Recent
@@ -22,6 +23,9 @@ class CatchingUp:
         """`health` is the coordinator's, if that reports. The ledger was last read `unread_s` ago."""
         present = self._timetable.interval_at(now)
         is_current = present is None or present < recent.end or recent.end == self._timetable.intervals
+        if health and (health.is_superseded or health.has_an_unproved_head):
+            self._whole_to = None
+            return health.has_an_unproved_head or not is_current
         is_vouched_for = (
             health is not None
             and health.leading

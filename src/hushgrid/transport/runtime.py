@@ -135,6 +135,10 @@ class NodeRuntime(abc.ABC):
         links = self._links["host"]
         return links.reach() if isinstance(links, BrokerLinks) else None
 
+    def stands_back(self) -> bool:
+        """Returns whether this coordinator leaves the market to a running copy of itself."""
+        return isinstance(links := self._links["auditor"], Links) and links.stands_back
+
     def send_beacon_while(self, leads: Callable[[], bool]) -> None:
         if isinstance(links := self._links["host"], Pairs):
             links.leads = leads
@@ -433,9 +437,8 @@ class Runtime(NodeRuntime):
         self._gate.tick()
         for links in set(self._links.values()):
             links.tick()
-        hosts, servers = self._links["host"], self._links["auditor"]
-        if isinstance(hosts, Pairs) and isinstance(servers, Links):
-            hosts.stand_back(servers.stands_back)
+        if isinstance(hosts := self._links["host"], Pairs):
+            hosts.stand_back(self.stands_back())
         if directory is not self.membership.directory or self.membership.must_stop:
             self._wake()
 

@@ -12,6 +12,8 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol.timeouts import TERM_STANDS_S
 from hushgrid.transport.link import KEY_IN_USE
 
+STANDS_BACK = "a copy of this coordinator is running with the same key, so this one stands back"
+
 _OWN_LINK_LINGERS_S = TERM_STANDS_S + 1.0
 """For so long the link in use may be this process's own, if only this end has seen it break."""
 
@@ -37,5 +39,5 @@ class Twin:
         if reason != KEY_IN_USE:
             self.note_welcome(replica)
         elif not (self.seen_by or may_be_its_own):
-            log.error("a copy of this coordinator is running with the same key, so this one stands back")
+            log.error(STANDS_BACK)
             self.seen_by = replica

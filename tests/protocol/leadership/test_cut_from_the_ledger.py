@@ -72,9 +72,14 @@ def test_a_deadline_too_short_for_that_costs_one_interval(monkeypatch):
     assert street.finish() == ["fresh", "deadline", "fresh", "fresh", "fresh"]
 
 
-def test_or_none(monkeypatch):
-    """That is so wherever the packets that are lost include those of the lease, which are padded."""
-    street = Street(monkeypatch, 6.0, fails_after_s=2.0, loses_renewals=True)
+ONLY_OVER_2_KB = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the padded lease gets through, and the sealed totals do not"
+)
+
+
+@pytest.mark.parametrize("loses_renewals", [True, pytest.param(False, marks=ONLY_OVER_2_KB)])
+def test_or_none(monkeypatch, loses_renewals):
+    street = Street(monkeypatch, 6.0, fails_after_s=2.0, loses_renewals=loses_renewals)
     street.holed = {street.leaders[0]}
     assert street.finish() == ["fresh"] * INTERVALS
 

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.protocol.simulated.stories import INTERVALS, Story, in_any_layout
+from hushgrid_testbed.simulator.machines import Process
+from tests.protocol.simulated.stories import INTERVALS, PERIOD_S, Story, in_any_layout
 
 pytestmark = pytest.mark.slow
 
@@ -42,6 +43,16 @@ def test_and_a_standby_that_has_run_throughout():
     del story.ledger.records[2:]
     story.put_the_log_back(0)
     story.assert_one_chain_that_clears()
+
+
+def test_and_a_leader_whose_clock_has_gone_back_with_the_auditors(monkeypatch):
+    story, wall = with_a_record_that_only_two_absent_hosts_hold("one cell", until=INTERVALS), Process.wall
+    monkeypatch.setattr(Process, "wall", lambda it: wall(it) - 2 * PERIOD_S * (it.peer.role != "host"))
+    story.put_back(2)
+    story.put_the_log_back(0)
+    story.play_to(6.5)
+    story.assert_no_interval_has_two_records()
+    assert "any one host may hold record 2" in story.problem
 
 
 def test_an_override_ends_that_wait():

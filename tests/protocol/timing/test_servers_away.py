@@ -149,7 +149,7 @@ def test_nor_do_two_restarts_of_the_auditor_that_lose_a_finished_cells_proofs():
     assert street.clearing_s[0] > AWAY_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new log looks like one that was lost")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with its `min_share`, two sets need not meet")
 def test_an_auditor_that_first_starts_after_a_gate_costs_that_interval_nothing():
     street = Street(homes=HOMES)
     street.cluster.kill(AUDITOR, 5.0)

@@ -121,6 +121,8 @@ class CoordinatorMachine:
             cells=[cells.health_of(cell, healths) for cell in cells.numbers] if cells else [],
             concentrators={each: each in connected for each in self._membership.concentrators},
             false_total=cells.problem if cells else None,
+            is_superseded=leader is not None and leader.is_superseded(),
+            has_an_unproved_head=leader is not None and leader.has_an_unproved_head(),
         )
 
     def _own_hosts(self) -> list[m.HostHealth]:

@@ -47,6 +47,10 @@ class Health(msgspec.Struct, frozen=True):
     """By number, whether each is connected to this coordinator."""
     false_total: str | None = None
     """Names the servers that have lately given this leader one."""
+    is_superseded: bool = False
+    """The auditor serves another leader, whose records may go to another store."""
+    has_an_unproved_head: bool = False
+    """It waits, since neither the auditor nor enough hosts bear out the ledger's newest record."""
 
 
 def added_up(cells: list[PriceChecks]) -> PriceChecks:

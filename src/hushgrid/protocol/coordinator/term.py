@@ -43,6 +43,10 @@ class Term:
             return None
         return _ANOTHER_LEADS if self._is_refused else "it waits for the auditor, which signs every record"
 
+    @property
+    def is_anothers(self) -> bool:
+        return self.problem == _ANOTHER_LEADS
+
     def take(self, head: Record | None) -> Work[None]:
         """Waits until it has the term, and the auditor has been shown this record."""
         self._head, self._renewing = head, None

@@ -27,6 +27,7 @@ from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.transport.runtime import Runtime
+from hushgrid.transport.twin import STANDS_BACK
 
 Wrap = Callable[[World, Callable[[World], Node]], Node]
 
@@ -125,10 +126,13 @@ def _write_health(
     clock_error_s = coordinator.clock_error_s()
     if meter:
         meter.clock_error_s = clock_error_s
+    health = coordinator.health()
+    if runtime.stands_back():
+        health = msgspec.structs.replace(health, problem=STANDS_BACK, is_superseded=True)
     report = {
         "at": time.time(),
         "clock_error_s": clock_error_s,
-        "health": coordinator.health(),
+        "health": health,
         "dropped": dict(runtime.dropped),
         "cut_off": runtime.cut_off(),
         "directory_conflict": runtime.membership.conflict,
