@@ -73,6 +73,7 @@ They also list some faults that have no file here.
 | [K54](K54-a-founding-waits-for-every-member.md) | With one member down, a second's restart stops the ledger | open |
 | [K55](K55-clocks-that-are-ahead.md) | Clocks that are ahead use up the future | open |
 | [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | open |
+| [N871](N871-a-revoked-replica-writes-to-the-log.md) | A revoked replica of the auditor still writes to the log's etcd | open |
 
 ## Closed
 
@@ -528,6 +529,9 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | fixed |
 | [N812](N812-a-leader-with-no-broker.md) | A leader that had lost its brokers kept the lead | fixed |
 | [N870](N870-a-standby-had-watched-nothing.md) | A standby that kept running forked a restored ledger beside a wiped log | fixed |
+| [N872](N872-two-slow-clocks-end-the-wait.md) | Two slow clocks ended the wait for every host | fixed |
+| [N873](N873-a-console-behind-a-copy.md) | A console reissued an old price while a copy of its coordinator served the market | fixed |
+| [N874](N874-a-forged-head-is-reissued.md) | The API reissued the price of a head that the leader refused | fixed |
 
 ## Suspected, and tried without harm
 
