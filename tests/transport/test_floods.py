@@ -74,6 +74,7 @@ def test_only_the_flooder_is_left_out_and_it_is_named(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts tell no server whom they have cut off")
+@pytest.mark.processes
 def test_one_that_floods_only_hosts_is_named_too(tmp_path: Path) -> None:
     scenario = with_one_home_on_its_own_host(tmp_path / "scenario")
     with Launcher(scenario, tmp_path / "run", Options(period_s=2, brokers=0)) as launcher:
