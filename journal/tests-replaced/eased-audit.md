@@ -9,8 +9,9 @@
 | 8292dccf | `test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader` | Stalls could move the lead | The limit is back. It held with no change to the system, on six seeds |
 | ad64a7d2 | `test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it` | The record got a second wait | One wait again covers both the override and the record |
 
-One xfail was changed as its bug was fixed.
+Two more tests were changed by the fixes.
 
 | test | promise | guarded now by |
 |---|---|---|
 | `test_or_none` | Lost large packets cost no interval at a deadline of 6 s | The same test. The old case is still a strict xfail. A new one passes, whose fault also drops the lease's renewals, which are padded. `test_a_leader_whose_large_packets_are_dropped_loses_the_lead_before_it_has_to_write` shows that on a real etcd |
+| `test_sealed_totals_beside_an_sqlite_ledger_survive_a_power_cut` | They are synced | The same test. It first takes the lead, since only a leader may now save them |

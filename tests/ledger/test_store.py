@@ -114,6 +114,7 @@ def test_the_sealed_rows_of_200_generators_on_the_whole_grid_reach_a_successor(c
 def test_sealed_totals_beside_an_sqlite_ledger_survive_a_power_cut(tmp_path, monkeypatch):
     disk = Disk(tmp_path)
     with closing(SqliteLedger(disk.root / "ledger.db")) as ledger:
+        assert ledger.lead()
         monkeypatch.setattr(os, "fsync", disk.fsync)
         ledger.post(b"the totals", "sealed_totals")
     left = disk.after_power_loss()
