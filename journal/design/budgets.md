@@ -64,3 +64,8 @@ Every interval had its answer.
 
 From 50,000 homes there are no budgets, since the whole grid could miss the deadline on an auditor's line of 100 Mbit/s.
 A leader of 0.3.0 does not know of them, so its intervals are stale while one is spent. A lost log forgets what was spent.
+
+Refusing prices that were ruled out first made `read_back_from_the_store` stale, in `tests/protocol/lies/test_faulty_memory.py`: a damaged row led the search astray, and it could not go back.
+The leader now checks its rows after each opening. Any other fault in memory that turns a total's sign can still cost that interval.
+
+On real processes, 1,200 homes with price jumps and a tenth crashing in each interval ran out of blurs after four intervals. All 80 were fresh, and passed `hushgrid check`.

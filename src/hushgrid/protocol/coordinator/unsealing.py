@@ -5,6 +5,7 @@ At the two prices that it ends on, the auditor proves its seals. A false opening
 interval stale.
 """
 
+import zlib
 from collections import deque
 
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ class Unsealing:
     def __init__(self, fleet: Fleet, sealed: SealedTotals, search: Search, standing: m.AuditStanding) -> None:
         self.sealed = sealed
         self.consensus = sealed.consensus
+        self._checksums = [*map(zlib.crc32, sealed.rows)]
         self._fleet = fleet
         self._participants = agent_runs.unpack(sealed.participants, fleet)
         self._search = search
@@ -46,6 +48,11 @@ class Unsealing:
             and each.price in (self._crossing.probes if each.exact else sealed.announce.probes)
         )
         """What an earlier leader had opened. Asking again is free."""
+
+    @property
+    def is_damaged(self) -> bool:
+        """Returns whether a row has changed in memory. The auditor lets no search that it misled go back."""
+        return [*map(zlib.crc32, self.sealed.rows)] != self._checksums
 
     def next_request(self, nonce: int) -> m.AskOpening | None:
         opening = self._repeats.popleft() if self._repeats else self._new_opening()
