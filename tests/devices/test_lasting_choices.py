@@ -1,5 +1,6 @@
 """A choice stands until its owner changes it, whatever becomes of the home's file or its disk."""
 
+import os
 import shutil
 
 import pytest
@@ -99,6 +100,23 @@ def test_a_file_of_the_last_release_gets_a_spare_and_is_not_trusted_over_a_later
     choices.choose({RESERVE: "95"})
     (box.data / "choices.json").write_bytes(RESERVE_OF_90_BY_0_3_0)
     assert box.start().ports["battery"].paused
+
+
+@pytest.mark.parametrize("backup", [None, "of the whole data_dir", "with its old date"])
+def test_a_choice_under_the_last_release_stands_after_going_back_to_it_but_a_backup_does_not(box, backup):
+    choices = box.start().choices
+    choices.choose({RESERVE: "50"})
+    choices.save_opt_outs([Span(3600, 7200)])
+    if backup == "of the whole data_dir":
+        shutil.rmtree(box.data)
+        box.data.mkdir()
+    (file := box.data / "choices.json").write_bytes(RESERVE_OF_90_BY_0_3_0)
+    if backup == "with its old date":
+        os.utime(file, (1, 1))
+    for _ in range(2):
+        again = box.start().choices
+        assert (again.values()[RESERVE], bool(again.problem)) == ((50, True) if backup else (90, False))
+        assert again.opt_outs == [(3600, 7200)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every copy of the choices is on the box")

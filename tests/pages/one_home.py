@@ -63,6 +63,13 @@ class OneHome:
         self.market.run(HOME, "home", "home.toml")
         eventually(lambda: listening(self._page_port))
 
+    def reboot(self) -> None:
+        """Kills the agent, and starts it without the files that it kept in memory."""
+        self.market.stop(HOME)
+        (memory := self.folder / "memory").mkdir(0o700)
+        with mock.patch.dict("os.environ", RUNTIME_DIRECTORY=str(memory)):
+            self.start()
+
     def battery_told_kw(self) -> float | None:
         return self.mqtt.last_json(f"{_BATTERY}/setpoint").get("setpoint_kw")
 

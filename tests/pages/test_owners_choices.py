@@ -35,6 +35,16 @@ window.said = new Set([document.body.innerText]);
 new MutationObserver(() => said.add(document.body.innerText))
   .observe(document.body, { childList: true, subtree: true });
 """
+_WAKE_ONCE_IT_IS_OLD = """
+const answeredAt = Math.max(...performance.getEntriesByType("resource").map((each) => each.responseEnd));
+window.sleptAt = Math.max(window.sleptAt ?? performance.now(), answeredAt);
+performance.clearResourceTimings();
+if (performance.now() - sleptAt < 12000) return false;
+delete document.hidden;
+document.dispatchEvent(new Event("visibilitychange"));
+window.wasGreyed = !document.getElementById("lost").hidden;
+return true;
+"""
 _SAVE = """
 const [field] = document.getElementsByName(arguments[0]);
 field.value = arguments[1];
@@ -56,11 +66,13 @@ def test_choices_for_devices_stand_and_their_cards_are_true(owner):
     owner.saves_just_after_a_restart_that_keeps_the_cars_progress()
     owner.goes_back_to_the_files_departure_once_it_has_passed()
     owner.reads_what_the_sums_lack()
+    owner.wakes_a_phone_that_has_slept()
 
 
 def test_an_opt_out_stands_through_a_move_an_outage_and_a_lost_disk(owner):
     owner.opts_out_of_an_event_that_is_then_moved()
     owner.is_let_go_in_an_outage_and_told_of_it()
+    owner.reboots_the_box_in_the_event()
     owner.loses_the_data_dir_in_the_event_and_then_takes_part()
 
 
@@ -127,6 +139,12 @@ class Owner:
         del self.home.mqtt.readings[METER]
         self.phone.shows("#costs", "These sums have stopped")
 
+    def wakes_a_phone_that_has_slept(self) -> None:
+        self.phone.run("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
+        self.phone.until(lambda: self.phone.run(_WAKE_ONCE_IT_IS_OLD))
+        assert self.phone.run("return wasGreyed")
+        self.phone.has({"#lost[hidden]": 1})
+
     def opts_out_of_an_event_that_is_then_moved(self) -> None:
         home, phone = self.home, self.phone
         for in_hours in 100, 200:
@@ -150,6 +168,12 @@ class Owner:
         self.phone.press("Resume smart control")
         self._await_choice("pause", False)
         self.home.market.start(COORDINATOR)
+
+    def reboots_the_box_in_the_event(self) -> None:
+        self.home.reboot()
+        self._sign_in()
+        self.phone.shows("main", "off for this peak event", "Exports earn €")
+        assert self.home.battery_told_kw() is None
 
     def loses_the_data_dir_in_the_event_and_then_takes_part(self) -> None:
         self.home.market.stop(HOME)

@@ -3,9 +3,13 @@
 Each save has a higher number than the last. At a start the highest wins, and replaces the other copies.
 A copy that is damaged, or can't be put in order, may have been the newest. It is set aside, and the choices
 are *in doubt* until their owner has checked them.
+
+Release 0.3.0 writes no number. Its file is a later choice, and not a backup, if the `data_dir` has had the
+newest save, the file was written after that, and it is not the one that this release took over.
 """
 
 import logging
+import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -21,6 +25,9 @@ Value = bool | float | str
 """The state of a switch, a number, or a time of day such as "07:30"."""
 
 _NUMBER = "(save)/number"
+_ORIGIN = "(save)/origin"
+_OUR_OWN = "("
+"""Keys that start so name no control, and release 0.3.0 drops them."""
 
 log = logging.getLogger(__name__)
 
@@ -29,14 +36,18 @@ class _Copy(NamedTuple):
     number: int
     """It is zero in a file that release 0.3.0 wrote."""
     values: dict[str, Value]
+    origin: int = 0
+    """The checksum of the last file that release 0.3.0 wrote."""
 
     def to_bytes(self) -> bytes:
-        return with_checksum(msgspec.json.encode(self.values | {_NUMBER: self.number}))
+        return with_checksum(msgspec.json.encode(self.values | {_NUMBER: self.number, _ORIGIN: self.origin}))
 
 
 class SavedChoices:
     def __init__(self, path: Path, spares: Sequence[Path]) -> None:
         self._path, self._spares = path, spares
+        self._stamp = path.with_suffix(".number")
+        """It holds the number of the latest save, which release 0.3.0 leaves alone."""
         self._newest = _Copy(0, {})
         files = {each: KeptFile(each) for each in (*spares, path)}
         copies = {each: file.load(self._weigh) for each, file in files.items()}
@@ -52,7 +63,7 @@ class SavedChoices:
 
     def save(self, values: Mapping[str, Value]) -> None:
         """Raises `BadInput`, and changes nothing, unless they are then in the `data_dir`."""
-        copy = _Copy(self._newest.number + 1, dict(values))
+        copy = _Copy(self._newest.number + 1, dict(values), self._newest.origin)
         try:
             replace_file(self._path, copy.to_bytes(), private=True)
         except OSError as error:
@@ -63,16 +74,31 @@ class SavedChoices:
     def _weigh(self, path: Path) -> _Copy:
         """Reads a copy, and takes it if it is the newest so far."""
         values = read_checked(path, dict[str, Value])
-        copy, newest = _Copy(int(values.pop(_NUMBER, 0)), values), self._newest
+        number, newest = int(values.pop(_NUMBER, 0)), self._newest
+        copy = _Copy(number, values, int(values.pop(_ORIGIN, zlib.crc32(path.read_bytes()))))
+        if path == self._path and not number and copy.origin != newest.origin and self._follows_the_newest():
+            dropped = {key: value for key, value in newest.values.items() if key.startswith(_OUR_OWN)}
+            self._newest = _Copy(newest.number + 1, dropped | values, copy.origin)
+            return copy
         if newest.number and copy.number in (0, newest.number) and copy.values != newest.values:
             raise BadInput("it differs from a spare copy, and nothing shows which is newer")
         if copy.number >= newest.number:
             self._newest = copy
         return copy
 
+    def _follows_the_newest(self) -> bool:
+        try:
+            is_later = self._path.stat().st_mtime >= self._stamp.stat().st_mtime
+            return is_later and self._stamp.read_bytes() == b"%d" % self._newest.number
+        except OSError:
+            return False
+
     def _copy_to(self, paths: Sequence[Path]) -> None:
-        for path in paths:
+        contents = dict.fromkeys(paths, self._newest.to_bytes())
+        if contents:
+            contents[self._stamp] = b"%d" % self._newest.number
+        for path, content in contents.items():
             try:
-                replace_file(path, self._newest.to_bytes(), private=True)
+                replace_file(path, content, private=True)
             except OSError as error:
                 log.warning("a copy of your choices can't be kept in %s: %s", path, error.strerror)
