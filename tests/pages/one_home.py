@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import shutil
+import tempfile
 import time
 from pathlib import Path
 from unittest import mock
@@ -63,11 +64,9 @@ class OneHome:
         self.market.run(HOME, "home", "home.toml")
         eventually(lambda: listening(self._page_port))
 
-    def reboot(self) -> None:
-        """Kills the agent, and starts it without the files that it kept in memory."""
-        self.market.stop(HOME)
-        (memory := self.folder / "memory").mkdir(0o700)
-        with mock.patch.dict("os.environ", RUNTIME_DIRECTORY=str(memory)):
+    def boot(self) -> None:
+        """Starts the agent without the files that it kept in memory."""
+        with mock.patch.dict("os.environ", RUNTIME_DIRECTORY=tempfile.mkdtemp(dir=self.market.grid.parent)):
             self.start()
 
     def battery_told_kw(self) -> float | None:

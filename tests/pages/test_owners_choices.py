@@ -5,9 +5,11 @@ import datetime
 import re
 import shutil
 import time
+from functools import partial
 
 import pytest
 
+from hushgrid.market.outlook import HOUR
 from hushgrid.protocol.auditor.warnings import MANY_MISSED
 from tests.authority.enrolled import COORDINATOR
 from tests.console.browser import open_browser
@@ -74,6 +76,7 @@ def test_an_opt_out_stands_through_a_move_an_outage_and_a_lost_disk(owner):
     owner.is_let_go_in_an_outage_and_told_of_it()
     owner.reboots_the_box_in_the_event()
     owner.loses_the_data_dir_in_the_event_and_then_takes_part()
+    owner.boots_from_an_old_image_and_is_asked_to_check()
 
 
 class Owner:
@@ -170,7 +173,10 @@ class Owner:
         self.home.market.start(COORDINATOR)
 
     def reboots_the_box_in_the_event(self) -> None:
-        self.home.reboot()
+        self.home.market.stop(HOME)
+        self._image = shutil.copytree(self.home.folder, self.home.market.grid.with_name("image"))
+        self._imaged_in = self.home.timetable.interval_at(time.time())
+        self.home.boot()
         self._sign_in()
         self.phone.shows("main", "off for this peak event", "Exports earn €")
         assert self.home.battery_told_kw() is None
@@ -186,6 +192,26 @@ class Owner:
             eventually(lambda: (self.home.status()["household"]["interval"] or 0) >= enough)
             self.phone.press("Take part after all")
             self.phone.shows("#overview", "Smart control is on")
+
+    def boots_from_an_old_image_and_is_asked_to_check(self) -> None:
+        home = self.home
+        enough = max(self._imaged_in + HOUR, home.timetable.interval_at(time.time())) + 1
+        for _ in range(3):  # so that the cell has a copy of one of them
+            enough = eventually(partial(self._fresh_interval, enough)) + 1
+        home.market.stop(HOME)
+        stopped_in = home.timetable.interval_at(time.time())
+        shutil.rmtree(home.folder)
+        shutil.copytree(self._image, home.folder)
+        eventually(lambda: home.timetable.interval_at(time.time()) > stopped_in)
+        home.boot()
+        self._sign_in()
+        self.phone.shows("main", "has paused itself", "Check your choices")
+
+    def _fresh_interval(self, least: int) -> int | None:
+        household = self.home.status()["household"]
+        return (
+            household["interval"] if not household["stale_for"] and household["interval"] >= least else None
+        )
 
     def _sign_in(self) -> None:
         self.phone.type("password", f"{PASSWORD}\n")

@@ -164,6 +164,12 @@ class Choices:
                 self._damaged = []
             self._adopt()
 
+    def doubt(self) -> None:
+        """Pauses the home until its owner has checked the choices, since a later one may be lost."""
+        with self._lock:
+            self._damaged = self._damaged or [self._saved.doubt()]
+            self._adopt()
+
     def tick(self, wall_s: float) -> None:
         """Call often. It counts down to departures, and ends "charge now" once a car needs no more."""
         for control in self.controls.values():

@@ -11,6 +11,7 @@ newest save, the file was written after that, and it is not the one that this re
 import logging
 import zlib
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -70,6 +71,13 @@ class SavedChoices:
             raise BadInput(f"it can't be saved in {self._path}: {error.strerror}") from error
         self._newest = copy
         self._copy_to(self._spares)
+
+    def doubt(self) -> Path:
+        """Puts them in doubt through any restart, and returns the file that does so."""
+        aside = KeptFile(self._path).aside
+        with suppress(OSError):
+            replace_file(aside, self._newest.to_bytes(), private=True)
+        return aside
 
     def _weigh(self, path: Path) -> _Copy:
         """Reads a copy, and takes it if it is the newest so far."""

@@ -17,7 +17,7 @@ from hushgrid.devices.reports import HouseholdStatus
 from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.device_names import OPTED_OUT
-from hushgrid.market.outlook import FIRST_OUTLOOK, forecast_from
+from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, forecast_from
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
@@ -65,6 +65,8 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
         folder = host.journal_folder(runtime.membership.directory.chain_number)
         journal = FileJournal(folder, host.keep_intervals)
         home = _Home(config, runtime, show, lambda interval: _saved_bids(journal, interval))
+        note = note_for(folder, host.timetable)
+        home.may_lack_choices = bool(config.page or config.mqtt) and not (note and note.exists())
         home.host = Host(
             home.world,
             host.number,
@@ -74,7 +76,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home,
             host.expire_after,
             home.take_outlook,
-            LastTold(note_for(folder, host.timetable)),
+            LastTold(note),
         )
         home.start()
         homes.append(home)
@@ -93,6 +95,8 @@ class _Home:
 
     host: Host
     """From before the adapters start."""
+    may_lack_choices = False
+    """Its box has booted, so every copy of its owner's choices is on a disk that may have been put back."""
 
     def __init__(
         self,
@@ -174,6 +178,9 @@ class _Home:
             self._show(f"This home's page is at {self._page.url}")
 
     def bids(self, interval: int, agents: Index) -> Bids:
+        if self.may_lack_choices and self.host.lost_intervals > HOUR:  # a full disk may explain fewer
+            self.may_lack_choices = False
+            self._choices.doubt()
         self.adapters.await_first_readings()
         self.adapters.catch_up()
         if not self.take_outlook:

@@ -65,6 +65,9 @@ class Host(Driver):
         recovered = self._store.recover(fleet.agent_numbers[agents[fleet.generator[agents]]], timetable)
         self.device = Device(world, number, membership, timetable, recovered)
         super().__init__(world, membership, self.device, self._run_and_log)
+        self._journal_ends_with = recovered.head.interval if recovered.head else None
+        self.lost_intervals = 0
+        """How many intervals an earlier life of it went on beyond its journal, by the cell's copy."""
         self._started_in = timetable.interval_at(self.device.clock.own())
         self._retried_at = world.now()
         self._wiring = self.device.wiring
@@ -163,6 +166,8 @@ class Host(Driver):
             case jobs.Hold():
                 return store.hold(job)
             case jobs.RecallCopy(setpoints):
+                if self._journal_ends_with is not None and setpoints.interval < (self._started_in or 0):
+                    self.lost_intervals = max(0, setpoints.interval - self._journal_ends_with)
                 return store.recall(setpoints)
             case jobs.ConfirmHead():
                 return store.confirm(job)
