@@ -10,4 +10,4 @@ Status: partly fixed
 
 **Fix.** Requests get random numbers, and an answer with that of an earlier one is refused. The other two are left, since the opposite guess passes the fuse, or leaves a car empty.
 
-**Test.** `test_a_stray_answer_of_the_right_length_is_not_taken` in `tests/devices/test_field_reports.py`.
+**Test.** `test_a_stray_answer_of_the_right_length_is_not_taken` in `tests/devices/test_field_reports.py`. Each of the other two has a test there that is expected to fail.

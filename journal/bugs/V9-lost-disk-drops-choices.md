@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** `choices.json` was the only copy, and a missing one passed for no choices.
 
-**Fix.** There are numbered copies beside the home's file and in memory, and the newest wins. Opt-outs are in the same file. A box that boots from an old copy of its whole disk still can't tell. See [lasting choices](../design/lasting-choices.md).
+**Fix.** There are numbered copies beside the home's file and in memory, and the newest wins. Opt-outs are in the same file. A box that boots from an old copy of its whole disk pauses itself, if the cell's copy of its setpoints is over an hour newer than its journal. Otherwise it still can't tell. See [lasting choices](../design/lasting-choices.md).
 
-**Test.** `tests/devices/test_lasting_choices.py`, and `loses_the_data_dir_in_the_event_and_then_takes_part` in `tests/pages/test_owners_choices.py`.
+**Test.** `tests/devices/test_lasting_choices.py`, and `loses_the_data_dir_in_the_event_and_then_takes_part` and `boots_from_an_old_image_and_is_asked_to_check` in `tests/pages/test_owners_choices.py`.

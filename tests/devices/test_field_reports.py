@@ -187,6 +187,31 @@ def test_but_not_one_that_its_owner_has_ended(garage, told_kw, reason, status):
     assert (garage.needed_kwh, garage.starts_asked) == (0, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a charger that stops at 0 A may say the same")
+def test_a_waiting_car_that_is_stopped_by_card_is_not_started_again(garage):
+    garage.tell(0)
+    garage.stop(reason="Local")
+    garage.say("Finishing")
+    garage.tell(3.68, after_s=300)
+    assert not garage.starts_asked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup heater gives the same reading")
+def test_a_pumps_15_watts_are_not_bid_as_15_kilowatts():
+    home = SimulatedHome(includes=[], pump=simulated_home.heat_pump())
+    home.ports["pump"].report("power_kw", 15)
+    assert home.run(DEAR)[0].counted_kw < 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a car that has never charged has shown no power"
+)
+def test_a_car_that_draws_less_than_its_file_says_is_ready_at_its_first_stay():
+    car = simulated_home.charger(2, leaves_in_h=0.6, does=lambda kw: kw / 3)
+    SimulatedHome(includes=[], car=car).run(DEAR, 36)
+    assert car.readings["needed_kwh"] == 0
+
+
 def test_the_limit_is_sent_again_as_a_charge_resumes(garage):
     garage.say("SuspendedEVSE")
     garage.tell(2.3)
