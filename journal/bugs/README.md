@@ -532,6 +532,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N872](N872-two-slow-clocks-end-the-wait.md) | Two slow clocks ended the wait for every host | fixed |
 | [N873](N873-a-console-behind-a-copy.md) | A console reissued an old price while a copy of its coordinator served the market | fixed |
 | [N874](N874-a-forged-head-is-reissued.md) | The API reissued the price of a head that the leader refused | fixed |
+| [N855](N855-a-restart-on-trial-undoes-a-choice.md) | a restart on trial undid a choice | fixed |
 
 ## Suspected, and tried without harm
 
