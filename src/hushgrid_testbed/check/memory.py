@@ -70,7 +70,13 @@ class Memory:
         self._confused &= disk_lost | ~conduct.fresh
 
     def allow_a_cut(self, seats: Flags, limits_kw: tuple[Floats, Floats]) -> None:
-        """A generator that never heard that it was taken out has held within the limits of its own bid."""
+        """A generator that never heard that it was taken out has held within the limits of its own bid.
+
+        The late record's row is another cut that may not have been made, so this one can lie between the ends.
+        """
+        for end_kw in self._low_kw, self._high_kw:
+            cut_kw = np.clip(end_kw, *limits_kw)
+            self._may_be_between |= seats & (self._low_kw < cut_kw) & (cut_kw < self._high_kw)
         for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
             np.copyto(end_kw, widen(end_kw, np.clip(end_kw, *limits_kw)), where=seats)
 

@@ -21,10 +21,10 @@ from hushgrid_testbed.transcripts.recorder import Recorder
 from tests.protocol.simulated.support import STANDARD, TUNINGS, cluster_for
 from tests.protocol.support import once_at, steady
 
-STALLED_HOST_S = 2.5
+STALLED_HOST_S = 2.2
 """Virtual seconds, if it is ready by the gate and then stalls for two."""
 
-known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing remembers a stall")
+known_stall = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall passes for a slow line")
 
 
 def ordinary(homes: int, intervals: int) -> Market:
@@ -89,18 +89,20 @@ def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it():
     assert unsettled.ledger.records[0].price is None
 
 
-def generators_apart(homes: int, hosts: int, faults: Faults):
-    """Places the agents so that the host that stalls has no generator, which would be waited for."""
+def hosts_of_agents(homes: int, hosts: int, faults: Faults, has_a_generator: bool):
+    """Places the agents so that the host that stalls has a generator, or none."""
     fleet = cluster_for(ordinary(homes, 1), hosts).setup.fleet
-    return np.where(fleet.generator, (faults.slow(fleet)[0] + 1) % hosts, fleet.host)
+    (slow,) = faults.slow(fleet)
+    assert fleet.generator[fleet.host == slow].any()
+    return np.where(fleet.generator & (not has_a_generator), (slow + 1) % hosts, fleet.host)
 
 
-def with_a_host_that_stalls_for_three_intervals(delay_ms):
+def with_a_host_that_stalls_for_three_intervals(delay_ms, has_a_generator=False):
     """A preparation begins 2 s before its gate."""
     faults = Faults(slow_hosts=1, slow_delay_ms=delay_ms)
     cluster = cluster_for(
         ordinary(200, 4),
-        host=generators_apart(200, 8, faults),
+        host=hosts_of_agents(200, 8, faults, has_a_generator),
         faults=faults,
         timetable=Timetable(4.0, EPOCH + 1, 4.0, 4),
     )
@@ -111,18 +113,20 @@ def with_a_host_that_stalls_for_three_intervals(delay_ms):
     return cluster
 
 
-def test_a_host_that_stalls_through_the_preparation_is_not_waited_for_and_is_back_when_it_recovers():
-    cluster = with_a_host_that_stalls_for_three_intervals(2500)
+@pytest.mark.parametrize("delay_ms", [2000, 2500])
+def test_a_host_that_stalls_through_the_preparation_is_not_waited_for_and_is_back_when_it_recovers(delay_ms):
+    cluster = with_a_host_that_stalls_for_three_intervals(delay_ms)
     assert audit(cluster) == []
     assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
     assert max(times_s(cluster)) < 0.5
 
 
-def test_one_whose_stall_ends_at_the_gate_costs_at_most_one_more_stall():
-    cluster = with_a_host_that_stalls_for_three_intervals(2000)
+@pytest.mark.parametrize("delay_ms", [pytest.param(2000, marks=known_stall), 2500])
+def test_a_stalled_host_with_a_generator_is_waited_for_only_once(delay_ms):
+    cluster = with_a_host_that_stalls_for_three_intervals(delay_ms, has_a_generator=True)
+    first_s, *later_s = times_s(cluster)
     assert audit(cluster) == []
-    assert reasons(cluster) == [None] * 4
-    assert max(times_s(cluster)) < 2.5
+    assert first_s > 1.0 > 2 * max(later_s)
 
 
 def test_when_every_host_is_slow_nobody_is_left_out():
@@ -185,14 +189,18 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("period_s", "limit_s"), [(4.0, STALLED_HOST_S), pytest.param(2.5, 0.5, marks=known_stall)]
+    ("period_s", "limit_s", "has_a_generator"),
+    [
+        (4.0, STALLED_HOST_S, False),
+        pytest.param(2.5, 0.5, False, marks=known_stall),
+        pytest.param(4.0, 3.2, True, marks=known_stall),
+    ],
 )
-def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on(period_s, limit_s):
+def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on(period_s, limit_s, has_a_generator):
     faults = Faults(slow_hosts=1, slow_delay_ms=2000)
     timetable = Timetable(period_s, EPOCH + 1, 10.0, 16)
-    cluster = cluster_for(
-        ordinary(60, 16), host=generators_apart(60, 8, faults), faults=faults, timetable=timetable
-    )
+    host = hosts_of_agents(60, 8, faults, has_a_generator)
+    cluster = cluster_for(ordinary(60, 16), 8, host=host, faults=faults, timetable=timetable)
     slow = Peer("host", int(cluster.setup.faults.slow(cluster.setup.fleet)[0]))
     cluster.network.after(
         1.5, lambda: cluster.network.processes[slow].pause(1.503)

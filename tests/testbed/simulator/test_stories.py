@@ -56,6 +56,8 @@ def outcomes(played):
         (219107, "--grid"),
         (301307, "--cells"),
         (302404, "--grid"),
+        *((seed, "--cells") for seed in (62000003, 62000163, 62000219, 62000481, 62000514, 62000528)),
+        (63000078, "--grid"),
     ],
 )
 def test_every_promise_is_kept(seed, flags):
