@@ -190,7 +190,7 @@ class Device:
             case "host", m.Ratio(pass_id, mass):
                 self._checks.hear(peer, pass_id, [mass])
             case "host", m.AskClock(asked_at):
-                self._awaits_the_time()
+                self._mind_the_clocks()
                 self._context.send([peer], m.Clock(asked_at, self.clock.latest_own()))
             case "host", m.Clock():
                 if self._time_check:
