@@ -72,7 +72,10 @@ def test_an_outage_is_bounded_and_can_be_ended_early(tmp_path):
     assert Register.load(grid / "authority").directory.fleet.lowered_share is None
 
 
-@pytest.mark.parametrize(("after_gate_s", "expected"), [(1, False), (239, False), (241, True), (299, False)])
+@pytest.mark.parametrize(
+    ("after_gate_s", "expected"),
+    [(1, False), (239, False), (241, True), (284, True), (286, False), (299, False)],
+)
 def test_a_command_is_handed_over_at_once_only_between_two_clearings(after_gate_s, expected):
     assert is_quiet(Timetable(300, 1000, 240), 4000 + after_gate_s) == expected
 

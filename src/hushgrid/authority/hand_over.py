@@ -7,9 +7,10 @@ from typing import NamedTuple
 from hushgrid.authority.deployment import opened
 from hushgrid.fleet.names import peer_name
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.timeouts import PREPARE_AHEAD_S
 
 _QUIET_FROM = 0.8  # of a period, by when a clearing is over even if its deadline is later
-_QUIET_UNTIL = 0.98
+_QUIET_UNTIL = 0.9  # or until hosts prepare for the next gate, if that is later
 _HAND_OVER_EVERY_S = 5.0  # with no period
 
 
@@ -73,4 +74,5 @@ def is_quiet(timetable: Timetable, wall_s: float) -> bool:
     if timetable.period_s is None:
         return True
     until_gate_s = (timetable.first_gate_at - wall_s) % timetable.period_s
-    return (1 - _QUIET_UNTIL) * timetable.period_s < until_gate_s < until_quiet_s(timetable, wall_s)
+    ahead_s = min(PREPARE_AHEAD_S, (1 - _QUIET_UNTIL) * timetable.period_s)
+    return ahead_s < until_gate_s < until_quiet_s(timetable, wall_s)

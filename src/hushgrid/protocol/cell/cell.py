@@ -319,7 +319,7 @@ class Cell:
         """Keep hosts up to date, whatever else is going on."""
         self._attendance.summon_again()
         orders, period_s = self.delivery.orders, self._settings.period_s
-        self.delivery.spread_directory()
+        self._spread_directory()
         if not orders.is_serving:
             return
         self.delivery.tell_the_time()
@@ -339,6 +339,13 @@ class Cell:
             every_s = max(timeouts.SUMMON_EVERY_S, timeouts.WRONG_CLOCK_SHARE * period_s)
             if self._context.now() - self._attendance.summoned_all_at > every_s:
                 self._attendance.summon_all(orders.next_interval)  # their clocks may have been set since
+
+    def _spread_directory(self) -> None:
+        """A pass under an older one goes first, since a host is silent while it adopts a directory."""
+        request = self._request
+        is_older = isinstance(request, m.Sum) and request.version < self._fleets[-1].version
+        if not (is_older and self._work):
+            self.delivery.spread_directory()
 
     def _heard_enough(self) -> bool:
         if self._has_heard_enough:
@@ -402,7 +409,7 @@ class Cell:
         waiting = Waiting(lambda: self._carrying, self._worth_waiting_for(inherited))
         yield from until(lambda: not self._is_settling() and waiting.is_over())
         self._gate_at, self._awaited_interval = self._context.now(), self.delivery.orders.next_interval
-        self.delivery.spread_directory()
+        self._spread_directory()
         if self._settings.period_s is None:
             yield from self._summing_of(
                 self.delivery.orders.next_interval, self._fleets[-1]

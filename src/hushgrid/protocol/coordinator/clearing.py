@@ -99,12 +99,16 @@ class Clearing:
         return self._sealed.masses(record, [*self.summing.totals.values()] if is_own_pass else [])
 
     def _needs_the_new_directory(self) -> bool:
-        """A new cell takes its hosts from an old one, whose pass would wait for them in vain."""
+        """A new cell takes its hosts from an old one, whose pass would wait for them in vain.
+
+        A new box has only the new directory. So a pass that lacks homes may do better under that.
+        """
         if self.phase.now is not ClearingPhase.SUMMING:
             return self._auditor.has_other_directory
         has_a_new_cell = self._cells.numbers != self.gate.fleet.cells
         is_refused = any(state.has_other_directory for state in self._cells.states.values())
-        return self._auditor.has_other_directory or has_a_new_cell or is_refused
+        lacks_homes = self.summing.reason in ("too_few_homes", "too_little_cover")
+        return self._auditor.has_other_directory or has_a_new_cell or is_refused or lacks_homes
 
     def _run(self) -> Work[None]:
         while self.phase.now is not ClearingPhase.DECIDED:
