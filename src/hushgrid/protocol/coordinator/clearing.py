@@ -36,6 +36,7 @@ from hushgrid.system.errors import Rejected
 log = logging.getLogger(__name__)
 
 _TRIES_TO_SAVE = 3
+_FOR_LACK_OF_HOMES = "too_few_homes", "too_little_cover"
 _ANOTHER_LEADERS_DOING: tuple[m.AuditRefusalReason, ...] = (
     "second_ladder", "second_set", "set_grew", "second_exact_pass", "too_many_openings",
 )  # fmt: skip
@@ -107,7 +108,7 @@ class Clearing:
             return self._auditor.has_other_directory
         has_a_new_cell = self._cells.numbers != self.gate.fleet.cells
         is_refused = any(state.has_other_directory for state in self._cells.states.values())
-        lacks_homes = self.summing.reason in ("too_few_homes", "too_little_cover")
+        lacks_homes = self.summing.reason in _FOR_LACK_OF_HOMES and self._cells.have_replied()
         return self._auditor.has_other_directory or has_a_new_cell or is_refused or lacks_homes
 
     def _run(self) -> Work[None]:
