@@ -72,7 +72,7 @@ class Memory:
     def allow_a_cut(self, seats: Flags, limits_kw: tuple[Floats, Floats]) -> None:
         """A generator that never heard that it was taken out has held within the limits of its own bid.
 
-        The late record's row is another cut that may not have been made, so this one can lie between the ends.
+        The late record's row is another cut that may not have been made, so this one can lie in between.
         """
         for end_kw in self._low_kw, self._high_kw:
             cut_kw = np.clip(end_kw, *limits_kw)
