@@ -23,14 +23,13 @@ from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.fleet.ledger_access import COORDINATORS_FILE
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import MAX_AGENT_KW
-from hushgrid.services.coordinator.config import GridConfig
+from hushgrid.services.coordinator.config import NO_LIMIT_KW, GridConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import CONFIG_FILE
 
 _COORDINATOR = "127.0.0.1:7400"
 _AUDITOR = "127.0.0.1:7300"
 _BROKER = "127.0.0.1:7200"
-_NO_LIMIT_KW = 1e6
 _METER_RANGE = 20  # times the larger limit. A reading in watts is far beyond it
 _GRID_FLAGS = {
     "limit_kw": "the most that may be imported (default: 1 GW, so in effect no limit)",
@@ -153,7 +152,7 @@ def _grid(arguments: argparse.Namespace) -> GridConfig | None:
         raise BadInput("--shed-load is for an --island. A grid connection states any excess over its limit")
     if not given:
         return None
-    limit_kw = given.get("limit_kw", _NO_LIMIT_KW)
+    limit_kw = given.get("limit_kw", NO_LIMIT_KW)
     usual = dict.fromkeys(("limit_kw", "target_kw", "export_limit_kw"), limit_kw)
     terms = usual | {"peak_price": 400.0, "export_spread": 5.0} | given
     range_kw = min(_METER_RANGE * max(limit_kw, terms["export_limit_kw"]) or MAX_AGENT_KW, MAX_AGENT_KW)
