@@ -5,6 +5,7 @@ At the two prices that it ends on, the auditor proves its seals. A false opening
 interval stale.
 """
 
+import logging
 import zlib
 from collections import deque
 
@@ -28,6 +29,8 @@ from hushgrid.protocol.opened import Columns, OpenedRows, digest_of_inputs, show
 from hushgrid.protocol.record import Record
 from hushgrid.system.errors import Rejected
 
+log = logging.getLogger(__name__)
+
 
 class Unsealing:
     def __init__(self, fleet: Fleet, sealed: SealedTotals, search: Search, standing: m.AuditStanding) -> None:
@@ -49,12 +52,11 @@ class Unsealing:
         )
         """What an earlier leader had opened. Asking again is free."""
 
-    @property
-    def is_damaged(self) -> bool:
-        """Returns whether a row has changed in memory. The auditor lets no search that it misled go back."""
-        return [*map(zlib.crc32, self.sealed.rows)] != self._checksums
-
     def next_request(self, nonce: int) -> m.AskOpening | None:
+        """It stops if a row has changed in memory, since the auditor lets no misled search go back."""
+        if [*map(zlib.crc32, self.sealed.rows)] != self._checksums:
+            log.error("the sealed totals have changed in memory; test this machine")
+            return None
         opening = self._repeats.popleft() if self._repeats else self._new_opening()
         if opening is None:
             return None
