@@ -95,6 +95,8 @@ class Links:
             link = self._dialled.get(peer) or self._answered.get(peer)
         if link is None or not (link.up or peer.role == "host"):
             return
+        if peer.role == "auditor":
+            self._twin.note_frame_to(peer)
         limit_bytes = frame_limit_bytes(self._config, self._membership, self._config.peer, peer)
         if len(frame) > limit_bytes:
             self._events.drop("too_large_to_send", peer)
@@ -201,9 +203,7 @@ class Links:
             if link in self._connecting:
                 self._connecting.pop(link).cancel()
             self._retry_later(link.dialled)
-            if link.dialled.role == "auditor" and link.up:
-                self._twin.note_loss(link.dialled)
-            elif link.dialled.role == "auditor":
+            if link.dialled.role == "auditor" and not link.up:
                 self._twin.note_failed_call(link.dialled, reason)
         elif link.up:
             del self._answered[link.peer]

@@ -15,7 +15,7 @@ from hushgrid.transport.link import KEY_IN_USE
 STANDS_BACK = "a copy of this coordinator is running with the same key, so this one stands back"
 
 _OWN_LINK_LINGERS_S = TERM_STANDS_S + 1.0
-"""For so long the link in use may be this process's own, if only this end has seen it break."""
+"""For so long after its last frame, the link in use may be its own, if only this end has seen that break."""
 
 log = logging.getLogger(__name__)
 
@@ -24,18 +24,18 @@ class Twin:
     def __init__(self) -> None:
         self.seen_by: Peer | None = None
         """The replica that serves the other process, while there is one."""
-        self._lost_at: dict[Peer, float] = {}
+        self._sent_at: dict[Peer, float] = {}
 
     def note_welcome(self, peer: Peer) -> None:
         if peer == self.seen_by:
             log.info("no copy of this coordinator is in its way any more")
             self.seen_by = None
 
-    def note_loss(self, replica: Peer) -> None:
-        self._lost_at[replica] = time.monotonic()
+    def note_frame_to(self, replica: Peer) -> None:
+        self._sent_at[replica] = time.monotonic()
 
     def note_failed_call(self, replica: Peer, reason: str | None) -> None:
-        may_be_its_own = time.monotonic() < self._lost_at.get(replica, -math.inf) + _OWN_LINK_LINGERS_S
+        may_be_its_own = time.monotonic() < self._sent_at.get(replica, -math.inf) + _OWN_LINK_LINGERS_S
         if reason != KEY_IN_USE:
             self.note_welcome(replica)
         elif not (self.seen_by or may_be_its_own):
