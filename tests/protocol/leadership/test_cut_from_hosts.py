@@ -97,7 +97,9 @@ def test_real_processes_on_etcd(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("moment", ["before the gate", "sending AskOpening"])
-def test_a_leader_that_loses_every_broker_gives_way_and_every_host_acts(moment):
+def test_a_leader_that_loses_every_broker_gives_way_and_every_host_acts(moment, monkeypatch):
+    """Unlike direct links, its sessions don't time out meanwhile."""
+    monkeypatch.setattr("hushgrid_testbed.simulator.machines._LINK_TIMEOUT_S", FOR_EVER_S)
     story = Story()
 
     def lose_the_brokers():
