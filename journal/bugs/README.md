@@ -74,6 +74,8 @@ They also list some faults that have no file here.
 | [K55](K55-clocks-that-are-ahead.md) | Clocks that are ahead use up the future | open |
 | [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | open |
 | [N871](N871-a-revoked-replica-writes-to-the-log.md) | A revoked replica of the auditor still writes to the log's etcd | open |
+| [K35](K35-a-replica-that-missed-an-opening.md) | A log that is put back opens a second set at a replica that missed the first | open |
+| [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | open |
 
 ## Closed
 
