@@ -16,6 +16,6 @@ A home of 0.3.0 still sits out. The auditor's `not_acting` no longer counts an e
 
 **Cost.** An operator can keep new homes out, and so hold the share's base at an earlier size. The records list them as left out.
 A new log can't know who has run, so it counts all that are enrolled at its first set.
-On real processes, 16 homes went on clearing beside 24 new ones that never ran, also after a restart of the auditor. A restart of the leader cost one interval there, with a deadline of 6.4 s.
+On real processes, 16 homes went on clearing beside 24 new ones that never ran, also after a restart of the auditor. A restart of the leader cost one interval there, with a deadline of 6.4 s, and none with one of 24 s.
 
 **Test.** `tests/protocol/simulated/test_new_homes.py`, and `homes_that_opt_out` in `test_events.py` beside it. On real processes, `tests/services/page/test_events.py`.

@@ -39,4 +39,4 @@ the same band of the grid's bid. Records, messages and checks at the devices are
 
 ## The cost
 
-Where it is rounded, `residual_kw` and `import_kw` are up to 50 kW off, and so is the reading that an event's report works out from them. If the meter then falls silent, the rounded value is held.
+Where it is rounded, `residual_kw` and `import_kw` are up to 50 kW off, and so is the reading that the console works out from them. That gave [a wrong verdict](../bugs/N890-rounding-hides-a-broken-cap.md), so an event's own readings stay exact. If the meter then falls silent, the rounded value is held.

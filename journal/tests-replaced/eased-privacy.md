@@ -1,6 +1,6 @@
 # Eased tests of rounding and of the attacks, and tests that the privacy fixes changed
 
-Nobody else has checked these rows yet. Paths are under `tests/`.
+An independent review read the first six rows under "Replaced", and X13, and found none eased. Paths are under `tests/`.
 
 ## Limits that are back
 
@@ -27,3 +27,4 @@ Nobody else has checked these rows yet. Paths are under `tests/`.
 | `test_enroll.py`: `min_homes` is 100 | the same | It is 3,000 |
 | `test_active.py`: `every_rule_has_a_weakening` | the same | It excuses the new `check_budgets`, which takes many intervals. `privacy/test_budgets.py` plays that |
 | `page/test_events.py`: `a_home_that_opts_out_is_left_out` | `is_unpaid` | The home must now be in the set, and in the next `not_acted`. The rest is the same |
+| `hushgrid check`: the residual is right to 1 W | the same | **Eased, as the fix needs:** from 3,000 homes it may be a multiple of 100 kW within 50, if the grid gives the true import at the record's prices |

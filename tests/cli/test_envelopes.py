@@ -213,3 +213,11 @@ def test_homes_whose_only_transformer_has_no_supply_are_refused(tmp_path, street
     street.ext_grid.loc[0, "bus"] = pp.create_bus(street, 20)
     code, printed = propose(tmp_path, street)
     assert code == 2 and "no transformer feeds bus 1" in printed
+
+
+def test_a_home_whose_bid_would_stand_out_gets_little_more_than_the_crowd(tmp_path, street):
+    alone = pp.create_bus(street, 0.4)
+    pp.create_transformer(street, HIGH, alone, "0.25 MVA 20/0.4 kV")
+    crowd = "".join(f"{agent},{LOW},22,20\n" for agent in range(1, 80))
+    homes = f"agent,bus,draws_kw,gives_kw\n0,{alone},22,20\n{crowd}"
+    assert limits_kw(tmp_path, street, homes) == [pytest.approx(3.7, abs=0.1), math.inf]

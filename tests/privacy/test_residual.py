@@ -5,7 +5,10 @@ import pytest
 
 from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.market.connection import Terms
-from tests.protocol.simulated.grid import connected, played, town
+from hushgrid.market.events import Call, Programme
+from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.grid import connected, order, played, town
 from tests.protocol.support import once_at
 
 VICTIM, LOAD_KW, GENERATED_KW = 7, 2.0, 5.0
@@ -56,3 +59,13 @@ def test_it_is_rounded_only_where_that_changes_nothing(other_kw, target_kw, limi
     (record,) = played(market, [60], [other_kw], terms(target_kw, limit_kw)).ledger.records
     assert record.residual_kw == residual_kw
     assert record.price == pytest.approx(price or market.price_cap, rel=0.005)
+
+
+@pytest.mark.slow
+def test_it_is_exact_where_it_shows_whether_an_events_cap_was_kept():
+    market, rules = town(*[LOAD_KW] * 14, homes=PRIVATE_HOMES), {"programme": Programme(400.0, 1)}
+    timetable = Timetable(30.0, EPOCH + 30.0, 25.0, 14)
+    cluster = connected(market, [60] * 14, [141] * 14, terms(8000), fleet=rules, timetable=timetable)
+    order(cluster, call=Call(12, 24, cap_kw=5000.0, guard_kw=8000.0))
+    cluster.run()
+    assert [record.residual_kw for record in cluster.ledger.records] == pytest.approx([100] * 13 + [141])

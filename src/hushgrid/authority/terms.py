@@ -13,7 +13,7 @@ import numpy as np
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.register import Register
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.market.terms import LEAST_ENVELOPE_KW, NO_TERMS, HomeTerms
+from hushgrid.market.terms import LEAST_ENVELOPE_KW, NO_TERMS, HomeTerms, most_hidden_kw
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Floats, Ints
 from hushgrid.system.csv_table import read_csv
@@ -22,9 +22,6 @@ from hushgrid.system.unit_columns import refuse_other_powers
 
 COLUMNS = ("agent", "import_kw", "export_kw")
 _FURTHEST_AHEAD = timedelta(days=366)
-_CROWD_SHARE, _ROOM_TO_HIDE_KW, _WIDER_THAN_THE_CROWD = 0.25, 4.0, 1.25
-"""A home is hidden if this share of the homes may import so much, or nearly as much as it may.
-`benchmarks.chosen_home.thin_cover` measures each."""
 
 
 class Changed(NamedTuple):
@@ -156,13 +153,10 @@ def _read_envelopes(path: Path, fleet: Fleet) -> Floats:
 
 def _check_cover(path: Path, homes: Ints, import_kw: Floats) -> None:
     """Refuses envelopes under which a few homes would respond to prices at which the crowd can't."""
-    if not len(homes):
-        return
-    crowd_kw = np.sort(import_kw)[-math.ceil(_CROWD_SHARE * len(homes))]
-    most_kw = _WIDER_THAN_THE_CROWD * crowd_kw
-    if crowd_kw < _ROOM_TO_HIDE_KW and len(exposed := homes[import_kw > most_kw]):
+    most_kw = most_hidden_kw(import_kw)
+    if len(exposed := homes[import_kw > most_kw]):
         raise BadInput(
-            f"{path}: over three quarters of the homes may import only {crowd_kw:g} kW, so the totals would "
+            f"{path}: over three quarters of the homes may import under {most_kw:g} kW, so the totals would "
             f"show the bids of the {len(exposed):,} with far more room, such as agent {exposed[0]}. "
             f"Give those an import_kw of at most {most_kw:g}, or ask the operator for another proposal"
         )

@@ -17,7 +17,7 @@ from hushgrid.authority.terms import COLUMNS
 from hushgrid.cli.network_zones import zones_of
 from hushgrid.cli.power_flow import NoPowerFlow, WorstCase, signable_kw
 from hushgrid.cli.unsteered import Unsteered
-from hushgrid.market.terms import LEAST_ENVELOPE_KW
+from hushgrid.market.terms import LEAST_ENVELOPE_KW, most_hidden_kw
 from hushgrid.market.units import Floats, Ints
 from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
@@ -66,6 +66,10 @@ def main(arguments: argparse.Namespace) -> int:
             f"Warning: transformer {index}{' (trafo3w)' * (table == 'trafo3w')} {what}. No home gets under "
             f"{LEAST_ENVELOPE_KW:g} kW, the least that the board signs, so it can still overload."
         )
+    most_kw = most_hidden_kw(limits_kw[0])
+    if cut := np.count_nonzero(limits_kw[0] > most_kw):
+        limits_kw[0] = limits_kw[0].clip(max=most_kw)
+        print(f"{cut:,} homes have more room, but get {most_kw:g} kW, since their bids would stand out.")
     rows = [f"{number},{kw[0]:g},{kw[1]:g}" for number, kw in zip(agent, limits_kw.T, strict=True)]
     with new_file(arguments.out) as draft:
         draft.write_text("\n".join([",".join(COLUMNS), *rows, ""]))

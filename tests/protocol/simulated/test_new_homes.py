@@ -4,10 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.console.problems.market import participation_problems
+from hushgrid.protocol.auditor import rules
 from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, refused
 from tests.protocol.simulated.strikes import PERIODIC, reasons
 from tests.protocol.simulated.support import cluster_for, leader_of, publishing
 from tests.protocol.support import play_until, steady
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.mark.parametrize("restarted", [None, "leader", "auditor"])
@@ -27,6 +33,37 @@ def test_new_homes_whose_boxes_have_yet_to_start_cost_no_interval(monkeypatch, r
         cluster.kill(leader_of(cluster) if restarted == "leader" else cluster.auditors[0], down_s=1)
     play_until(cluster, 120)
     assert reasons(cluster) == [None] * 4
+    (problem,) = participation_problems(cluster.ledger.records[-1], homes_needed=30)
+    assert problem.severity == "warning" and "no price" not in problem.message
+
+
+def with_a_batch(monkeypatch, running, new, **setup):
+    """Returns a cluster of single homes after its first interval. The last are down, and pass for new."""
+    market = steady(running + new, 3)
+    agents = np.arange(len(market.roles))
+    setup |= {"host": agents, "fleet": {"min_share": 0.75}, "timetable": replace(PERIODIC, intervals=3)}
+    monkeypatch.setattr(rules, "new_homes", lambda fleet, _: fleet.agent_numbers >= len(agents) - new)
+    cluster = cluster_for(market, **setup)
+    play_until(cluster, 28)
+    for host in cluster.hosts[-new:]:
+        cluster.kill(host, down_s=1000)
+    return cluster
+
+
+@pytest.mark.parametrize("new", [10, pytest.param(20, marks=still_open("each enrolled host is a witness"))])
+def test_nor_do_they_when_a_leader_restarts_beside_two_replicas(monkeypatch, new):
+    cluster = with_a_batch(monkeypatch, 14, new, auditors=2)
+    cluster.kill(leader_of(cluster), down_s=1)
+    play_until(cluster, 90)
+    assert reasons(cluster) == [None] * 3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("new", [20, pytest.param(200, marks=still_open("they are the others' neighbours"))])
+def test_nor_if_they_outnumber_the_others(monkeypatch, new):
+    cluster = with_a_batch(monkeypatch, 14, new)
+    play_until(cluster, 60)
+    assert reasons(cluster) == [None] * 2
 
 
 def answers(*sets):

@@ -99,6 +99,9 @@ def participation_problems(head: Record, homes_needed: int | None) -> Iterator[P
     if head.status != "fresh" or left_out <= _MANY_LEFT_OUT * head.homes_enrolled:
         return
     message = f"Only {head.homes:,} of {head.homes_enrolled:,} homes took part in interval {head.interval}."
+    if homes_needed is not None and head.homes < homes_needed:  # so some are new, and do not count yet
+        message += " Some of the others have yet to run."
+        homes_needed = None
     is_near = homes_needed is not None and head.homes - homes_needed <= left_out
     if homes_needed is not None:
         message += f" With fewer than {homes_needed:,}, no price can be set."

@@ -64,7 +64,7 @@ def _why_too_few(head: Record, report: Report, state: CoordinatorState) -> Itera
     if lost := [address for address, state in report.brokers.items() if state != "up"]:
         yield f"Brokers are down or cut off: {', '.join(lost)}."
     if gone := hosts_that_are("gone", report, state):
-        yield f"Not connected: {gone}. Hosts that are enrolled but not yet started count too."
+        yield f"Not connected: {gone}. Hosts that are enrolled but not yet started may count too."
     if dropped := report.dropped.get("other_version"):
         yield f"{dropped:,} messages have come from nodes of another release: upgrade them."
     if complaints := Counter(host.complaint for host in report.health.hosts if host.complaint):

@@ -16,6 +16,7 @@ from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import with_a_coarse_residual
 from hushgrid.market.crossing import Imbalance
+from hushgrid.market.events import event_at
 from hushgrid.market.search import Search
 from hushgrid.market.units import balance_tolerance_kw
 from hushgrid.proof import Commitment, Row
@@ -122,7 +123,7 @@ class Unsealing:
             offers = dict(zip(generators, opened.lines_kw(0.0), strict=True))
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw, offers=offers)
         assert finding
-        if (bid := sealed.operator.bid) and self._fleet.home_count >= PRIVATE_HOMES:
+        if (bid := sealed.operator.bid) and self._may_round_the_residual():
             bid, finding = with_a_coarse_residual(bid, finding, sealed.bound_kw, self._fleet.limits)
         return verdict._replace(
             bracket=finding,
@@ -131,6 +132,12 @@ class Unsealing:
             pass_id=sealed.announce.pass_id,
             bound_kw=sealed.bound_kw,
         )
+
+    def _may_round_the_residual(self) -> bool:
+        """Returns False in a small fleet, and if the reading must show whether an event's cap was kept."""
+        controls = self.sealed.operator.controls
+        is_of_an_event = controls and event_at(controls.events, self.sealed.announce.interval - 1)
+        return self._fleet.home_count >= PRIVATE_HOMES and not is_of_an_event
 
     def _new_opening(self) -> m.OpenedPrice | None:
         exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
