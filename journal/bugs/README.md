@@ -76,6 +76,9 @@ They also list some faults that have no file here.
 | [N871](N871-a-revoked-replica-writes-to-the-log.md) | A revoked replica of the auditor still writes to the log's etcd | open |
 | [K35](K35-a-replica-that-missed-an-opening.md) | A log that is put back opens a second set at a replica that missed the first | open |
 | [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | open |
+| [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | partly fixed |
+| [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | open |
+| [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | open |
 
 ## Closed
 
@@ -535,6 +538,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N873](N873-a-console-behind-a-copy.md) | A console reissued an old price while a copy of its coordinator served the market | fixed |
 | [N874](N874-a-forged-head-is-reissued.md) | The API reissued the price of a head that the leader refused | fixed |
 | [N855](N855-a-restart-on-trial-undoes-a-choice.md) | a restart on trial undid a choice | fixed |
+| [N890](N890-rounding-hides-a-broken-cap.md) | an hour that was over its cap was called kept | fixed |
+| [N891](N891-terms-refuses-the-proposal.md) | `terms` refused what `envelopes` proposed | fixed |
 
 ## Suspected, and tried without harm
 
