@@ -13,3 +13,6 @@ Under 11 kW, with no device on several phases, it is kept as one. So a house on 
 See [only measured power counts](../design/only-measured-power.md) and [a safe default for homes](../design/a-safe-default-for-homes.md).
 
 **Test.** `tests/devices/test_whole_houses.py`, and `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase` in `tests/devices/test_measured_limits.py`.
+
+**A battery that holds.** One of 80 new random houses passed a phase for 35 s. A battery in `hold`, beside panels, was taken for a car that runs for part of the time, so new load could always be its.
+Its readings now count. The test is `test_a_load_is_not_taken_for_a_battery_that_holds_and_reports`.

@@ -8,7 +8,7 @@
 | The xfails of `main_fuse_kw` alone, and of panels behind a meter with no `includes` | As their names said | `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase`, through a home's file, and `test_panels_are_counted_once_from_the_start_though_their_meter_has_no_includes` |
 | `test_ocpp_with_a_late_car_behind_a_meter_and_a_fuse` had a house of 9 kW on `main_fuse_kw = 14` | The car gets the room that is left | The same numbers. Its meter has `phases = 3`, since the house would otherwise count as 39 A on one phase of 20 |
 | `test_a_lasting_gap_between_the_ledger_and_the_house_is_reported` was eased twice: five intervals for four, and a note counted as a report | As its name says | Both are undone. Silence is now reported between gates, and a battery bids no export that another would store. Unless a device is offline, the gap must now close too. Seeds 23, 24 and 32 failed the first form, and are added |
-| `test_one_that_stores_what_another_battery_gives_is_reported` had a battery with three modes | Such a gap is reported | The same test, with an empty one of four modes. The old house has no gap now: `test_a_battery_bids_no_export_that_one_with_modes_would_store` |
+| `test_one_that_stores_what_another_battery_gives_is_reported` had a battery with three modes | Such a gap is reported | The same test, with a battery that is not listed, and gives only between gates. The old house has no gap now: `test_a_battery_bids_no_export_that_one_with_modes_would_store` |
 | The xfail `test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow` compared a profile's duration | As its name says | The same name, on the limit that the charger would keep, after three timestamps. One alone may be from its queue |
 | `test_so_it_is_after_the_agent_restarts` had a car that had had nothing | A transaction that was cut off is begun again | The same test. The count must last too |
 | `two_days` in `test_sg_ready.py` reported 0 kW of a pump that ran | The rules of SG-Ready | The same checks. It reports what the pump draws |

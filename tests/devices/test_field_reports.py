@@ -132,6 +132,17 @@ def test_and_after_the_charger_reboots_though_the_car_may_then_be_another(garage
     assert (garage.needed_kwh, garage.starts_asked) == (20, 1)
 
 
+def test_a_transaction_that_ends_at_zero_just_as_the_agent_restarts_is_begun_again(garage):
+    garage.meter(0.5, after_s=300)
+    garage.tell(0)
+    garage.session = charging_session.ChargingSession(garage.device.wiring.ocpp, garage.device.port)
+    garage.connect()
+    garage.stop(reason="Other")
+    garage.say("Finishing")
+    garage.tell(3.68)
+    assert (garage.needed_kwh, garage.starts_asked) == (19.5, 1)
+
+
 def test_so_it_is_after_the_agent_restarts(garage):
     garage.meter(0.5, after_s=300)
     garage.tell(0)

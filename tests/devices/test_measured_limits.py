@@ -40,11 +40,13 @@ def test_nor_is_one_that_goes_on_charging_taken_to_store_the_sun():
 
 
 def test_one_that_stores_what_another_battery_gives_is_reported():
-    house = House(other=battery(), battery=modal_battery(5, modes=EVERY_MODE))
-    assert house.run(DEAR, 4)[-1].error_kw > 1 and "off its setpoints" in house.shown("battery")
+    house = House(battery=modal_battery())
+    unlisted = {10: house.switch(-15), 280: house.switch(15)}
+    assert house.run(DEAR, 4, at=unlisted)[-1].devices_kw[100] > 1 and "off its setpoints" in house.shown(
+        "battery"
+    )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both may export, so neither is kept from it")
 def test_one_that_could_export_too_stores_nothing_that_is_bid_as_an_export():
     house = House(other=battery(), battery=modal_battery(5, modes=EVERY_MODE))
     assert house.run(DEAR)[0].error_kw < 0.05
@@ -130,6 +132,36 @@ def test_two_batteries_with_modes_take_turns_in_the_spare_room(limit):
     note = lambda: charged.update(name for name, each in house.devices.items() if each.power_kw > 0)  # noqa: E731
     (interval,) = house.run(0.0, at=dict.fromkeys(range(300), note))
     assert max(interval.devices_kw) == 5 and charged == {"one", "two"}
+
+
+def test_two_batteries_with_modes_keep_a_limit_on_exports():
+    batteries = {name: modal_battery(24, 10, EVERY_MODE) for name in ("one", "other")}
+    (interval,) = House(80, terms=envelope(8.7), **batteries).run(DEAR)
+    assert interval.error_kw < 0.05 and min(interval.devices_kw) >= -8.7
+
+
+def test_a_cut_for_the_envelope_is_not_scaled_up_for_a_car_that_tapers():
+    house = House(80, terms=envelope(6.0), car=wallbox(), tank=tank(60))
+    house.devices["car"].does = lambda kw: min(kw, 5 - house.now / 600)
+    house.run(CHEAP, 3)
+    house.devices["tank"].does = lambda _: 3.5
+    (interval,) = house.run(CHEAP)
+    assert 0 < sum(kw > 6.2 for kw in interval.devices_kw) <= REACTS_WITHIN_S
+
+
+def test_a_load_is_not_taken_for_a_battery_that_holds_and_reports():
+    house = House(
+        25,
+        3,
+        shows_amps=False,
+        car=wallbox(32, 3),
+        solar=inverter(1),
+        battery=modal_battery(modes=["hold", "normal"]),
+    )
+    house.run(CHEAP)
+    house.fullest_amps.clear()
+    house.run(CHEAP, at={100: house.switch(5, 2), 101: house.switch(7, 2)})
+    assert house.ports["battery"].command.mode == "hold" and 0 < house.over_s <= REACTS_WITHIN_S
 
 
 def test_panels_that_the_meter_may_include_make_no_room_twice():

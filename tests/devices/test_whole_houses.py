@@ -85,7 +85,7 @@ class RandomHouse(House):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [*range(24), *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 6)])
+@pytest.mark.parametrize("seed", [*range(24), *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 6), 1028])
 def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed):
     house = RandomHouse(seed, 300)
     reacts_within_s = (1 + len(house.flaws)) * (OBEYS_WITHIN_S + house.meter_every_s)

@@ -196,7 +196,8 @@ class Meter:
             return device.port.fixed_kw(), device.port.fixed_kw()
         powers_kw = [sample.value for sample in samples]
         for told in device.commands(samples[0].at, self._latest(at)):
-            if told.at > samples[-1].at - self._lag_s or 0 == told.low_kw < told.high_kw:
+            is_intermittent = 0 == told.low_kw < told.high_kw and not told.follows_the_house
+            if told.at > samples[-1].at - self._lag_s or is_intermittent:
                 powers_kw += [told.low_kw, told.high_kw]
         return min(powers_kw), max(powers_kw)
 

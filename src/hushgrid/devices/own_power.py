@@ -17,11 +17,8 @@ _METER_NOISE_KW = 0.03
 
 
 def forbid_futile_exports(devices: Sequence[Appliance]) -> None:
-    """A battery with modes stores any surplus, unless it is told to export. So then no other can export."""
-    models = {device: device.port.model for device in devices}
-    storing = {
-        each for each, model in models.items() if isinstance(model, ModalBattery) and not model.gives_to_grid
-    }
+    """A battery with modes stores any surplus while it does not export itself, so no other can export."""
+    storing = {device for device in devices if isinstance(device.port.model, ModalBattery)}
     for device in devices:
         device.may_export = storing <= {device}
 
