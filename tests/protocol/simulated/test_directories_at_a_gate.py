@@ -2,11 +2,14 @@
 
 import dataclasses
 
+import numpy as np
 import pytest
 
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.device.jobs import NotePass
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.support import cluster_for, publishing
+from tests.protocol.street import GENERATORS, Street
 from tests.protocol.support import LEADER, once_at, outcomes, steady
 
 
@@ -44,3 +47,10 @@ def test_hosts_are_sent_no_directory_while_they_bid_under_the_one_before(monkeyp
     once_at(cluster, "sending Begin", 0, adopt)
     cluster.network.run_until(lambda: "sending AskOpening" in moments, 60)
     assert "sending AskOpening" in moments and "sending NewDirectory" not in moments
+
+
+def test_a_pass_that_only_runs_out_of_time_is_not_said_to_lack_homes():
+    street = Street(homes=12, deadline_s=8.0, fleet={"active": np.arange(GENERATORS + 12) >= GENERATORS})
+    for host in range(street.fleet.hosts):
+        street.slow_job(host, NotePass, 9.0)
+    assert street.record.reason == "deadline" and street.struck

@@ -56,7 +56,7 @@ def outcomes(played):
         (219107, "--grid"),
         (301307, "--cells"),
         (302404, "--grid"),
-        *((seed, "--cells") for seed in (62000003, 62000219, 62000481, 62000514, 62000528)),
+        *((seed, "--cells") for seed in (62000003, 62000163, 62000219, 62000481, 62000514, 62000528)),
         (63000078, "--grid"),
         (7200107, "--grid"),
     ],
@@ -91,7 +91,6 @@ def known_issue(seed, flags, symptom):
         known_issue(300684, "", "a generator that has lost its bid holds up to a watt from its line"),
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
         known_issue(72000028, "--cells", "a home whose every answer is lost for a second is left out"),
-        known_issue(62000163, "--cells", "tiny cells under heavy faults lack cover"),
     ],
 )
 def test_stories_that_still_fail(seed, flags):

@@ -78,6 +78,11 @@ class Planner:
         while awaited := awaited & self.preparation.awaited:
             yield
 
+    def try_the_unreliable_again(self) -> None:
+        """If no other host can cover a home, there is nothing to lose by one that has let it down before."""
+        if self.without_cover - self.faltered:
+            self.is_unreliable[[*self.ready()]] = False
+
     def plan(self, request: m.Sum) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster
         is_cut_off = self.is_unreliable.copy()

@@ -315,10 +315,10 @@ class Summing:
         return False
 
     def _note(self, reason: str | None) -> None:
-        """The leader's links may be up and yet lead nowhere."""
+        """The leader's links may be up and yet lead nowhere. But until a cell answers, only time is lacking."""
         if reason == "too_few_homes" != self.reason:
             self._resources.election.ping("host", "concentrator")
-        if reason != "deadline":
+        if reason != "deadline" and self._summed:
             self.reason = reason or "deadline"
 
     def _hold_if_thin(self) -> Work[bool]:

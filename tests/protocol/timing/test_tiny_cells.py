@@ -1,0 +1,18 @@
+"""A cell of a few homes clears if two of them can cover each other before the deadline."""
+
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from tests.protocol.street import Street
+from tests.protocol.support import once_at
+
+
+@pytest.mark.parametrize("away_s", [20.0, 30.0])
+def test_the_last_home_of_a_cell_is_covered_by_a_neighbour_that_has_come_back(away_s):
+    """Hosts 2, 4 and 6 are a cell. One dies in the pass, and nothing that another hands in arrives."""
+    street = Street("cells", homes=6)
+    cluster = street.cluster
+    once_at(cluster, "sending Begin", 0, lambda: cluster.kill(Peer("host", 2), 1e6))
+    street.alter(4, m.HandIn, lambda said: said if cluster.network.now > away_s else None)
+    assert street.outcomes == [("fresh", {2})] and street.struck
