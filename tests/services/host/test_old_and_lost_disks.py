@@ -176,6 +176,19 @@ def test_a_host_that_boots_in_an_outage_says_nothing_until_a_coordinator_is_in_r
     assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {3})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its disk reads as an old copy would")
+@pytest.mark.parametrize(
+    "downs_at_s", [[gate_s(1) - 1], [gate_s(1) + 5, gate_s(2) + 5]], ids=["across a gate", "twice"]
+)
+def test_a_host_that_boots_in_an_outage_holds_on_with_nobody_in_reach(street, downs_at_s):
+    street.cluster.kill(LEADER, down_s=1e6)
+    for down_at_s in downs_at_s:
+        street.play_to(down_at_s)
+        street.cluster.kill(street.host, down_s=2)
+    street.play_through(3)
+    assert (output_kw(street), street.stale_for(GENERATOR)) == (pytest.approx(14), {3})
+
+
 def test_a_copy_from_the_midst_of_a_pass_holds_what_that_record_gave_although_it_comes_late(street):
     copy = {}
     once_at(street.cluster, "before appending", 1, lambda: copy.update(street.disk.entries))
