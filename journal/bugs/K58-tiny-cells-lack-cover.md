@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Found by** the simulator's seed 62000163, with `--cells`.
+**Found by** the simulator's seed 62000163, with `--cells`. Seed 62000514 showed it too, after [N20](N20-small-cells-run-out-of-passes.md)'s story.
 
 **Cause.** A host whose loss had left a home without cover got no edge for the rest of the interval. It came back, and was the only one
 that could cover that home.

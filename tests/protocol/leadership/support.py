@@ -19,9 +19,9 @@ GATE_S = 5 + PERIOD_S
 class Story:
     """A cluster that has cleared one interval, and everyone who has led it since."""
 
-    def __init__(self) -> None:
+    def __init__(self, hosts: int = HOSTS) -> None:
         timetable = Timetable(PERIOD_S, EPOCH + GATE_S - PERIOD_S, 30.0, INTERVALS)
-        self.cluster: Cluster = cluster_for(MARKET, HOSTS, coordinators=3, timetable=timetable)
+        self.cluster: Cluster = cluster_for(MARKET, hosts, coordinators=3, timetable=timetable)
         self.network, self.hosts = self.cluster.network, self.cluster.hosts
         self.network.run_until(lambda: False, GATE_S - 20)
         self.leaders = [self._leader()]
