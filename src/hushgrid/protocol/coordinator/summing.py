@@ -315,7 +315,7 @@ class Summing:
         return False
 
     def _note(self, reason: str | None) -> None:
-        """The leader's links may be up and yet lead nowhere. But until a cell answers, only time is lacking."""
+        """The leader's links may be up and yet lead nowhere. Until a cell answers, only time is lacking."""
         if reason == "too_few_homes" != self.reason:
             self._resources.election.ping("host", "concentrator")
         if reason != "deadline" and self._summed:
