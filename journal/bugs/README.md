@@ -79,6 +79,10 @@ They also list some faults that have no file here.
 | [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | partly fixed |
 | [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | open |
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | open |
+| [K49](K49-a-change-just-before-a-gate.md) | a change just before a gate cost homes, or the interval | partly fixed |
+| [K58](K58-tiny-cells-lack-cover.md) | a tiny cell was stale with `too_little_cover`, although two of its homes were up | partly fixed |
+| [K63](K63-a-lossy-line-is-left-out.md) | a healthy host on a lossy line was left out again and again | partly fixed |
+| [K64](K64-one-slow-host-delays-all.md) | one host that never bids delayed every interval | partly fixed |
 
 ## Closed
 
@@ -540,6 +544,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N855](N855-a-restart-on-trial-undoes-a-choice.md) | a restart on trial undid a choice | fixed |
 | [N890](N890-rounding-hides-a-broken-cap.md) | an hour that was over its cap was called kept | fixed |
 | [N891](N891-terms-refuses-the-proposal.md) | `terms` refused what `envelopes` proposed | fixed |
+| [N813, N814](N813-grace-ran-out-with-no-broker.md) | grace ran out while no broker worked | fixed |
 
 ## Suspected, and tried without harm
 

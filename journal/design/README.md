@@ -151,6 +151,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [After a jump of its clock, a host asks three others for the time](time-after-a-jump.md) | | |
 | [Budgets for openings, which cost no interval](budgets.md) | | |
 | [A coarse residual, where it changes nothing](coarse-residual.md) | | |
+| [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | | |
 
 ## The pages
 
