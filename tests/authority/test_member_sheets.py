@@ -27,6 +27,9 @@ def test_another_unit_in_a_column_of_its_own_is_refused(tmp_path, title, unit):
         read(tmp_path, f",{title}", f"Ann,1,5000,{unit}")
 
 
-@pytest.mark.parametrize(("title", "cell"), [("unit", "kW"), ("unit", "A"), ("unit", "12B"), ("wing", "W")])
+@pytest.mark.parametrize(
+    ("title", "cell"),
+    [("unit", "kW"), ("unit", "A"), ("unit", "12B"), ("wing", "W"), ("State", "VA"), ("heating", "HP")],
+)
 def test_kilowatts_and_a_flats_letter_are_not(tmp_path, title, cell):
     assert read(tmp_path, f",{title}", f"Ann,1,5,{cell}") == [5]

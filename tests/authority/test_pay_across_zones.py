@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.authority.deployment import opened
 from tests.authority.accounts import invite
 from tests.authority.joining import Board
 from tests.authority.pay import export, settled
@@ -20,6 +21,8 @@ def test_an_event_between_two_midnights_is_paid_once(tmp_path, zone, hour, settl
         board.enroll(f"zone {'UTC' if settles_first else zone}")
         january = settled(board.grid, "2026-01", [ledger])[0]["A"]
         board.enroll(f"zone {zone}")
+        for look in ["--zone", zone], []:
+            assert settled(board.grid, "2026-01", [ledger], "--so-far", *look)[0]
         assert january + settled(board.grid, "2026-02", [ledger], "--so-far")[0]["A"] == 50
         assert bool(january) == ((hour < 24) == settles_first)
 
@@ -39,3 +42,16 @@ def test_a_month_in_which_the_clocks_change_has_its_own_hours_on_any_machine(tmp
         for machine in ZONES:
             with machine_in(machine):
                 assert "the 3 event intervals" in settled(board.grid, f"2026-{number:02}", [ledger])[1]
+
+
+def test_the_first_zone_leaves_last_month_as_an_earlier_release_settled_it(tmp_path):
+    with clock_at(start := moment("2026-01-31", "UTC")):
+        board = Board(tmp_path, 1, "--first-gate-at", start, "--period-s", 3600, broker=True)
+        invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
+        ledger = export(board, "ledger", 40, range(23, 24))
+        with opened(board.grid) as deployment:
+            deployment.register.servers.change_charter(zone="")
+            deployment.save()
+    with clock_at(moment("2026-02-02", "UTC")):
+        assert "2026-01 still ends by UTC" in board.enroll("zone Europe/Berlin")
+        assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 0}

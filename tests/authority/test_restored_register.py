@@ -333,3 +333,27 @@ def test_without_the_auditor_nobody_is_paid_until_the_board_has_given_its_newest
     assert "--restored" in board.enroll(f"recover --directory {copy}") and paid(board)[0] is None
     enter(board, "A,9,1", "--restored")
     assert paid(board)[0] == {"A": 90}
+
+
+def test_a_lost_correction_counts_though_it_goes_back_to_an_earlier_kw(board):
+    for kw in 5, 50:
+        enter(board, f"A,{kw},1")
+    copy = shutil.copy(board.grid / "directory.signed", board.grid.with_name("coordinators.signed"))
+    restore(board.grid, board.backup)
+    board.auditor.is_up = False
+    board.enroll(f"recover --directory {copy}")
+    enter(board, "A,5,1", "--restored")
+    assert paid(board)[0] == {"A": 50}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing outside the lost disk knew of that change"
+)
+def test_a_change_that_no_node_took_is_missed_after_a_restore(board):
+    enter(board, "A,2,1")
+    board.auditor.is_up = False
+    enter(board, "A,9,1")
+    board.auditor.is_up = True
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    assert paid(board)[0] in (None, {"A": 90})

@@ -279,6 +279,9 @@ def test_a_cap_is_held_against_the_limit_in_force_and_stands_if_that_is_lowered(
     assert rig.recorded(event := rig.event(6, 9000)) == [(6, 7, 9000)]
     post(rig.site, ("terms", {"limit_kw": 7000}))
     assert rig.recorded(event, rig.event(9, 7500)) == [(6, 7, 9000)]
+    for cap_kw in 8500, 7200, 7800:
+        assert rig.recorded(rig.event(6, cap_kw)) == [(6, 7, cap_kw)]
+    assert rig.recorded(rig.event(6, 8000)) == []
 
 
 @pytest.mark.parametrize("is_added", [False, True])

@@ -128,6 +128,9 @@ def test_a_currency_alone_is_no_unit(tmp_path):
     [
         ("Volume;Volume unit;Price;Price unit", "1200;kWh;85;EUR/MWh", {0: 85}),
         ("Volume;Volume unit;Price;Price unit", "1200;MWh;8,5;ct/kWh", {0: 85}),
+        ("Price;Grid fee;Fee unit", "85;7;ct/kWh", {0: 85}),
+        ("Price zone;Price;Price unit", "DE;8,5;ct/kWh", {0: 85}),
+        ("Volume;Unit;Price;Price unit", "1200;MWh;8,5;ct/kWh", {0: 85}),
         ("Menge;Einheit;Price", "1200;kWh;85", {0: 85}),
         ("Fee;Fee unit;Price", "2;ct/kWh;85", {0: 85}),
         ("Gebühr in;Preis in;Price", "ct/kWh;EUR/MWh;85", {}),

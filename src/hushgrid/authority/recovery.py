@@ -89,6 +89,7 @@ def recover(
     has_the_auditors = not directories and any(peer.role == "auditor" for peer in answers)
     if not (has_the_auditors or written) and register.accounts.all():  # only those two get a change at once
         _note_lost_accounts(register, newest.index.signed_at if newest.index else time.time())
+        register.store.note("whole_accounts", None)
     auditor_keys = register.servers.charter.auditor.record_keys
     if needs_auditor_key := any(key.last_interval is not None for key in auditor_keys[-1:]):
         register.servers.add_auditor_key()

@@ -90,12 +90,12 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
         f"intervals of {arguments.month} in {calendar.zone}{' so far' * bool(gaps)}.{stale}"
     )
     notes = gaps or [*ledgers.unconfirmed(month)]
-    if not (gaps and arguments.zone):  # a mere look at another zone binds no later month
+    if not (arguments.so_far and arguments.zone):  # a mere look at another zone binds no later month
         with opened(arguments.dir) as deployment:
             note_settled(deployment, arguments.month, month)
     if month != calendar.month(arguments.month):
         span = " to ".join(map(calendar.spelled, month))
-        notes.append(f"this goes from {span}, since the month beside it was settled in another zone")
+        notes.append(f"this goes from {span}, since it or a month beside it was settled in another zone")
     return "\nNote: ".join([report, *notes])
 
 

@@ -14,7 +14,10 @@ _UNIT = re.compile(r"unit|einheit|unidad|eenheid|enhe[td]|uom", re.IGNORECASE)
 
 
 def units_of_price(table: CsvTable) -> list[str] | None:
-    """Returns the cells of the unread column that gives the prices' unit, if there is one."""
+    """Returns the cells of the column that gives the prices' unit, if there is one."""
+    named = table.cells.get("unit")
+    if named and any(map(_PER_ANYTHING.fullmatch, named)):
+        return named
     found = {
         tuple(cells): title
         for title, cells in _unclaimed(table)
@@ -22,15 +25,15 @@ def units_of_price(table: CsvTable) -> list[str] | None:
     }
     if len(found) > 1:
         table.refuse(0, f"{' and '.join(found.values())} both give units: name that of the prices `unit`")
-    return next(map(list, found), None)
+    return next(map(list, found), named)
 
 
 def refuse_other_powers(table: CsvTable) -> None:
     """Refuses a file of powers in kW, if a column that is not read gives them another unit."""
     for title, cells in _unclaimed(table):
         kinds = set(filter(None, cells))
-        is_plain = any(len(each) > 1 for each in kinds) or (_UNIT.search(title) and kinds != {"A"})
-        if is_plain and all(map(_OF_POWER.fullmatch, kinds)):  # a letter alone may be a flat's, or a phase's
+        is_of_units = _UNIT.search(title) or title.strip().casefold() in ("", "in")
+        if is_of_units and kinds != {"A"} and all(map(_OF_POWER.fullmatch, kinds)):  # unit A may be a flat
             for row, cell in enumerate(cells):
                 if cell and not _KILOWATTS.fullmatch(cell):
                     table.refuse(row, f"{title} is {cell}, but powers must be in kW")
@@ -39,7 +42,7 @@ def refuse_other_powers(table: CsvTable) -> None:
 def _unclaimed(table: CsvTable) -> Iterator[tuple[str, list[str]]]:
     """Yields the unread columns, but for any that belongs to another of them, as `Fee unit` does to `Fee`."""
     columns = table.other_columns
-    titles = [words for title, _ in columns if (words := set(words_of(title))) and not _UNIT.search(title)]
+    taken = {word for title, _ in columns if not _UNIT.search(title) for word in words_of(title)}
     for title, cells in columns:
-        if not any(other < set(words_of(title)) for other in titles):
+        if not _UNIT.search(title) or taken.isdisjoint(set(words_of(title)) - set(table.cells)):
             yield title, [cell.strip() for cell in cells]

@@ -112,3 +112,16 @@ def test_receipts_that_a_concentrator_withholds_count_once_it_is_replaced():
         return replace(health, receipts=m.Receipts(), late=()) if 2 <= health.next_interval <= 3 else health
 
     assert paid_for(in_an_event(fails=None, wrap=with_health(withhold)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its journal does not show that it had acted")
+def test_a_host_that_dies_between_its_act_and_its_save_is_paid():
+    cluster, killed = in_an_event(), []
+
+    def kill(peer, moment):
+        if (peer, moment, cluster.interval) == (HOME, "after acting", 2) and not killed:
+            killed.append(peer)
+            cluster.kill(HOME, down_s=2 * PERIOD_S)
+
+    cluster.on_moment = kill
+    assert paid_for(cluster)

@@ -112,7 +112,8 @@ def recover(deployment: Deployment, arguments: argparse.Namespace) -> str:
     )
     lines = [
         f"Recovered from version {version}. Every revocation "
-        "stands. Any other change that was made between the restore and now may be dropped: check it."
+        "stands. Any other change that was made between the restore and now may be dropped: check it. "
+        "Make again any change since the backup that no node had taken."
     ]
     if unlisted:
         lines.append(

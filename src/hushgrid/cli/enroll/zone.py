@@ -3,6 +3,7 @@
 import argparse
 
 from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.settled_months import note_the_last_without_a_zone
 from hushgrid.cli.times import parse_zone
 
 
@@ -11,8 +12,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
+    last = note_the_last_without_a_zone(deployment)
     deployment.register.servers.change_charter(zone=arguments.calendar.zone)
     return (
         f"Hours, days and months now go by {arguments.calendar.zone}. "
         "Terms that are signed and events that are called keep their times."
+    ) + (
+        f"\n{last} still ends by UTC. If you settle it with --zone, give that for the next month too."
+        if last
+        else ""
     )

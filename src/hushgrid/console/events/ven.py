@@ -63,6 +63,8 @@ class _Reading(NamedTuple):
     units: Units | None
     gate: Gate
     limit_kw: float
+    configured_kw: float
+    """The limit in force, and the config's."""
     refused: frozenset[str] = frozenset()
     """The sources whose earlier versions stand."""
 
@@ -107,7 +109,7 @@ class Ven:
         limit_kw = terms_in_force(board.grid.terms, controls).limit_kw if board.grid else 0.0
         calls = [order for order in seen if order not in board.orders.lost and not gate.base.followed]
         inherited = _inherited(calls, gate.base.events).since(gate.interval)
-        reading = _Reading(units, gate, limit_kw)
+        reading = _Reading(units, gate, limit_kw, board.grid.limit_kw if board.grid else 0.0)
         listing, names, failures = self._read(listed, reading)
         step = follow(replace(listing, inherited=inherited), gate)
         if step.refusals:
@@ -202,10 +204,15 @@ def _requests(wishes: list[Wish], source: str, reading: _Reading) -> Iterator[Re
 
     A cap that was taken stays one if the operator lowers the limit, since nobody has withdrawn it.
     """
-    gate, taken = reading.gate, {each.cap_kw for each in reading.taken if each.source == source}
+    gate, taken = reading.gate, [each for each in reading.taken if each.source == source]
     for wish in wishes:
         first, end = gate.rules.interval_from(wish.starts_at), gate.rules.interval_from(wish.ends_at)
-        cap_kw = wish.cap_kw if wish.cap_kw < reading.limit_kw or wish.cap_kw in taken else None
+        stays_a_cap = any(
+            wish.cap_kw < reading.configured_kw or wish.cap_kw <= (each.cap_kw or 0.0)
+            for each in taken
+            if each.first < end and first < each.end
+        )
+        cap_kw = wish.cap_kw if wish.cap_kw < reading.limit_kw or stays_a_cap else None
         if cap_kw is not None and first == end:
             raise ValueError("it asks for a cap that begins and ends between two gates")
         latest = max(first, gate.interval) // DAY * DAY + LONGEST_REQUEST  # it moves only once a day

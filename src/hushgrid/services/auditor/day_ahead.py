@@ -96,7 +96,7 @@ class DayAheadFile:
 def _per_mwh(table: CsvTable) -> list[float]:
     """Returns the prices in the market's unit. The file's is in a `unit` column, or in the title."""
     prices = table.numbers_or_nan("price").tolist()
-    units = table.cells.get("unit") or units_of_price(table) or [""] * len(prices)
+    units = units_of_price(table) or [""] * len(prices)
     factors = [_factor(table, row, unit) for row, unit in enumerate(units)]
     if not any(factors) and need_a_unit([*filter(math.isfinite, prices)], FIRST_OUTLOOK.usual_price):
         titles = "`price (per MWh)`, `price (per kWh)` or `price (ct/kWh)`"
