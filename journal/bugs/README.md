@@ -83,6 +83,8 @@ They also list some faults that have no file here.
 | [K58](K58-tiny-cells-lack-cover.md) | a tiny cell was stale with `too_little_cover`, although two of its homes were up | partly fixed |
 | [K63](K63-a-lossy-line-is-left-out.md) | a healthy host on a lossy line was left out again and again | partly fixed |
 | [K64](K64-one-slow-host-delays-all.md) | one host that never bids delayed every interval | partly fixed |
+| [N906](N906-a-change-that-no-node-took.md) | a kW that no node had taken is lost with the authority | open |
+| [N907](N907-killed-between-act-and-save.md) | a host that is killed just after its act never claims it | open |
 
 ## Closed
 
@@ -545,6 +547,12 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N890](N890-rounding-hides-a-broken-cap.md) | an hour that was over its cap was called kept | fixed |
 | [N891](N891-terms-refuses-the-proposal.md) | `terms` refused what `envelopes` proposed | fixed |
 | [N813, N814](N813-grace-ran-out-with-no-broker.md) | grace ran out while no broker worked | fixed |
+| [N900](N900-a-look-moves-a-months-end.md) | a look at a paid month moved its end | fixed |
+| [N901](N901-a-sheet-from-virginia.md) | a sheet with a state of VA was refused | fixed |
+| [N902](N902-a-lost-correction-is-ignored.md) | a lost correction was ignored when it was entered again | fixed |
+| [N903](N903-a-fees-unit.md) | a fee's unit was applied to the prices | fixed |
+| [N904](N904-the-upgrades-zone-pays-twice.md) | the upgrade's `zone` paid an event twice | fixed |
+| [N905](N905-a-tighter-cap-cancels.md) | a changed cap cancelled its event while the limit was lowered | fixed |
 
 ## Suspected, and tried without harm
 
