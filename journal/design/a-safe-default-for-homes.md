@@ -9,9 +9,10 @@ allow all three, and boxes upgrade themselves. A home that refused to start woul
 |---|---|
 | Keep it as a sum, and warn | A one-phase car gets 32 A on 3 × 25 A |
 | Always take three phases | On 1 × 35 A a car gets 11.7 A less the house, so nothing once the house draws 1.3 kW |
-| **Three phases from 11 kW, or if any device has several** | 20 A beside 5 A of load on 3 × 25 A. On 1 × 63 A the car gets 21 A less the house, until its owner answers |
+| Three phases from 11 kW, with the whole house on one | On 1 × 63 A, a house of 5 kW [stopped the car and the heating](../bugs/N883-an-assumed-fuse-stops-the-heating.md) |
+| **Three from 11 kW, but for the usual fuses of one. All but cars are even** | 20 A beside 5 A on each of 3 × 25 A. A 3 kW kettle on the car's phase still makes that 34 A, until its owner answers |
 
-It applies only to a home with a car. A plant or a workshop with hundreds of kW would otherwise have all its load put on one phase.
+It applies only to a home with a car, since no other device is affected.
 
 ## A meter with no `includes`
 

@@ -6,7 +6,6 @@
 | `test_trying_again_costs_ever_fewer_intervals` expected a wrong ledger in intervals 0, 1, 14 and 39 | Retries grow rarer | `test_retries_come_ever_more_seldom_and_are_marked_stale`: wrong only in 0 and 1, and retried in 14 and 39 |
 | `test_one_that_never_moves_is_turned_down_for_an_interval_to_find_out` expected a wrong first interval, and right ones from the fourth | A device that never moves is found | The same test. It is right from the third, and the device must be running in the first, which panels now get right |
 | The xfails of `main_fuse_kw` alone, and of panels behind a meter with no `includes` | As their names said | `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase`, through a home's file, and `test_panels_are_counted_once_from_the_start_though_their_meter_has_no_includes` |
-| `test_ocpp_with_a_late_car_behind_a_meter_and_a_fuse` had a house of 9 kW on `main_fuse_kw = 14` | The car gets the room that is left | The same numbers. Its meter has `phases = 3`, since the house would otherwise count as 39 A on one phase of 20 |
 | `test_a_lasting_gap_between_the_ledger_and_the_house_is_reported` was eased twice: five intervals for four, and a note counted as a report | As its name says | Both are undone. Silence is now reported between gates, and a battery bids no export that another would store. Unless a device is offline, the gap must now close too. Seeds 23, 24 and 32 failed the first form, and are added |
 | `test_one_that_stores_what_another_battery_gives_is_reported` had a battery with three modes | Such a gap is reported | The same test, with a battery that is not listed, and gives only between gates. The old house has no gap now: `test_a_battery_bids_no_export_that_one_with_modes_would_store` |
 | The xfail `test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow` compared a profile's duration | As its name says | The same name, on the limit that the charger would keep, after three timestamps. One alone may be from its queue |

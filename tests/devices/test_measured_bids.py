@@ -89,6 +89,13 @@ def test_a_retry_is_not_bid_and_shows_when_a_device_is_mended(price, make):
     assert last.error_kw < 0.05 and last.counted_kw == pytest.approx(first.counted_kw, abs=0.05)
 
 
+def test_a_car_that_drew_less_than_its_least_current_is_retried_at_that():
+    home = SimulatedHome(includes=[], it=charger(phases=1, does=lambda kw: min(kw, 0.46)))
+    assert home.run(CHEAP, 6)[-1].counted_kw < 1
+    home.devices["it"].does = lambda kw: kw
+    assert min(home.run(CHEAP, 16)[-1].devices_kw) == pytest.approx(3.68)
+
+
 def test_retries_come_ever_more_seldom_and_are_marked_stale():
     home = SimulatedHome(it=battery(does=lambda kw: min(kw, 0.0)))
     seen = [(home.run(CHEAP)[0].error_kw, home.ports["it"].command.stale) for _ in range(45)]
@@ -210,6 +217,14 @@ def test_one_that_never_moves_is_turned_down_for_an_interval_to_find_out(make):
     assert 'includes = ["it"]' in home.shown("base")
     home.restart()
     assert worst_kw(home.run(CHEAP)) < 0.05
+
+
+def test_one_reading_below_zero_does_not_put_the_panels_behind_the_meter():
+    home = SimulatedHome(it=inverter(4))
+    home.run(
+        CHEAP, at={20: partial(setattr, home, "load_kw", -0.4), 21: partial(setattr, home, "load_kw", 0.5)}
+    )
+    assert worst_kw(home.run(CHEAP, 2)) < 0.05 and not home.shown("base")
 
 
 def test_several_are_tried_one_after_another():

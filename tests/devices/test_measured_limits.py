@@ -302,16 +302,33 @@ LOOKS_LIKE_ONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="9
         (25, 3, 3),
         (13, 3, 3),
         (35, 1, 1),
+        (63, 1, 1),
     ],
 )
 def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase(tmp_path, amps, phases, cars_phases):
-    devices = f"[devices.base]\nincludes = []\n[devices.car]\nphases = {cars_phases}\n"
+    devices = f"[devices.base]\nincludes = []\n[devices.car]\nmax_amps = 63\nphases = {cars_phases}\n"
     agent = Agent(tmp_path, devices, top=f"main_fuse_kw = {phases * amps * KW_PER_AMP}")
-    agent.report("base", power_kw=5 * KW_PER_AMP)
+    agent.report("base", power_kw=5 * phases * KW_PER_AMP)
     agent.report("car", **PLUGGED_IN)
-    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 5 * KW_PER_AMP
+    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 5 * phases * KW_PER_AMP
     assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 5, abs=0.01)
     assert f"kept as {phases} x {amps} A. Give your fuse" in describe(agent.home._status)
+
+
+def test_a_fuse_in_kilowatts_leaves_the_heating_the_whole_sum(tmp_path):
+    devices = "[devices.base]\nincludes = []\n[devices.heat_pump]\nmax_kw = 3\n[devices.car]\n"
+    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17")
+    agent.report("base", power_kw=14)
+    agent.report("heat_pump", power_kw=0, indoor_c=16, outdoor_c=-5)
+    assert agent.home._household.bids(0, AGENT).p_min_kw.sum() == pytest.approx(17)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the house is taken to load its phases evenly")
+def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path):
+    agent = Agent(tmp_path, "[devices.base]\nincludes = []\n[devices.car]\n", top="main_fuse_kw = 17.25")
+    agent.report("base", power_kw=3)
+    agent.report("car", **PLUGGED_IN)
+    assert agent.home.bids(0, AGENT).p_max_kw.sum() <= 25 * KW_PER_AMP + 0.01
 
 
 @pytest.mark.parametrize("behind_meter", [["it"], []])

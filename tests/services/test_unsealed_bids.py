@@ -93,6 +93,12 @@ def test_a_newcomer_that_has_no_rows_yet_costs_nobody_else(tmp_path):
     assert read(tmp_path, file_of(ROWS[:-1]))[0] == [9]
 
 
+def test_a_cut_shows_though_the_last_agent_has_never_had_a_row(tmp_path):
+    bases, cars = ([f"{agent},{row}" for agent in AGENTS[:-1]] for row in ("base,1,1,0,0", "car,7,0,20,40"))
+    assert read(tmp_path, file_of(bases + cars))[0] == [8, 9]
+    assert read(tmp_path, file_of(bases))[0] == [4, 7, 8, 9]
+
+
 def test_a_host_asks_once_for_checks(tmp_path, caplog):
     (tmp_path / "bids.csv").write_text(file_of(ROWS))
     gateway = FileGateway(tmp_path)

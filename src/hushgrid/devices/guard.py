@@ -148,7 +148,8 @@ class Guard:
         """Returns each device's claim and power. Only a battery's can differ from those that it has."""
         spans_kw = {device: [device.port.fixed_kw()] for device in self._bidder.counted}
         for device in steered:
-            spans_kw[device].append(wanted_kw[device])
+            follows_the_house = isinstance(device.port.model, ModalBattery) and not device.is_in_a_forced_mode
+            spans_kw[device] = [wanted_kw[device], *([] if follows_the_house else spans_kw[device])]
         claims, powers_kw, rest_kw = {}, {}, self._bidder.rest_kw()
         for device in steered:
             claims[device] = claim = present_claim(device, spans_kw, rest_kw)

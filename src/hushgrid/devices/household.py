@@ -441,6 +441,7 @@ class Household:
             capped_kw = np.clip(wished_kw, *device.response.limits_kw(least_kw, most_kw))
             retried_kw = float(np.clip(wished_kw, *device.response.retried_limits_kw(least_kw, most_kw)))
             if abs(capped_kw - held_kw[device]) < SAME_KW < abs(retried_kw - capped_kw):
+                retried_kw = min(device.claim.peak_kw(retried_kw), max(wished_kw, retried_kw))
                 retries_kw[device] = wished_kw if isinstance(device.port.model, ModalBattery) else retried_kw
         return retries_kw
 

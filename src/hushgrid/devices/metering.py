@@ -8,7 +8,7 @@ An overload brings a cut, and with it a span. So from an overload until the next
 what it was in that overload, plus whatever the meter has risen by since the cut.
 
 The home's file need not say which devices the meter includes: `meter_evidence` weighs that, from how the
-meter and the devices have moved between two steady moments. A meter that exports includes the panels.
+meter and the devices have moved between two steady moments. While it exports, it includes the panels.
 """
 
 import logging
@@ -58,12 +58,14 @@ class Meter:
         self._steady: _Moment | None = None
         self._overload: _Overload | None = None
         self._watched_through = -math.inf
+        self._exporting: list[Appliance] = []
+        """The panels that it is taken to include for now, since it exports."""
         self._intervals = 0
         self._tried_in: dict[Appliance, int] = {}
 
     @property
     def included(self) -> list[Appliance]:
-        return [*self._listed, *self._found]
+        return [*self._listed, *dict.fromkeys([*self._found, *self._exporting])]
 
     @property
     def _found(self) -> list[Appliance]:
@@ -84,6 +86,10 @@ class Meter:
     @property
     def in_doubt(self) -> list[Appliance]:
         """The devices of which it is not yet known whether it includes them."""
+        return [device for device in self._unproven if device not in self._exporting]
+
+    @property
+    def _unproven(self) -> list[Appliance]:
         return [] if self.is_described else list(filter(_is_in_doubt, self._others))
 
     def rest_kw(self) -> float:
@@ -146,12 +152,12 @@ class Meter:
 
     def watch(self) -> None:
         """Call often. It looks at each of the meter's readings, once the devices have reported after it."""
+        self._exporting = self._panels_in_its_export()
         devices = [
             device for device in (*self._listed, *self._others) if device.port.latest("power_kw") is not None
         ]
         if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
             return
-        self._explain_an_export()
         for sample in self._own.port.powers.after(self._watched_through):
             if self._latest(sample.at) + self._lag_s > min(heard):
                 break
@@ -171,23 +177,24 @@ class Meter:
         self._intervals += 1
         if self._steady is None or self._own.port.latest("power_kw") is None:
             return None
-        for device in self.in_doubt:
+        for device in self._unproven:
             is_due = self._intervals >= self._tried_in.get(device, -_TRIAL_EVERY) + _TRIAL_EVERY
-            if is_due and _may_be_hidden(device, self.rest_kw()):
+            rest_kw = self.rest_kw() + device.port.fixed_kw() * (device in self._exporting)
+            if is_due and _may_be_hidden(device, rest_kw):
                 self._tried_in[device] = self._intervals
                 return device
         return None
 
-    def _explain_an_export(self) -> None:
-        """Takes it to include any panels without which the rest of the house would be giving power."""
-        panels = [device for device in self.in_doubt if isinstance(device.port.model, Solar)]
-        if not panels or self._own.port.latest("power_kw") is None:
-            return
+    def _panels_in_its_export(self) -> list[Appliance]:
+        """Returns any panels without which the rest of the house would lately have been giving power."""
+        port = self._own.port
+        panels = [device for device in self._unproven if isinstance(device.port.model, Solar)]
+        if not panels or port.latest("power_kw") is None or (last := port.powers.last) is None:
+            return []
         given_kw = {device: -(device.port.latest("power_kw") or 0.0) for device in panels}
-        rest_kw = self.rests_kw()[1] + sum(given_kw.values())
-        for device, power_kw in given_kw.items():
-            if -_NOISE_KW < rest_kw < power_kw - 2 * _NOISE_KW:
-                device.port.kept[_ODDS] = _LIKELY + 1
+        rest_kw = max(sample.value for sample in port.powers.around(last.at - self._lag_s, last.at))
+        rest_kw += sum(given_kw.values()) - sum(self._span_kw(device, last.at)[0] for device in self._found)
+        return [device for device, kw in given_kw.items() if -_NOISE_KW < rest_kw < kw - 2 * _NOISE_KW]
 
     def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""

@@ -29,6 +29,8 @@ _MOST_ON_ONE_PHASE_KW = 7.4
 """A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
 _LEAST_ON_THREE_PHASES_KW = 11.0
 """That is 3 x 16 A, the smallest fuse of three phases that is usual."""
+_LARGE_ON_ONE_PHASE_AMPS = 50, 63, 80, 100
+"""These are usual fuses, and a third of each is not."""
 _USUAL_VOLTS = 230.0
 _NOISE_KW = 0.5
 _NOISE_PHASES = 0.2
@@ -51,9 +53,11 @@ class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def assumed_fuse(total_kw: float, least_phases: int) -> Fuse:
-    """Returns the fuse with that sum whose phases are the weakest, of those that are likely."""
-    phases = 3 if least_phases > 1 or total_kw >= _LEAST_ON_THREE_PHASES_KW else 1
-    return Fuse(1000 * total_kw / phases / _USUAL_VOLTS, phases)
+    """Returns the likeliest fuse with that sum, and in doubt one of three phases."""
+    amps = 1000 * total_kw / _USUAL_VOLTS
+    is_usual_on_one = any(math.isclose(amps, usual, rel_tol=0.01) for usual in _LARGE_ON_ONE_PHASE_AMPS)
+    phases = 1 if least_phases == 1 and (total_kw < _LEAST_ON_THREE_PHASES_KW or is_usual_on_one) else 3
+    return Fuse(amps / phases, phases)
 
 
 class _Load(NamedTuple):

@@ -114,6 +114,8 @@ def _fuse_of(devices: list[Device], file: _HomeFile, path: Path) -> tuple[Fuse |
     if file.main_fuse or file.main_fuse_kw == math.inf or not has_a_car:
         return file.main_fuse, None
     fuse = assumed_fuse(file.main_fuse_kw, max(device.wiring.phases or 1 for device in devices))
+    for device in devices:  # so that only a car on fewer phases has less room than the sum leaves
+        device.port.phases = device.wiring.phases or fuse.phases
     problem = (
         f"main_fuse_kw does not say how many phases share it, so it is kept as {fuse.phases} x "
         f"{fuse.amps:.0f} A. Give your fuse in the home's file, as in {_A_FUSE}"

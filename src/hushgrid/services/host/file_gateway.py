@@ -141,7 +141,7 @@ class FileGateway:
     ) -> tuple[Index, Index]:
         """Returns the agents that lack the rows that used to come last, and any other that a cut fell in.
 
-        If there is no sign of a cut, the file's rows are kept.
+        If none lacks such rows, the file's rows are kept.
         """
         if table.csv is None or table.matches_check is not None:
             return agents[:0], agents[:0]
@@ -156,8 +156,8 @@ class FileGateway:
         lacks_later_agents = bool(((missing > last) | np.isin(missing, cut_off)).any())
         is_known_end = table.has_end or is_followed or last[0] == self._last_rows.last_agent
         at_the_cut = np.intersect1d(last, agents) if lacks_later_agents and not is_known_end else agents[:0]
-        if not len(cut_off) and not len(at_the_cut):
-            self._last_rows.keep(bids, table.has_end, is_scattered)
+        if not len(cut_off):
+            self._last_rows.keep(bids, table.has_end, is_scattered, ends_early=bool(len(at_the_cut)))
         return np.setdiff1d(cut_off, missing), np.setdiff1d(at_the_cut, cut_off)
 
     def _ask_for_checks(self, path: Path) -> None:

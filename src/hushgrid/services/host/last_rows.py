@@ -29,6 +29,8 @@ class _Kept(msgspec.Struct, frozen=True):
     is_scattered: bool = False
     """Rows of other intervals came between them."""
     is_sealed: bool = False
+    ends_early: bool = False
+    """Later agents had no rows."""
 
 
 class LastRows:
@@ -50,8 +52,9 @@ class LastRows:
     @property
     def last_agent(self) -> int | None:
         """Returns the agent whose row came last, if a file has been taken as whole."""
-        keys = np.frombuffer(self._load().keys, np.int64)
-        return int(keys[-1] >> _AGENT_SHIFT) if len(keys) else None
+        kept = self._load()
+        keys = np.frombuffer(kept.keys, np.int64)
+        return int(keys[-1] >> _AGENT_SHIFT) if len(keys) and not kept.ends_early else None
 
     def cut_off(self, bids: Bids, version: tuple[int, int]) -> Index:
         """The agents whose rows came after all that are still there."""
@@ -64,8 +67,8 @@ class LastRows:
             lost = lost[:0]
         return np.unique(lost >> _AGENT_SHIFT).astype(np.int32)
 
-    def keep(self, bids: Bids, has_end: bool, is_scattered: bool) -> None:
-        self._save(_Kept(_keys(bids).tobytes(), has_end, is_scattered=is_scattered))
+    def keep(self, bids: Bids, has_end: bool, is_scattered: bool, ends_early: bool) -> None:
+        self._save(_Kept(_keys(bids).tobytes(), has_end, is_scattered=is_scattered, ends_early=ends_early))
 
     def keep_sealed(self) -> None:
         self._save(_Kept(is_sealed=True))
