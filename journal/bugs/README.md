@@ -553,6 +553,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N903](N903-a-fees-unit.md) | a fee's unit was applied to the prices | fixed |
 | [N904](N904-the-upgrades-zone-pays-twice.md) | the upgrade's `zone` paid an event twice | fixed |
 | [N905](N905-a-tighter-cap-cancels.md) | a changed cap cancelled its event while the limit was lowered | fixed |
+| [N880](N880-a-retry-below-the-least-current.md) | a retry below a car's least current lifted no cap | fixed |
+| [N881](N881-an-agent-with-no-rows-hides-cuts.md) | a last agent with no rows turned off the check for cuts | fixed |
+| [N882](N882-one-reading-puts-panels-behind-a-meter.md) | one reading below zero put the panels behind the meter | fixed |
+| [N883](N883-an-assumed-fuse-stops-the-heating.md) | an assumed fuse stopped the car and the heating | fixed |
 
 ## Suspected, and tried without harm
 
