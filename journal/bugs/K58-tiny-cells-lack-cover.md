@@ -9,6 +9,7 @@ that could cover that home.
 
 **Fix.** When the leader asks again and a home has no cover at all, such hosts are tried again.
 
-**Left.** If no other home of its cell is up, one home still makes a fleet of under 200 stale, since it is over 0.5% of it.
+**Left.** If no other home of its cell is up, one home still makes a fleet of under 200 stale, since it is over 0.5% of it. That test is expected to fail.
+Seed 8500004 is stale likewise, and was before this fix. There a home sends no seeds, and escapes the blame while a neighbour restarts.
 
 **Test.** `tests/protocol/timing/test_tiny_cells.py`, and the seed.

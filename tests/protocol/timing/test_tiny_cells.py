@@ -16,3 +16,11 @@ def test_the_last_home_of_a_cell_is_covered_by_a_neighbour_that_has_come_back(aw
     once_at(cluster, "sending Begin", 0, lambda: cluster.kill(Peer("host", 2), 1e6))
     street.alter(4, m.HandIn, lambda said: said if cluster.network.now > away_s else None)
     assert street.outcomes == [("fresh", {2})] and street.struck
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one home is over 0.5% of a small fleet")
+def test_one_home_that_nobody_can_cover_costs_the_others_no_interval():
+    street = Street("cells", homes=6, deadline_s=15.0)
+    for host in 2, 4:
+        street.cluster.kill(Peer("host", host), 1e6)
+    assert street.record.reason != "too_little_cover"
