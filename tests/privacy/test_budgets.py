@@ -2,16 +2,18 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hushgrid.market.fixed_search import is_fixed_search
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
 from hushgrid.protocol.auditor import budgets
-from hushgrid.protocol.auditor.log import Opened, Spent
+from hushgrid.protocol.auditor.log import IntervalLog, Opened, Spent
 from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT
+from hushgrid.protocol.auditor.warnings import Lookout
 from hushgrid_testbed.simulator.audit import audit
 from tests.privacy.support import EVERYONE, FLEET, HOMES, LESS_VICTIM
-from tests.protocol.auditor.support import GRID, TIMETABLE, Replica, record_of, refused, without
+from tests.protocol.auditor.support import GRID, TIMETABLE, Replica, log_of, record_of, refused, without
 from tests.protocol.simulated.strikes import reasons
 from tests.protocol.simulated.support import cluster_for, leader_of
 from tests.protocol.support import once_at, steady
@@ -97,3 +99,13 @@ def test_an_honest_market_that_is_out_of_a_budget_loses_no_interval_and_no_home(
     assert not any(len(record.left_out) for record in records)
     assert (records[0].coordinator != records[1].coordinator) == leader_dies
     assert all(each.exact for each in entries if isinstance(each, Opened) and each.interval)
+
+
+@pytest.mark.parametrize(("needless_until", "is_warned"), [(0, True), (10**6, False)])
+def test_the_openings_of_the_fixed_search_draw_no_warning(needless_until, is_warned):
+    lookout, found = Lookout(), []
+    for interval in range(20):
+        begun, *rest = log_of(interval, EVERYONE, prices=GRID[1000:1016], bracket=GRID[1014:1016]).entries
+        begun = replace(begun, prices=(GRID[1014],), spent=Spent(needless_until=needless_until))
+        found += lookout.see(IntervalLog((begun, *rest)))
+    assert bool(found) == is_warned

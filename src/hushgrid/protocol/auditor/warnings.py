@@ -17,7 +17,7 @@ import numpy as np
 from hushgrid.market.events import event_at
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.units import Index
-from hushgrid.protocol.auditor.budgets import ample_openings
+from hushgrid.protocol.auditor.budgets import ample_openings, fixed_search_from
 from hushgrid.protocol.auditor.log import IntervalLog, Restarted, SetFixed
 from hushgrid.protocol.record import Record, parse_record, unpack_agents
 
@@ -287,6 +287,8 @@ class Excess:
     def see(self, log: IntervalLog, record: Record | None) -> AuditWarning | None:
         last, self._last = self._last, record or self._last
         if last is None or last.price is None or not log.exact_prices:
+            return None
+        if fixed_search_from(log.begun) is not None:  # the auditor has demanded each of them
             return None
         ample = ample_openings(last.price, log.exact_prices[-1])
         self._recent.append(_Overspent(last.interval, max(0, len(log.exact_prices) - ample)))
