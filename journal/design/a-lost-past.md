@@ -33,4 +33,5 @@ We first began it with the process. But a standby reads no records, and [forked]
 The leader now goes by the rule that the auditor has for a shown head. The record counts if its gate has closed, the log is in doubt, and
 the ledger's head has no better proof. It holds the leader up, and is never restored.
 So one hostile host can force an override at a first start, or just after an upgrade from 2374d0c. That is better than a lost record.
+A concentrator's word does not count if all of its cell's hosts have signed otherwise. Our first version let one stall the leader.
 A cell lists the best proved heads first, so that forgeries can't crowd out a genuine one.
