@@ -21,6 +21,7 @@ from hushgrid.devices.following import USUAL_ERROR, is_near
 from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, SIGNS, Claim, Rank, Room, within_room_kw
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.modal_battery import ModalBattery, Mode
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.overloads import Overloads
@@ -203,6 +204,8 @@ class Guard:
 
     def _is_stuck(self, device: Appliance, sign: int, now: float) -> bool:
         """A device that has disobeyed is trusted again only a while after it has been seen to move."""
+        if sign > 0 and isinstance(device.port.model, Generator):  # it may take minutes to give its setpoint
+            return True
         if last := self._disobeyed.pop((device, sign), None):
             if is_near(device.port.fixed_kw(), last.value):
                 last = last._replace(at=now)
