@@ -85,6 +85,7 @@ They also list some faults that have no file here.
 | [K64](K64-one-slow-host-delays-all.md) | one host that never bids delayed every interval | partly fixed |
 | [N906](N906-a-change-that-no-node-took.md) | a kW that no node had taken is lost with the authority | open |
 | [N907](N907-killed-between-act-and-save.md) | a host that is killed just after its act never claims it | open |
+| [Modes](a-battery-with-modes-beside-other-sources.md) | the ledger stays off beside a battery with modes and another source | open |
 
 ## Closed
 
@@ -557,6 +558,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N881](N881-an-agent-with-no-rows-hides-cuts.md) | a last agent with no rows turned off the check for cuts | fixed |
 | [N882](N882-one-reading-puts-panels-behind-a-meter.md) | one reading below zero put the panels behind the meter | fixed |
 | [N883](N883-an-assumed-fuse-stops-the-heating.md) | an assumed fuse stopped the car and the heating | fixed |
+| [Generator](a-generator-is-counted-before-it-gives.md) | it made room under the fuse before it gave its setpoint | fixed |
 
 ## Suspected, and tried without harm
 
