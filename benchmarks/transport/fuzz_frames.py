@@ -30,7 +30,7 @@ from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.connection import Terms
 from hushgrid.protocol import messages
-from hushgrid.protocol.record import FIELDS, BadRecord, Record, pack_agents, parse_record
+from hushgrid.protocol.record import FIELDS, LateAct, BadRecord, Record, pack_agents, parse_record
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import fetching, framing
 from tests.records import with_lists
@@ -63,6 +63,8 @@ def example(kind, rng):
             no_lists = dict.fromkeys(["packed_left_out", "packed_not_acted", "packed_leaves"], b"")
             whole = {"version": rng.choice([*FIELDS]), "lists_root": None, "is_short": False, "excerpt": None}
             return Record(**fields | no_lists | whole | {"later_fields": ()})
+        case inspect.StructType() if kind.cls is LateAct:
+            return LateAct("ab", tuple(sorted(rng.sample(range(60), 4))))
         case inspect.StructType() if kind.cls is Terms:
             rising_numbers = sorted(rng.random() for _ in range(6))
             return rng.choice([Terms(*rising_numbers), Terms(island=True)])
