@@ -19,6 +19,10 @@ from tests.services.page.support import PASSWORD, Phone
 from tests.support import eventually, free_port
 
 HOME = "host-2"
+FILL_IN = """
+document.getElementById("outcome").replaceChildren();
+for (const [name, value] of Object.entries(arguments[0])) document.getElementsByName(name)[0].value = value;
+"""
 CONFIG = """
 host = "node.toml"
 mqtt.port = {mqtt}
@@ -73,6 +77,18 @@ def test_a_home_that_opts_out_is_unpaid_and_let_go_through_a_restart_until_the_e
         def await_at_the_desk(text: str) -> None:
             eventually(lambda: text in desk.find_element(By.ID, "events").text)
 
+        def calls_an_event_for_the_next_hour() -> bool:
+            """Returns False if that hour, which lasts 24 s, began while the form was being filled in."""
+            first = HOUR * ((timetable.interval_at(time.time()) + 5) // HOUR + 1)
+            starts_at = datetime.fromtimestamp(timetable.gate_at(first)).isoformat()
+            desk.execute_script(FILL_IN, {"starts_at": starts_at, "hours": 4, "cap_kw": 5, "guard_kw": 50})
+            press_at_the_desk("Call event")
+            refusal, listed = (desk.find_element(By.ID, name) for name in ("outcome", "event-list"))
+            eventually(lambda: refusal.text or "cap 5" in listed.text)
+            if said := refusal.text:
+                assert "a gate to come" in said and len(desk.get_log("browser")) == 1, said
+            return not said
+
         eventually(lambda: answers(url) and listening(ports["page"]))
         await_record(idle=0)
         eventually(lambda: charger.limit_amps(time.time()) is not None)
@@ -80,13 +96,7 @@ def test_a_home_that_opts_out_is_unpaid_and_let_go_through_a_restart_until_the_e
         await_at_the_desk("2 of 2 left this month")
         phone = Phone(browser, ports["page"])
         phone.type("password", PASSWORD)
-        first = HOUR * ((timetable.interval_at(time.time()) + 5) // HOUR + 1)
-        starts_at = datetime.fromtimestamp(timetable.gate_at(first)).isoformat()
-        for name, value in {"starts_at": starts_at, "hours": 4, "cap_kw": 5, "guard_kw": 50}.items():
-            desk.execute_script(
-                "document.getElementsByName(arguments[0])[0].value = arguments[1]", name, value
-            )
-        press_at_the_desk("Call event")
+        eventually(calls_an_event_for_the_next_hour)
 
         phone.await_text("Opt out", "#events")
         phone.press("Opt out")
