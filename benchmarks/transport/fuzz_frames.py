@@ -30,7 +30,7 @@ from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.connection import Terms
 from hushgrid.protocol import messages
-from hushgrid.protocol.record import FIELDS, LateAct, BadRecord, Record, pack_agents, parse_record
+from hushgrid.protocol.record import FIELDS, BadRecord, LateAct, Record, pack_agents, parse_record
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import fetching, framing
 from tests.records import with_lists
