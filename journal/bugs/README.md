@@ -559,6 +559,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N882](N882-one-reading-puts-panels-behind-a-meter.md) | one reading below zero put the panels behind the meter | fixed |
 | [N883](N883-an-assumed-fuse-stops-the-heating.md) | an assumed fuse stopped the car and the heating | fixed |
 | [Generator](a-generator-is-counted-before-it-gives.md) | it made room under the fuse before it gave its setpoint | fixed |
+| [N694](N694-a-test-called-an-event-too-late.md) | a browser test could call its event after the event's start | fixed |
 
 ## Suspected, and tried without harm
 
