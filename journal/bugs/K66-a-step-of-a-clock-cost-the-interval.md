@@ -1,6 +1,6 @@
 # K66: a step of a host's clock cost it the interval
 
-Status: fixed, but for a step in the moment of the act
+Status: partly fixed
 
 **Found by** a review of the tests and promises that had been eased since 2374d0c.
 
@@ -11,5 +11,6 @@ Status: fixed, but for a step in the moment of the act
 **Fix.** The host has [its time borne out](../design/time-after-a-jump.md) by its cell, the auditor and its neighbours. The three judges excuse no step.
 
 **Left.** A step past the record's end, between the record's arrival and the act, makes that record stale for the host.
+So does a step forward of a host and all its neighbours at once, after they have bid: see [N920](N920-sleepers-vouch-for-each-other.md).
 
-**Test.** `tests/services/host/test_clock_jumps.py`. Its last test is expected to fail.
+**Test.** `tests/services/host/test_clock_jumps.py`. Those two cases are expected to fail.

@@ -18,8 +18,10 @@ jump for a suspension, so a fresh record went unfollowed after any step ([K66](.
 - The question to neighbours is a new kind of message. Hosts of 0.3.0 skip an unknown kind, but take `AskTime` from a host for rubbish.
 
 **What it costs.** After a jump, one question to each neighbour and one for the signed head, repeated until they are answered.
-Setpoints are marked stale up to 10 s later than before. A host is fooled if its neighbours, its cell and the auditor all slept with it,
-and both servers resume with their clocks behind. Every node then sees what it sees when all hosts' clocks are stepped.
+Setpoints are marked stale up to 10 s later than before.
+
+**A wrong choice.** At first a host in doubt answered too, so that a step of all hosts cost nothing. But every node then sees what it sees when all
+have slept and both servers resume behind ([N920](../bugs/N920-sleepers-vouch-for-each-other.md)). Holding is the safer mistake, so such a step costs the interval.
 
 **Seen.** On real processes, with brokers and without, a host whose clock was stepped between its bid and the record acted on it in six
 runs of six. 150 new simulator seeds pass, with the excuse for a step taken out of the judge.

@@ -3,7 +3,7 @@
 | id | the test, and its earlier limit | now |
 |---|---|---|
 | X1 | A lone stall of 3 s leaves nobody out, once a third of the hosts have stalled | Put back, and passes |
-| X4 | A step of a host's clock costs no setpoint, and no judge excuses one | Put back, in the test and in all three judges. A step in the moment of the act is a strict xfail |
+| X4 | A step of a host's clock costs no setpoint, and no judge excuses one | Put back, in the test and in all three judges. A step in the moment of the act is a strict xfail. So is a step forward of all hosts after their bids, which looks like a suspension of all |
 | X5 | Hosts that stay stalled give a stale record within 90 s | Not put back. At 90 s they look like hosts that are back at 180 s, for which `test_the_interval_clears_once_they_answer_again` asks a fresh record. The present test pins the stale record to 0.1 s, and asks a fresh one until 2 s before |
 | X6 | A home that never pays costs under 3.6 s | It had been put back. The two xfails beside it pass now too |
 | X7 | A reply that comes too late costs under 1.5 s | Put back, and passes |

@@ -1,5 +1,7 @@
 """A jump of a host's wall clock costs it nothing if others bear out its time, and else ends freshness."""
 
+from itertools import product
+
 import pytest
 
 from hushgrid.protocol import messages as m
@@ -22,8 +24,20 @@ def set_at(machines, who, moment, ahead_s=3600):
     once_at(machines.cluster, moment, interval, lambda: machines.step(peers, ahead_s))
 
 
-@pytest.mark.parametrize("message", ["Prepare", "Begin", "Branch", "AskSeals", "Commit"])
-@pytest.mark.parametrize("who", ["a host", "hosts", "the leader", "concentrators", "the leader and a host"])
+BEFORE_THE_BID, AFTER_THE_BID = ("Prepare", "Begin"), ("Branch", "AskSeals", "Commit")
+ALL_AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may all have slept")
+
+
+@pytest.mark.parametrize(
+    ("who", "message"),
+    [
+        *product(
+            ["a host", "the leader", "concentrators", "the leader and a host"], BEFORE_THE_BID + AFTER_THE_BID
+        ),
+        *product(["hosts"], BEFORE_THE_BID),
+        *(pytest.param("hosts", message, marks=ALL_AT_ONCE) for message in AFTER_THE_BID),
+    ],
+)
 def test_a_clock_that_is_only_set_forward_in_a_pass_costs_no_setpoint(monkeypatch, who, message):
     machines = Machines(monkeypatch, 3, **in_cells() if who == "concentrators" else {})
     set_at(machines, who, f"sending {message}")
@@ -58,6 +72,10 @@ def test_a_jump_that_only_the_cell_explains_costs_the_host_that_interval_alone(m
 
     machines = Machines(monkeypatch, 3, wrap=sending_through(HOST, send))
     set_at(machines, "a host", moment)
+    assert_that_it_costs_that_interval_alone(machines)
+
+
+def assert_that_it_costs_that_interval_alone(machines):
     assert machines.finish() == []
     assert fresh_intervals(machines) == [0, 2]
     assert outcomes(machines.cluster)[2] == EVERYONE
@@ -70,6 +88,27 @@ def test_a_jump_that_only_the_cell_explains_costs_the_host_that_interval_alone(m
         if act.host == HOST.number and act.setpoints.interval < 2
     ]
     assert len({each.setpoint_kw.tobytes() for each in held}) == 1 and held[0].hash == first.hash
+
+
+@pytest.mark.parametrize("moment", ["sending Branch", "sending Commit"])
+def test_so_does_a_step_forward_of_all_hosts_at_once(monkeypatch, moment):
+    machines = Machines(monkeypatch, 3)
+    set_at(machines, "hosts", moment)
+    assert_that_it_costs_that_interval_alone(machines)
+
+
+def test_hosts_that_slept_together_do_not_vouch_for_each_other(monkeypatch):
+    """The leader and the auditor slept too, and resume with their wall clocks where they stopped."""
+    machines = Machines(monkeypatch, 4)
+    cluster = machines.cluster
+
+    def strike():
+        machines.suspend(machines.named("all"), 35.0)
+        machines.step([LEADER, *cluster.auditors], -35.0)
+
+    once_at(cluster, "sending Commit", 2, lambda: machines.network.after(0, strike))
+    machines.play_to(gate_s(3.9))
+    assert cluster.clock_offsets_s[LEADER] and machines.taken_too_late == []
 
 
 def test_a_host_that_sleeps_after_it_has_bid_follows_a_record_that_is_still_in_time(monkeypatch):

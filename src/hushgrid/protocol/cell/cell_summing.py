@@ -98,7 +98,8 @@ class CellSumming:
         if self._is_worth_a_run(request):
             if is_asked_again:  # after an outage hosts come back one by one
                 yield from self._await(self.roster.hosts() - self.planner.ready(), 0, hurry_at)
-                self.planner.try_the_unreliable_again()
+                if self.planner.try_the_unreliable_again():
+                    self._best = None  # however many agents it has, it lacks that home
             yield from self._run_until_good(request, hurry_at)
             self._again.sent(self._context.now())
             if self._best and self._best[0] is not self.current:

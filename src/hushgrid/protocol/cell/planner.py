@@ -78,10 +78,11 @@ class Planner:
         while awaited := awaited & self.preparation.awaited:
             yield
 
-    def try_the_unreliable_again(self) -> None:
-        """If no other host can cover a home, there is nothing to lose by one that has let it down before."""
-        if self.without_cover - self.faltered:
-            self.is_unreliable[[*self.ready()]] = False
+    def try_the_unreliable_again(self) -> bool:
+        """Does so if no other host can cover a home. Returns whether there were any to try."""
+        back = self.ready() & _among(self.is_unreliable) if self.without_cover - self.faltered else set()
+        self.is_unreliable[[*back]] = False
+        return bool(back)
 
     def plan(self, request: m.Sum) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster

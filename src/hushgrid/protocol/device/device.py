@@ -191,7 +191,8 @@ class Device:
                 self._checks.hear(peer, pass_id, [mass])
             case "host", m.AskClock(asked_at):
                 self._mind_the_clocks()
-                self._context.send([peer], m.Clock(asked_at, self.clock.latest_own()))
+                if self.clock.can_vouch:
+                    self._context.send([peer], m.Clock(asked_at, self.clock.own()))
             case "host", m.Clock():
                 if self._time_check:
                     self._time_check.hear_a_neighbour(peer, message)

@@ -50,6 +50,11 @@ class MarketClock:
         """No leader has said otherwise, although one has had the time."""
         return self.jump > 0 and self._context.now() > self._jumped_at + timeouts.RECORD_SLACK_S
 
+    @property
+    def can_vouch(self) -> bool:
+        """Whether its own time may bear out another's. Hosts that have slept together would all agree."""
+        return not (self.is_in_doubt and self.wall_offset_s > self.own_offset_s + self.slack_s / 2)
+
     def notice_a_jump(self) -> bool:
         if has_jumped := self._wall.has_jumped(self.slack_s):
             self.jumps += 1
