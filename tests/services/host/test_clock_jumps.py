@@ -108,7 +108,8 @@ def test_hosts_that_slept_together_do_not_vouch_for_each_other(monkeypatch):
 
     once_at(cluster, "sending Commit", 2, lambda: machines.network.after(0, strike))
     machines.play_to(gate_s(3.9))
-    assert cluster.clock_offsets_s[LEADER] and machines.taken_too_late == []
+    assert cluster.clock_offsets_s[LEADER]
+    assert not any(1 in fresh_intervals(machines, host) for host in cluster.hosts)
 
 
 def test_a_host_that_sleeps_after_it_has_bid_follows_a_record_that_is_still_in_time(monkeypatch):
