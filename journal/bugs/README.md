@@ -560,6 +560,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N883](N883-an-assumed-fuse-stops-the-heating.md) | an assumed fuse stopped the car and the heating | fixed |
 | [Generator](a-generator-is-counted-before-it-gives.md) | it made room under the fuse before it gave its setpoint | fixed |
 | [N694](N694-a-test-called-an-event-too-late.md) | a browser test could call its event after the event's start | fixed |
+| [N920](N920-sleepers-vouch-for-each-other.md) | hosts that slept together bore out each other's old time | fixed |
 
 ## Suspected, and tried without harm
 
