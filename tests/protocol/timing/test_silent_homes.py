@@ -63,6 +63,10 @@ def test_a_disk_that_hangs_once_costs_its_home_that_interval_alone(usual_s):
     assert left_out_in([usual_s, 9.0, usual_s, usual_s]) == [1]
 
 
+def test_so_does_one_that_hangs_at_a_leaders_first_gate():
+    assert left_out_in([9.0, 1.5, 1.5]) == [0]
+
+
 def test_one_that_has_become_slow_since_gets_its_full_time_again():
     assert max(left_out_in([0.0, 9.0, 1.5, 1.5, 1.5, 1.5])) <= 3
 

@@ -311,6 +311,7 @@ class Cell:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
+            self._attendance.history.note_act(host)
             self._keep_its_copy(host, acted)
         elif not self._attendance.awaits(host):
             self.connected(host)

@@ -185,7 +185,7 @@ class CellPass:
         self._history.note_silence((numbers[host] for host in near), self.book.plan, self._context.now())
         for host in absent:
             if host not in self.book.members and self._debtors.has_overrun(host):
-                self._history.note_overrun(numbers[host])
+                self._history.note_overrun(numbers[host], was_at_work=host not in self.behind)
 
     def _are_too_many(self, lost: set[int], hurry_at: float) -> bool:
         """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""

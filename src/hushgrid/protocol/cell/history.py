@@ -65,7 +65,14 @@ class History:
         self._bid_took_s[host] = took_s
         self._overruns.pop(host, None)
 
-    def note_overrun(self, host: int) -> None:
+    def note_act(self, host: int) -> None:
+        """Its disk works again. If no bid of its has been timed, nothing shows that it needs less time."""
+        if host not in self._bid_took_s:
+            self._overruns.pop(host, None)
+
+    def note_overrun(self, host: int, was_at_work: bool) -> None:
+        if not was_at_work:
+            self._bid_took_s.setdefault(host, 0.0)
         if not self._is_hurried(host):
             before = self._overruns[host].hurried_for if host in self._overruns else 1
             self._overruns[host] = _Overrun(self._interval, min(2 * before, timeouts.MOST_HURRIED_FOR))
