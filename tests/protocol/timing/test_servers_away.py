@@ -122,6 +122,15 @@ def test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leade
         assert street.outcomes[-1] == ALL_IN
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe sees that outage")
+def test_so_does_a_generator_after_the_lines_of_all_hosts_have_failed_unseen():
+    street = Street(homes=HOMES, deadline_s=DEADLINE_S, first_gate_s=20.0)
+    play_until(street.cluster, 4.0)
+    for host in street.cluster.hosts:
+        cut_off(street.cluster, host, 64.0 + 8.0 * (host == GENERATOR))
+    assert_as_without_the_fault(street)
+
+
 def test_a_concentrator_that_loses_its_brokers_hands_its_cell_on_within_the_interval():
     street = struck_at("Begin", lambda cluster: Nemesis(cluster).cut_from_brokers(CONCENTRATOR, 1000))
     assert_as_without_the_fault(street)
