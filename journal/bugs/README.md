@@ -86,6 +86,8 @@ They also list some faults that have no file here.
 | [N906](N906-a-change-that-no-node-took.md) | a kW that no node had taken is lost with the authority | open |
 | [N907](N907-killed-between-act-and-save.md) | a host that is killed just after its act never claims it | open |
 | [Modes](a-battery-with-modes-beside-other-sources.md) | the ledger stays off beside a battery with modes and another source | open |
+| [N921](N921-all-lines-cut-with-the-broker-up.md) | a generator's grace ran out while every host's line was cut | open |
+| [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate leaves out a host with a slow disk | open |
 
 ## Closed
 
@@ -561,6 +563,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [Generator](a-generator-is-counted-before-it-gives.md) | it made room under the fuse before it gave its setpoint | fixed |
 | [N694](N694-a-test-called-an-event-too-late.md) | a browser test could call its event after the event's start | fixed |
 | [N920](N920-sleepers-vouch-for-each-other.md) | hosts that slept together bore out each other's old time | fixed |
+| [N922](N922-an-untimed-home-is-hurried.md) | a slow disk that hung at a leader's first gate cost its home two more intervals | fixed |
 
 ## Suspected, and tried without harm
 
