@@ -152,6 +152,8 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Budgets for openings, which cost no interval](budgets.md) | | |
 | [A coarse residual, where it changes nothing](coarse-residual.md) | | |
 | [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | | |
+| [A review of eight claims that no fix is possible](review-of-what-has-no-fix.md) | | |
+| [What the fixes since ead538d1 cost](what-the-fixes-cost.md) | | |
 
 ## The pages
 
