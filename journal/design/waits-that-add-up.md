@@ -93,6 +93,6 @@ Five of 300000 to 302499 failed at f76e22d3.
 | 300684 | A generator of 1.6 W lost its bid. Its next bid gave 0.8 W at the record's prices, which passes for its line of 0, since lines are rounded | Open |
 | `--cells` 301072 | The host of all three generators answers and never bids, and every interval waits 21 s for it | Open |
 | `--cells` 301307 | 15% of hosts crash and 20% of messages are lost, and no pass had enough homes within 15 s. We did not trace it further | Open |
-| `--grid` 302404 | The only home that stayed up was left out, probably for want of cover. We did not trace it further | Open |
+| `--grid` 302404 | The only home that stayed up was left out, for want of cover. A neighbour that had come back got no edge for the rest of the interval | Fixed at 3f42099e |
 
 `--grid` 53 had failed just before: a pass that was due in a second dropped a live home after 0.6 s. A host that has answered now gets `silence_s`.
