@@ -1,6 +1,7 @@
 """Custom equipment may use other types of number, alter its arguments or hang, and its host stays right."""
 
 import threading
+import time
 from dataclasses import replace
 from unittest import mock
 
@@ -14,6 +15,7 @@ from hushgrid.market.outlook import FIRST_OUTLOOK
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.market.timetable import Timetable
+from hushgrid.market.units import Limits
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.host import timed_equipment
 from hushgrid.services.host.timed_equipment import TimedEquipment
@@ -155,3 +157,23 @@ def test_nor_what_it_says_that_it_was_told():
     told = TimedEquipment(mock.Mock(told=lambda: own), Timetable()).told()
     own.setpoint_kw.fill(0)
     assert told.setpoint_kw.tolist() == [-14]
+
+
+def test_a_pause_of_the_whole_process_does_not_make_an_act_seem_hung(monkeypatch):
+    woken, taken = threading.Event(), []
+
+    def join(call, limit_s=None):
+        """The first wait runs out while the call stands still."""
+        if woken.is_set():
+            threading.Thread.join(call, limit_s)
+        woken.set()
+
+    def act(setpoints):
+        woken.wait()
+        time.sleep(0.1)
+        taken.append(setpoints.interval)
+
+    monkeypatch.setattr(timed_equipment._Call, "join", join)
+    setpoints = dispatch(BIDS, Schedule(7, None, None), BIDS.agent, None, Limits(), 12)
+    TimedEquipment(mock.Mock(act=act), Timetable(300.0)).act(setpoints)
+    assert taken == [7]

@@ -84,6 +84,12 @@ class Setpoints:
         return not self.stale_for.all()
 
     @property
+    def were_followed(self) -> Flags:
+        """Returns the rows that are fresh, and that their devices are known to have taken."""
+        rows: Flags = (self.stale_for == 0) & ~np.isnan(self.acted_at)
+        return rows
+
+    @property
     def opted_out(self) -> Index:
         """Returns the agents whose fresh setpoints are for a bid that opted out of a peak event."""
         is_the_mark = np.array([name == OPTED_OUT for name in self.names], np.bool_)

@@ -15,7 +15,10 @@ from hushgrid.market.events import Call, Programme
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.price_marks import PricePosts
 from hushgrid.protocol import messages as m
+from hushgrid.services.host.host import Host
+from hushgrid.services.host.last_told import LastTold
 from hushgrid.system.calendar import Month
+from hushgrid_testbed.faults import injection
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.simulator.audit import audit
 from tests.protocol.simulated.cells import PERIOD_S, altering, cluster_of
@@ -114,14 +117,38 @@ def test_receipts_that_a_concentrator_withholds_count_once_it_is_replaced():
     assert paid_for(in_an_event(fails=None, wrap=with_health(withhold)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its journal does not show that it had acted")
-def test_a_host_that_dies_between_its_act_and_its_save_is_paid():
-    cluster, killed = in_an_event(), []
+CANNOT_TELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it had acted")
+
+
+@pytest.mark.parametrize("down_s", [0.9 * PERIOD_S, 2 * PERIOD_S])
+@pytest.mark.parametrize(
+    ("dies", "sources"),
+    [
+        ("after acting", "note and file"),
+        ("after acting", "file"),
+        pytest.param("after acting", "note", marks=CANNOT_TELL),
+        ("before acting", "note and file"),
+        ("before acting", "note"),
+    ],
+)
+def test_a_host_that_dies_before_its_save_is_paid_if_it_acted(monkeypatch, tmp_path, dies, sources, down_s):
+    def read_the_file():
+        own = [act.setpoints for act in acts if act.host == HOME.number]
+        return own[-1] if own and "file" in sources else None
+
+    def host(world, number, *rest, **more):
+        last_told = LastTold(tmp_path / "note" if "note" in sources else None, read_the_file)
+        return Host(world, number, *rest, last_told=last_told if number == HOME.number else None, **more)
 
     def kill(peer, moment):
-        if (peer, moment, cluster.interval) == (HOME, "after acting", 2) and not killed:
-            killed.append(peer)
-            cluster.kill(HOME, down_s=2 * PERIOD_S)
+        if (peer, moment, cluster.interval) == (HOME, dies, 2):
+            cut_off(peer, "after acting")
+            cluster.on_moment = lambda *_: None
+            acts.extend(cluster.acts)
+            cluster.kill(HOME, down_s)
 
-    cluster.on_moment = kill
-    assert paid_for(cluster)
+    acts = []
+    monkeypatch.setattr(injection, "Host", host)
+    cluster = in_an_event()
+    cut_off, cluster.on_moment = cluster.on_moment, kill
+    assert paid_for(cluster) == (dies == "after acting")

@@ -7,6 +7,7 @@ import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.frozen import Frozen, past
@@ -78,6 +79,17 @@ class Judged(NamedTuple):
         if not (self.joined and self.frozen) or self.fault:
             return agents[:0]
         return agents[(agents < self.frozen.enrolled_below) & ~among(agents, self.frozen.unsound)]
+
+    def followers(self, setpoints: Setpoints, agents: Index) -> Index:
+        """Returns who followed the record, by its setpoints. An agent with no device has none to show that.
+
+        One that opted out of a peak event has followed nothing.
+        """
+        followed: Index = setpoints.agent[setpoints.were_followed]
+        if len(followed) or not len(setpoints.agent):  # or else the record came too late
+            able = self.able_to_follow(agents)
+            followed = np.union1d(followed, able[~among(able, setpoints.agent)])
+        return np.setdiff1d(followed, setpoints.opted_out)
 
 
 def judge(record: Record, frozen: Frozen | None, passes: list[NotedPass], fleet: Fleet) -> Judged:

@@ -91,6 +91,8 @@ def with_record(
     told = settled if settled and settled.hash == record.hash else None
     takes_effect |= told is not None and told.has_fresh_rows
     memory = replace(_up_to(memory, record, rules), fault=judged.fault)
+    if told and told.were_followed.any():  # the host died before it had saved that
+        memory = replace(memory, followed=judged.followers(told, rules.fleet.agent_numbers))
     if judged.is_lost:
         memory = memory if told else _without_participants(memory, record)
         memory = replace(memory, lines={**_other_lines(memory, record), **_lines_of(judged, rules)})
@@ -143,7 +145,9 @@ def _is_newer(told: Setpoints, memory: Memory) -> bool:
     if told.hash is None and memory.holds and told.interval <= memory.holds[-1].interval:
         return False
     if settled and told.hash == settled.hash and told.interval == settled.interval:
-        return told.has_fresh_rows and not settled.has_fresh_rows  # a host that stops marks them stale
+        shows_an_act = bool(told.were_followed.any() and not settled.were_followed.any())
+        shows_them_fresh = told.has_fresh_rows and not settled.has_fresh_rows  # a stop marks them stale
+        return shows_an_act or shows_them_fresh
     return settled is None or told.interval > settled.interval
 
 
@@ -222,6 +226,9 @@ def _setpoints_of(
     if takes_effect and told and judged.is_lost:
         kept = told.select((told.stale_for == 0) & ~among(told.agent, holding))
         setpoints = setpoints.select(~among(setpoints.agent, kept.agent)).joined(kept)
+    if told and len((acted := told.select(told.were_followed)).agent):
+        acted_at = np.where(among(setpoints.agent, acted.agent), acted.acted_at.max(), np.nan)
+        setpoints = replace(setpoints, acted_at=acted_at)
     return setpoints
 
 

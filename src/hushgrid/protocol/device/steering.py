@@ -289,7 +289,7 @@ def taken(state: Offering, told: Setpoints, is_in_time: bool) -> tuple[Steady, S
         return Steady(memory, state.offer), None
     setpoints = unsaved.setpoints
     has_acted = among(setpoints.agent, told.agent) & (told.has_fresh_rows | (setpoints.stale_for > 0))
-    acted_at = np.where(has_acted, told.acted_at.max(initial=0.0), np.nan)
+    acted_at = np.where(has_acted, told.acted_at.max(initial=0.0), setpoints.acted_at)
     return Steady(memory, state.offer), replace(setpoints, acted_at=acted_at)
 
 

@@ -8,9 +8,11 @@ import hashlib
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
@@ -43,16 +45,24 @@ class LastTold:
                 self._note.unlink()
 
     def recall(self) -> Told | None:
-        """The equipment can be ahead of the note if another machine has stood in for this one."""
+        """The equipment can be ahead of the note if another machine has stood in for this one.
+
+        Setpoints that were only offered have a time of acting only if the equipment says that it took them.
+        """
         noted = self._noted()
         try:
             answer = self._ask()
         except Exception as error:  # equipment can be anyone's code
             log.warning("the equipment can't say what it was last told: %r", error)
+            answer = None
+        if answer and (noted is None or noted.setpoints.interval < answer.interval):
+            return Told(answer, "equipment" if self._asks_the_devices else "file")
+        if noted is None or noted.progress != "offered":
             return noted
-        if answer is None or (noted and noted.setpoints.interval >= answer.interval):
+        offered = noted.setpoints
+        if answer and answer.hash == offered.hash and answer.were_followed.any():
             return noted
-        return Told(answer, "equipment" if self._asks_the_devices else "file")
+        return noted._replace(setpoints=replace(offered, acted_at=np.full(len(offered.agent), np.nan)))
 
     def _noted(self) -> Told | None:
         try:

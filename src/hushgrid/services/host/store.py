@@ -20,7 +20,7 @@ from hushgrid.market.events import event_at
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import Index, among
+from hushgrid.market.units import Index
 from hushgrid.protocol.device import steering
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.jobs import Account, ConfirmHead, FollowRecord, Hold, Recovered
@@ -146,17 +146,9 @@ class Store:
         return replace(memory, fault=judged.fault, followed=self._followed(judged, memory.followed))
 
     def _followed(self, judged: Judged, known: Index) -> Index:
-        """Returns who followed a saved record. An agent with no device has no setpoint to show that.
-
-        One that opted out of a peak event has followed nothing.
-        """
-        if not (saved := self._saved_setpoints(judged.record.interval)):
-            return known
-        followed: Index = saved.agent[(saved.stale_for == 0) & ~np.isnan(saved.acted_at)]
-        if len(followed) or not len(saved.agent):  # or else the record came too late
-            able = judged.able_to_follow(self._membership.fleet.agent_numbers)
-            followed = np.union1d(followed, able[~among(able, saved.agent)])
-        return np.setdiff1d(followed, saved.opted_out)
+        """Returns who followed a saved record."""
+        saved = self._saved_setpoints(judged.record.interval)
+        return judged.followers(saved, self._membership.fleet.agent_numbers) if saved else known
 
     def _owed_by_the_journal(self, head: Record) -> Owed:
         """Goes through the records of peak events again, and through any after those that may credit them."""
@@ -271,8 +263,7 @@ class Store:
 
     def _save_setpoints(self, judged: Judged, setpoints: Setpoints) -> None:
         if judged.record.status == "fresh" and judged.frozen:
-            followed = (setpoints.stale_for == 0) & ~np.isnan(setpoints.acted_at)
-            self._missed.append(not followed.any())
+            self._missed.append(not setpoints.were_followed.any())
             self.missed = sum(self._missed)
         self._entries.save("setpoints", setpoints.interval, setpoints.to_bytes())
 

@@ -35,6 +35,8 @@ T = TypeVar("T")
 _MOST_HUNG = 16
 _LEAST_LIMIT_S = 2.0
 _AGAIN_S = 0.5
+_WAITS = 4
+"""The wait for an `act` has so many parts, so that a pause of the whole process uses up only one."""
 _TAKES_A_LOCK = re.compile(r"\.(acquire|__enter__)\(")
 
 
@@ -136,7 +138,8 @@ class TimedEquipment:
             if not is_under_way:
                 self._start(setpoints)
             call, self._is_awaited = self._acts[-1], True
-        call.join(0.0 if is_under_way else self._act_limit_s)
+        for _ in range(0 if is_under_way else _WAITS):
+            call.join(self._act_limit_s / _WAITS)
         if call.is_alive():
             raise TimeoutError(f"`act` took over {self._act_limit_s:g} s")
         self._is_awaited = False
