@@ -5,6 +5,7 @@ import csv
 import io
 import shutil
 import sys
+import time
 from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -16,6 +17,8 @@ from hushgrid.fleet.directory.bundle import Bundle
 from hushgrid.fleet.directory.held import open_bundle
 from hushgrid.fleet.invitations import Invitation
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol.releases import Software
+from hushgrid.system.release import RELEASE
 from tests.authority.enrolled import AUDITOR
 from tests.authority.joining import Board, answer
 from tests.support import eventually
@@ -33,7 +36,7 @@ class PretendAuditor:
     """Keeps the newest directory that it is offered, and answers the authority within this process."""
 
     def __init__(self, board):
-        self.is_up = True
+        self.is_up, self.started_at = True, 0.0
         self._key, self.directory = board.register.authority.key.public_key(), board.register.directory
 
     def answering(self):
@@ -49,6 +52,9 @@ class PretendAuditor:
         if self.is_up:
             self.directory = open_bundle(Bundle(signed_index), self._key, find=find)
         return self._answer(0)
+
+    def software(self):
+        return self._answer(Software(RELEASE, (), time.time() - self.started_at))
 
     def clocks(self):
         return [0.0]

@@ -346,14 +346,28 @@ def test_a_lost_correction_counts_though_it_goes_back_to_an_earlier_kw(board):
     assert paid(board)[0] == {"A": 50}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing outside the lost disk knew of that change"
-)
-def test_a_change_that_no_node_took_is_missed_after_a_restore(board):
+CUT_OFF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows that it was called")
+
+
+@pytest.mark.parametrize("was_down", [True, pytest.param(False, marks=CUT_OFF)])
+def test_a_change_that_no_node_took_is_missed_after_a_restore(board, was_down):
     enter(board, "A,2,1")
     board.auditor.is_up = False
     enter(board, "A,9,1")
-    board.auditor.is_up = True
-    restore(board.grid, board.backup)
-    board.enroll("recover")
-    assert paid(board)[0] in (None, {"A": 90})
+    board.auditor.is_up, board.auditor.started_at = True, (NOW + 600) * was_down
+    with clock_at(NOW + 1200):
+        restore(board.grid, board.backup)
+        board.enroll("recover")
+        assert paid(board)[0] is None
+        enter(board, "A,9,1", "--restored")
+        assert paid(board)[0] == {"A": 90}
+
+
+def test_a_restart_of_the_auditor_before_the_backup_leaves_no_doubt(board):
+    enter(board, "A,2,1")
+    board.auditor.started_at = NOW + 600
+    with clock_at(NOW + 1200):
+        board.enroll(f"backup --out {(newer := board.grid.with_name('newer'))}")
+        restore(board.grid, newer)
+        board.enroll("recover")
+        assert paid(board)[0] == {"A": 20}

@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 from hushgrid.authority.accounts import Accounts
@@ -21,9 +22,9 @@ def back_up(folder: Path, out: Path) -> int:
         raise BadInput(f"{out} exists already; choose another name")
     try:
         with tempfile.TemporaryDirectory(dir=out.parent, prefix=f".{out.name}.") as scratch:
-            draft = Path(scratch, "authority")
+            draft, taken_at = Path(scratch, "authority"), time.time()
             _copy(folder, draft)
-            version = _checked_version(draft, folder)
+            version = _checked_version(draft, folder, taken_at)
             for path in (*draft.iterdir(), draft):
                 sync(path)
             draft.rename(out)
@@ -42,7 +43,7 @@ def _copy(folder: Path, draft: Path) -> None:
         deployment.register.store.copy_to(draft)
 
 
-def _checked_version(draft: Path, folder: Path) -> int:
+def _checked_version(draft: Path, folder: Path, taken_at: float) -> int:
     """It also marks the copy, so that it knows after a restore that it may be behind."""
     try:
         register = Register.load(draft)
@@ -50,9 +51,9 @@ def _checked_version(draft: Path, folder: Path) -> int:
             register.store.check()
             collections.deque(register.issued, 0)
             Accounts(register).all()
-            register.store.note(
-                "backed_up_version", register.store.fact("backed_up_version") or register.version
-            )
+            if register.store.fact("backed_up_version") is None:  # else it is no newer than that backup
+                register.store.note("backed_up_version", register.version)
+                register.store.note("backed_up_at", int(taken_at))
             register.store.commit(draft)
             return register.directory.fleet.version
     except BadInput as error:

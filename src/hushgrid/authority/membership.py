@@ -69,9 +69,10 @@ def what_accounts_lack(deployment: Deployment) -> str | None:
     if (lost_from := deployment.register.store.fact("accounts_lack_from")) is None:
         return None
     return (
-        f"the accounts lack changes that were made from {deployment.calendar.spelled(lost_from)} on. Restore "
-        "a newer backup, or give those spreadsheets to `invite --from` again, in order: each change of kW "
-        "with its --kw-from, and the last with --restored. If there were none, give the present one with that"
+        f"the accounts lack changes that were made from {deployment.calendar.spelled(lost_from)} on, if "
+        "any were. Restore a newer backup, or give those spreadsheets to `invite --from` again, in order: "
+        "each change of kW with its --kw-from, and the last with --restored. If there were none, give the "
+        "present one with that"
     )
 
 

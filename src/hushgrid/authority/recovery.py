@@ -86,9 +86,11 @@ def recover(
     books.drop_unknown_keys(last_interval)
     superseded = register.servers.charter.revoked_keys - stolen
     register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
-    has_the_auditors = not directories and any(peer.role == "auditor" for peer in answers)
+    signed_at = newest.index.signed_at if newest.index else time.time()
+    whole_until = max(signed_at, register.store.fact("backed_up_at") or 0)
+    has_the_auditors = not directories and _auditor_has_run_since(whole_until, deployment)
     if not (has_the_auditors or written) and register.accounts.all():  # only those two get a change at once
-        _note_lost_accounts(register, newest.index.signed_at if newest.index else time.time())
+        _note_lost_accounts(register, whole_until)
         register.store.note("whole_accounts", None)
     auditor_keys = register.servers.charter.auditor.record_keys
     if needs_auditor_key := any(key.last_interval is not None for key in auditor_keys[-1:]):
@@ -101,6 +103,12 @@ def recover(
     if directories and deployment.has_brokers:
         _revoke_unseen_joins(register)
     return Recovered(version, unlisted, needs_auditor_key, cut_off, forgotten)
+
+
+def _auditor_has_run_since(moment: float, deployment: Deployment) -> bool:
+    """A replica that has started since then may have been down as a change was made."""
+    replicas = deployment.enquiry(deployment.nodes("auditor")).software().values()
+    return any(time.time() - each.has_run_s <= moment for each in replicas)
 
 
 def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list[Peer]:

@@ -24,13 +24,13 @@ LOCK_WAIT_S = 60.0
 
 Fact = Literal[
     "index", "handed_over", "last_command", "held_back", "was_served", "was_recovered", "accounts_lack_from",
-    "whole_accounts", "backed_up_version", "settled_months",
+    "whole_accounts", "backed_up_version", "backed_up_at", "settled_months",
 ]  # fmt: skip
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
 was saved; the newest version that must wait for steps of the board's; whether the enrolment service has ever
 run, and whether `recover` has; the time from which that could not get back the accounts, and those that it
 got back whole even so; a backup's version, until a node has shown that it lacks nothing;
-and the ends of each month that has been settled."""
+when that backup was taken; and the ends of each month that has been settled."""
 
 _SCHEMA_VERSION = 3
 """Version 1 had no accounts. Those of version 2 are read as they are."""

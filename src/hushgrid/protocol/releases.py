@@ -19,10 +19,11 @@ class Software(msgspec.Struct, frozen=True, array_like=True):
 
     release: str
     protocols: tuple[int, ...]
+    has_run_s: float = 0.0
 
 
-def own_software() -> Software:
-    return Software(RELEASE, SPOKEN)
+def own_software(has_run_s: float = 0.0) -> Software:
+    return Software(RELEASE, SPOKEN, has_run_s)
 
 
 def can_join(hello: Hello, cell: Fleet, interval: int) -> bool:

@@ -11,6 +11,7 @@ from hushgrid.transport.link import Link
 from hushgrid.transport.membership import FileMembership
 
 WHICH_SOFTWARE = b"hushgrid software\n"
+_STARTED_AT = time.monotonic()
 
 
 def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -> None:
@@ -31,7 +32,7 @@ def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -
         send(membership.waiting_offer())
         send(int(time.time()).to_bytes(8))
     elif frame == WHICH_SOFTWARE:
-        send(msgspec.msgpack.encode(own_software()))
+        send(msgspec.msgpack.encode(own_software(time.monotonic() - _STARTED_AT)))
     elif is_about_parts(frame):
         membership.fetcher.hear(link, frame, send)
     elif hashes := membership.to_fetch(frame):
