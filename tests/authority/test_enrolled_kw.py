@@ -61,3 +61,15 @@ def test_a_figure_given_for_a_month_outlasts_a_correction_of_the_month_before(tm
     member.enter(5, now, "--kw-from", "2026-02")
     member.enter(3, now, "--kw-from", "2026-01")
     assert member.paid_kw() == [3, 5, 5]
+
+
+@pytest.mark.parametrize("later", [5, 8])
+def test_a_corrected_sheet_undoes_a_slip_though_it_repeats_a_later_months_figure(tmp_path, later):
+    member, now = Member(tmp_path, "UTC"), moment("2026-01-20", "UTC")
+    member.enter(5, now)
+    member.enter(later, now, "--kw-from", "2026-03")
+    member.enter(50, now)
+    assert member.paid_kw() == [50, 50, later]
+    for _ in range(2):
+        member.enter(later, now)
+        assert member.paid_kw() == [5, 5, later]

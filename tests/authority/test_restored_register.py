@@ -3,11 +3,14 @@
 import random
 import shutil
 from dataclasses import dataclass, field
+from unittest import mock
 
 import pytest
 from cryptography import x509
 
+from hushgrid.authority import node_folders
 from hushgrid.authority.certificates import Issued
+from hushgrid.authority.deployment import Deployment
 from hushgrid.fleet.directory import ConflictingDirectory
 from hushgrid.fleet.names import Credential, parse_peer
 from tests.authority.accounts import PretendAuditor, invite, restore, table, use
@@ -371,3 +374,15 @@ def test_a_restart_of_the_auditor_before_the_backup_leaves_no_doubt(board):
         restore(board.grid, newer)
         board.enroll("recover")
         assert paid(board)[0] == {"A": 20}
+
+
+@pytest.mark.parametrize("step", ["write_directory", "tell_auditor"])
+def test_a_sheet_that_was_cut_short_reaches_the_auditor_when_it_is_given_again(board, step):
+    enter(board, "A,2,1")
+    owner = node_folders if step == "write_directory" else Deployment
+    with mock.patch.object(owner, step, side_effect=MemoryError), pytest.raises(MemoryError):
+        enter(board, "A,9,1")
+    enter(board, "A,9,1")
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    assert paid(board)[0] == {"A": 90}

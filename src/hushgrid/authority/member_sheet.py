@@ -106,22 +106,33 @@ def _opened(row: Row, month: str | None) -> Account:
 
 
 def _updated(account: Account, row: Row, start: Figure, calendar: Calendar, whole: set[str]) -> Account:
-    """A row with no month is no news if it repeats a figure that is in force, or is yet to begin.
+    """A row with no month is no news if it means the kW that is in force.
 
     One with a month is kept even so, or a correction of an earlier month would change it.
     After a restore, old sheets are given again. An account that is `whole` has had them already.
     """
-    by_month = account.kw_from(calendar)
-    given = {by_month.get(start.month)}
+    kw, given = row.enrolled_kw, {account.kw_from(calendar).get(start.month)}
     if start.entered_at is not None:
         given.add(account.kw_in(start.month, calendar))
-        given.update(kw for month, kw in by_month.items() if month > start.month)
     if key_of(account.account) in whole:
         given.update(each.kw for each in account.enrolled_kw if start.entered_at or each.month == start.month)
-    added = () if row.enrolled_kw in given else (start._replace(kw=row.enrolled_kw),)
+    if start.entered_at is not None and kw not in given:
+        kw = _meant_for(start.month, kw, account, calendar)
+    added = () if kw in given else (start._replace(kw=kw),)
     name = account.name if row.name is None else row.name
     bus = account.bus if row.bus is None else row.bus
     return msgspec.structs.replace(account, name=name, bus=bus, enrolled_kw=account.enrolled_kw + added)
+
+
+def _meant_for(month: str, kw: float, account: Account, calendar: Calendar) -> float:
+    """A row that repeats a later month's kW does not start it early, but undoes the plain runs since then."""
+    is_to_come = any(since > month and later == kw for since, later in account.kw_from(calendar).items())
+    figures = account.enrolled_kw
+    places = [place for place, each in enumerate(figures) if each.month > month and each.kw == kw]
+    if not (is_to_come and places):
+        return kw
+    kept = [each for place, each in enumerate(figures) if place <= places[-1] or each.entered_at is None]
+    return msgspec.structs.replace(account, enrolled_kw=tuple(kept)).kw_in(month, calendar)
 
 
 def _with_named_homes(register: Register, sheet: Sheet, of_rows: list[Account]) -> list[Account]:

@@ -212,10 +212,7 @@ def _change(arguments: argparse.Namespace) -> int:
         print(f"The directory is now at version {register.version}. {overview.how_it_travels(deployment)}")
     if (cells := len(register.hosts.cells)) > cells_before:
         print(f"The fleet now has {cells} cells. Hosts that have moved are told so by the nodes.")
-    if (lost := deployment.not_made) and lost.report and lost.action != arguments.action:
-        print(f"An earlier `{lost.action}` was cut short before it had changed anything. Run it again.")
-    for change in cut_short:
-        print(f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}")
+    earlier = overview.cut_short(deployment, action)
     lines = overview.listing(deployment.authority_folder) if action == "list" else [report]
-    sys.stdout.writelines(f"{line}\n" for line in itertools.chain(lines, to_do))
+    sys.stdout.writelines(f"{line}\n" for line in itertools.chain(earlier, lines, to_do))
     return 0

@@ -13,7 +13,7 @@ from hushgrid.authority.accounts import Accounts, Member
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet
 from hushgrid.authority.register import Register
-from hushgrid.cli.enroll import witnesses
+from hushgrid.cli.enroll import overview, witnesses
 from hushgrid.cli.enroll.values import add_invitation_arguments, expiry
 from hushgrid.cli.times import utc
 from hushgrid.fleet.names import Peer
@@ -125,12 +125,11 @@ def _invite(arguments: argparse.Namespace) -> None:
 def _save(deployment: Deployment) -> None:
     """A change to the accounts makes a new directory, so that the nodes keep an encrypted copy of it."""
     register, is_news = deployment.register, deployment.register.changed
+    witnesses.check_against_nodes(deployment)
+    deployment.save()
+    witnesses.tell_auditor(deployment)
+    sys.stderr.writelines(f"{line}\n" for line in overview.cut_short(deployment))
     if is_news:
-        witnesses.check_against_nodes(deployment)
-    register.save(deployment.authority_folder)
-    if is_news:
-        deployment.folders.write_whole_directory(deployment.folder)
-        witnesses.tell_auditor(deployment)
         if not deployment.is_served:
             print("No coordinator has a copy of this change yet. Run `backup`, or `serve`.", file=sys.stderr)
         if not register.servers.notes.accounts_changes[-1].encrypted:

@@ -69,6 +69,15 @@ def how_it_travels(deployment: Deployment) -> str:
     )
 
 
+def cut_short(deployment: Deployment, action: str = "") -> Iterator[str]:
+    """Says what has become of the commands before this `action` that did not finish."""
+    if (lost := deployment.not_made) and lost.report and lost.action != action:
+        yield f"An earlier `{lost.action}` was cut short before it had changed anything. Run it again."
+    for change in deployment.cut_short:
+        if change.report:
+            yield f"An earlier `{change.action}` was cut short, and is now finished:\n{change.report}"
+
+
 def left_to_do(deployment: Deployment) -> Iterator[str]:
     """Each is said after every command, until it is done."""
     yield from _left_to_upgrade(deployment)
