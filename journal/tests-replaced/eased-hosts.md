@@ -25,4 +25,4 @@
 | `test_a_host_that_sees_the_jump_in_time_leaves_the_pass_so_that_the_others_balance` | It stays and follows the record, so all balance: X4 |
 | `test_setpoints_that_were_fresh_stay_stale_although_the_clock_is_set_right…` | The same assertions, with the auditor away. The restart comes 6 s later |
 | Seed 7200107, as an xfail | It passes, and must |
-| The judge's rule for a generator that hears late that it was taken out. It was wrong: seed 63000078 | A hold between its last setpoint and zero is allowed, only if its own bid made a cut there. `tests/testbed/check/test_memory.py` has controls |
+| The judge's rule for a generator that hears late that it was taken out. It was wrong: seed 63000078 | Beside its last setpoint and zero, it may hold exactly the cut that its own bid made. `tests/testbed/check/test_memory.py` has controls |

@@ -30,6 +30,8 @@ class Memory:
         """The ends of what it may hold."""
         self._may_be_between: Flags = np.empty(0, np.bool_)
         """Only after two different cuts that may not have been made. After one it is at either end."""
+        self._own_cut_kw: Floats = np.empty(0)
+        """One more power between the ends, or NaN. See `allow_a_cut`."""
         self._fresh_in: Floats = np.empty(0)
         """The interval of its last fresh setpoint, or minus infinity if it may have nothing to hold."""
         self._held_rows: Ints = np.empty(0, np.int64)
@@ -43,6 +45,7 @@ class Memory:
             self._low_kw = np.insert(self._low_kw, before, 0.0)
             self._high_kw = np.insert(self._high_kw, before, 0.0)
             self._may_be_between = np.insert(self._may_be_between, before, False)
+            self._own_cut_kw = np.insert(self._own_cut_kw, before, np.nan)
             self._fresh_in = np.insert(self._fresh_in, before, -np.inf)
             self._held_rows = np.insert(self._held_rows, before, 0)
             self._confused = np.insert(self._confused, before, False)
@@ -63,6 +66,7 @@ class Memory:
             )
             np.copyto(end_kw, np.where(is_certain, cut_kw, widen(end_kw, cut_kw)), where=offers.made)
         self._may_be_between &= self._low_kw < self._high_kw
+        self._own_cut_kw[self._low_kw == self._high_kw] = np.nan
         self._fresh_in[conduct.fresh] = blame.interval
         self._fresh_in[~offers.made] = -np.inf  # an unplugged car need not remember
         self._held_rows += holding
@@ -76,7 +80,9 @@ class Memory:
         """
         for end_kw in self._low_kw, self._high_kw:
             cut_kw = np.clip(end_kw, *limits_kw)
-            self._may_be_between |= seats & (self._low_kw < cut_kw) & (cut_kw < self._high_kw)
+            is_new = seats & (self._low_kw < cut_kw) & (cut_kw < self._high_kw) & (cut_kw != self._own_cut_kw)
+            self._may_be_between |= is_new & ~np.isnan(self._own_cut_kw)
+            np.copyto(self._own_cut_kw, cut_kw, where=is_new)
         for end_kw, widen in ((self._low_kw, np.minimum), (self._high_kw, np.maximum)):
             np.copyto(end_kw, widen(end_kw, np.clip(end_kw, *limits_kw)), where=seats)
 
@@ -117,7 +123,7 @@ class Memory:
         may_default = blame.interval - self._fresh_in[seats] > self._expire_after
         low_kw, high_kw = self._low_kw[seats], self._high_kw[seats]
         is_between = self._may_be_between[seats] & is_at(np.clip(power_kw, low_kw, high_kw))
-        right = may_hold & (is_at(low_kw) | is_at(high_kw) | is_between)
+        right = may_hold & (is_at(low_kw) | is_at(high_kw) | is_at(self._own_cut_kw[seats]) | is_between)
         right |= (may_default & is_at(0.0)) | (self._confused[seats] & is_at(power_kw))
         wrong = np.zeros(len(offers.agent), np.bool_)
         wrong[seats] = ~right

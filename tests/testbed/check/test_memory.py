@@ -20,7 +20,8 @@ def is_blamed(memory: Memory, interval: int, limits_kw, told_kw: float, is_fresh
 
 
 @pytest.mark.parametrize(
-    ("own_most_kw", "held_kw", "is_wrong"), [(16.0, 16.0, False), (16.0, 60.0, True), (90.0, 16.0, True)]
+    ("own_most_kw", "held_kw", "is_wrong"),
+    [(16.0, 16.0, False), (16.0, 30.0, True), (16.0, 60.0, True), (90.0, 16.0, True)],
 )
 def test_it_may_go_on_holding_the_cut_that_its_own_bid_made(own_most_kw, held_kw, is_wrong):
     memory = Memory(expire_after=12, has_envelopes=False)
