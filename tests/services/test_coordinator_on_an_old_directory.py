@@ -1,6 +1,7 @@
 """A coordinator whose directory lacks hosts or their keys gets the newest, and overwrites no record."""
 
 import shutil
+import time
 from contextlib import closing
 
 import pytest
@@ -61,7 +62,10 @@ def test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it(tmp_pat
         def has_gone_on() -> bool:  # a leader that starts over forgets the order
             return "next interval is" in hushgrid("ledger", "override", config, "--give-up-from", 0)[1]
 
-        eventually(lambda: has_gone_on() and records(enrolled))
+        eventually(has_gone_on)
+        gone_on_at = time.time()
+        eventually(lambda: records(enrolled))  # the auditor has a record a moment before the ledger does
+        assert records(enrolled)[0].committed_at <= gone_on_at
 
 
 ONE_SITE = AUDITOR, COORDINATOR, "host-0"

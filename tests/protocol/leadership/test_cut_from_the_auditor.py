@@ -47,8 +47,7 @@ def test_the_lead_comes_back_from_a_successor_that_reaches_fewer_hosts():
     assert [len(record.left_out) for record in story.finish()] == [40, 0, 0]
 
 
-@pytest.mark.parametrize("fault", ["kill", "stall", "cut"])
-def test_an_auditor_that_fails_for_all_moves_nothing_and_devices_hold_on_time(fault):
+def with_the_auditor_away(fault) -> Story:
     story, away_s = Story(), 2 * PERIOD_S + 35
 
     def strike() -> None:
@@ -60,7 +59,20 @@ def test_an_auditor_that_fails_for_all_moves_nothing_and_devices_hold_on_time(fa
             story.cut(AUDITOR, list(story.cluster.coordinators), lasts_s=away_s)
 
     story.network.after(GATE_S - 0.1 - story.network.now, strike)
-    records = story.finish()
+    return story
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the auditor's signature commits a record")
+@pytest.mark.parametrize("fault", ["kill", "stall", "cut"])
+def test_stale_records_come_within_31_s_of_their_gates_while_the_auditor_is_away(fault):
+    story = with_the_auditor_away(fault)
+    story.network.run_until(lambda: False, GATE_S + 31)
+    assert [record.reason for record in story.cluster.ledger.records[1:]] == ["no_auditor"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "stall", "cut"])
+def test_an_auditor_that_fails_for_all_moves_nothing_and_devices_hold_on_time(fault):
+    records = (story := with_the_auditor_away(fault)).finish()
     assert [record.reason for record in records] == ["no_auditor"] * 3
     held = {(act.host, act.setpoints.interval) for act in story.cluster.acts if act.setpoints.hash is None}
     assert held == {(host.number, interval) for host in story.hosts for interval in (1, 2, 3)}

@@ -32,10 +32,13 @@ def test_while_the_auditor_is_away_devices_hold_on_time_and_stale_records_come_a
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the auditor's signature commits a record")
-def test_stale_records_are_on_time_while_the_auditor_is_away():
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_stale_records_are_on_time_while_the_auditor_is_away(fails_over):
     story = Story()
     story.play_to(1.5)
     story.stop(story.auditors)
+    if fails_over:
+        story.restart_the_leader()
     story.play_to(2.95)
     assert story.statuses == ["fresh", "fresh", "no_auditor"]
 
