@@ -3,7 +3,7 @@
 import pytest
 
 from hushgrid.authority.deployment import opened
-from tests.authority.accounts import invite
+from tests.authority.accounts import PretendAuditor, invite, restore
 from tests.authority.joining import Board
 from tests.authority.pay import export, settled
 from tests.zones import ZONES, clock_at, machine_in, moment
@@ -55,3 +55,17 @@ def test_the_first_zone_leaves_last_month_as_an_earlier_release_settled_it(tmp_p
     with clock_at(moment("2026-02-02", "UTC")):
         assert "2026-01 still ends by UTC" in board.enroll("zone Europe/Berlin")
         assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 0}
+
+
+def test_a_restore_from_before_the_change_of_zone_pays_no_event_twice(tmp_path):
+    with clock_at(start := moment("2026-01-31", "UTC")):
+        board = Board(tmp_path, 1, "--first-gate-at", start, "--period-s", 3600, "--zone", "UTC", broker=True)
+        ledger = export(board, "ledger", 40, range(23, 24))
+        with PretendAuditor(board).answering():
+            invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
+            board.enroll(f"backup --out {tmp_path / 'backup'}")
+            assert settled(board.grid, "2026-01", [ledger])[0] == {"A": 50}
+            board.enroll("zone Europe/Berlin")
+            restore(board.grid, tmp_path / "backup")
+            board.enroll("recover")
+            assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 0}

@@ -386,3 +386,13 @@ def test_a_sheet_that_was_cut_short_reaches_the_auditor_when_it_is_given_again(b
     restore(board.grid, board.backup)
     board.enroll("recover")
     assert paid(board)[0] == {"A": 90}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks a plain copy as one")
+def test_a_plain_copy_that_no_node_has_answered_pays_no_older_kw(board):
+    enter(board, "A,2,1")
+    copy = shutil.copytree(board.grid / "authority", board.grid.with_name("copy"))
+    enter(board, "A,9,1")
+    restore(board.grid, copy)
+    board.auditor.is_up = False
+    assert paid(board)[0] in (None, {"A": 90})

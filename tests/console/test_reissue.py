@@ -113,3 +113,11 @@ def test_the_health_calls_no_schedule_fresh_that_is_late_or_reissued(tmp_path, a
     with mock.patch.object(board.records.clock, "now", return_value=site.timetable.gate_at(1) + after_s):
         assert client.get("/api/health").json()["standing"]["state"] == state
         assert (client.get("/api/schedule").json()["status"] == "stale") == (state == "stale")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ledger looks like one that was put back")
+def test_a_console_that_starts_while_no_records_are_written_reissues_the_schedule(tmp_path):
+    site, _ = site_at(tmp_path, 2 * 300 + 260)
+    site.report(leading=False)
+    site.refresh(board := site.board())
+    assert site.client(board).get("/api/schedule").status_code == 200

@@ -9,6 +9,7 @@ import msgspec
 
 from hushgrid.authority.certificates import Issued
 from hushgrid.market.timetable import Timetable
+from hushgrid.system.calendar import Month
 
 SERIAL_TYPE = ">u8"
 
@@ -67,6 +68,8 @@ class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     """Only the register knows whether it has ended."""
     early_terms: tuple[tuple[int, float], ...] = ()
     """The version and the start of any terms that begin before the first gate, where no interval shows it."""
+    settled_months: dict[str, Month] = {}
+    """Those from before the last change of zone, whose ends the present zone does not give."""
 
 
 class CellNotes(msgspec.Struct, frozen=True, array_like=True):

@@ -22,30 +22,28 @@ def to_settle(deployment: Deployment, name: str) -> Month:
 
 
 def note_settled(deployment: Deployment, name: str, month: Month) -> None:
-    _note(deployment, name, month)
-    deployment.register.store.commit(deployment.authority_folder)
+    store = deployment.register.store
+    store.note("settled_months", msgspec.msgpack.encode(_settled(deployment) | {name: month}))
+    store.commit(deployment.authority_folder)
 
 
-def note_the_last_without_a_zone(deployment: Deployment) -> str | None:
-    """Before the first zone is signed, takes last month as settled in UTC, since release 0.3.0 noted none.
+def note_before_a_change_of_zone(deployment: Deployment) -> str | None:
+    """Puts them in the directory that has the new zone, so that no restore brings back the zone alone.
 
-    Returns that month, unless the market is younger or has it noted.
+    Before the first zone it takes last month as settled in UTC, since release 0.3.0 noted none. It returns
+    that month, unless the market is younger or has it noted.
     """
-    charter, calendar = deployment.register.servers.charter, deployment.calendar
+    servers, calendar, settled = deployment.register.servers, deployment.calendar, _settled(deployment)
     began_at = calendar.month(calendar.month_of(time.time())).starts_at
     name = calendar.month_of(began_at - 1)
-    is_younger = not charter.chain_number and deployment.settings.timetable.first_gate_at >= began_at
-    if charter.zone or is_younger or name in _settled(deployment):
-        return None
-    _note(deployment, name, calendar.month(name))
-    return name
-
-
-def _note(deployment: Deployment, name: str, month: Month) -> None:
-    noted = msgspec.msgpack.encode(_settled(deployment) | {name: month})
-    deployment.register.store.note("settled_months", noted)
+    is_younger = not servers.charter.chain_number and deployment.settings.timetable.first_gate_at >= began_at
+    if is_assumed := not (servers.charter.zone or is_younger or name in settled):
+        settled[name] = calendar.month(name)
+    servers.change_notes(settled_months=settled)
+    return name if is_assumed else None
 
 
 def _settled(deployment: Deployment) -> dict[str, Month]:
     noted = deployment.register.store.fact("settled_months")
-    return msgspec.msgpack.decode(noted, type=dict[str, Month]) if noted else {}
+    own = msgspec.msgpack.decode(noted, type=dict[str, Month]) if noted else {}
+    return own | deployment.register.servers.notes.settled_months

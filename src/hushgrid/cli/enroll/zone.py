@@ -3,7 +3,7 @@
 import argparse
 
 from hushgrid.authority.deployment import Deployment
-from hushgrid.authority.settled_months import note_the_last_without_a_zone
+from hushgrid.authority.settled_months import note_before_a_change_of_zone
 from hushgrid.cli.times import parse_zone
 
 
@@ -12,7 +12,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
-    last = note_the_last_without_a_zone(deployment)
+    last = note_before_a_change_of_zone(deployment)
     deployment.register.servers.change_charter(zone=arguments.calendar.zone)
     return (
         f"Hours, days and months now go by {arguments.calendar.zone}. "
