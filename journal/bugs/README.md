@@ -564,6 +564,9 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N694](N694-a-test-called-an-event-too-late.md) | a browser test could call its event after the event's start | fixed |
 | [N920](N920-sleepers-vouch-for-each-other.md) | hosts that slept together bore out each other's old time | fixed |
 | [N922](N922-an-untimed-home-is-hurried.md) | a slow disk that hung at a leader's first gate cost its home two more intervals | fixed |
+| [N955](N955-a-restore-forgot-where-a-month-ended.md) | a restored authority paid an event twice | fixed |
+| [N956](N956-a-corrected-sheet-undid-nothing.md) | a corrected sheet did not undo a mistyped kW | fixed |
+| [N957](N957-a-sheet-cut-short-reached-no-node.md) | a sheet that was cut short never reached the auditor | fixed |
 
 ## Suspected, and tried without harm
 
