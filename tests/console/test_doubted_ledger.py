@@ -14,7 +14,8 @@ pytestmark = pytest.mark.slow
 
 def may_be_behind(story, coordinator, records):
     """Asks a console that has once had the record of the present interval."""
-    catching_up, recent = CatchingUp(story.cluster.setup.timetable), SimpleNamespace(end=records, error=None)
+    catching_up = CatchingUp(story.cluster.setup.timetable)
+    recent = SimpleNamespace(end=records, error=None, head=None)
     assert not catching_up.may_be_behind(recent, None, EPOCH + gate_s(records - 0.5), 0.0)
     health = story.cluster.network.processes[coordinator].node.node.health()
     return catching_up.may_be_behind(recent, health, EPOCH + story.cluster.network.now, 0.0)

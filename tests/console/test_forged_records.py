@@ -36,6 +36,7 @@ def test_an_earlier_releases_record_is_the_newest_only_until_a_signed_one_has_be
     times = {"gate_closed_at": 2e9, "committed_at": 2e9}
     site.ledger.append(Record(version=5, interval=0, status="fresh", price=900.0, prev_hash=None, **times))
     back_up(site.ledger.read(0, 1), older := site.ledger_file.with_name("older.db"))
+    site.report(next_interval=1)
     assert site.client(site.board()).get("/api/schedule").json()["price"] == 900
     site.commit()
     assert site.client(site.board()).get("/api/schedule").json()["interval"] == 1
@@ -44,3 +45,17 @@ def test_an_earlier_releases_record_is_the_newest_only_until_a_signed_one_has_be
         path.unlink()
     older.rename(site.ledger_file)
     assert "unsigned" in site.client(site.board()).get("/api/schedule").json()["detail"]
+
+
+@pytest.mark.parametrize("path", ["/api/schedule", "/api/schedule/0", "/api/history"])
+@pytest.mark.parametrize(
+    "health",
+    [None, {"leading": False, "phase": "following"}, {"phase": "recovering", "next_interval": 1}, {}],
+    ids=["no coordinator", "a standby", "a leader that is checking", "a leader that has not seen it"],
+)
+def test_nor_is_it_served_until_the_consoles_own_leader_has_checked_it(site, health, path):
+    times = {"gate_closed_at": 2e9, "committed_at": 2e9}
+    site.ledger.append(Record(version=5, interval=0, status="fresh", price=900.0, prev_hash=None, **times))
+    if health is not None:
+        site.report(**health)
+    assert site.client(site.board()).get(path).status_code == 424

@@ -21,6 +21,7 @@ from hushgrid.console.views import (
     Summary,
     forecast_of,
 )
+from hushgrid.ledger.genuine import has_signatures
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
 
@@ -46,11 +47,15 @@ class Archive:
         return [each.code for each in self._board.health.problems if is_newest and each.code in DOUBTS]
 
     def recent(self, end: float = math.inf) -> Recent:
-        """Returns the records for an answer about intervals before `end`. Old ones will do for the past."""
+        """Returns the records for an answer about intervals before `end`. Old ones will do for the past.
+
+        They won't while the newest is unsigned, since the whole chain may then be forged.
+        """
         recent = self._records.recent
         if recent.error and not recent.records:
             raise Unavailable(recent.error)
-        return recent if end <= recent.end else self._board.current()
+        is_signed = recent.head is None or has_signatures(recent.head)
+        return recent if is_signed and end <= recent.end else self._board.current()
 
     async def span(self, recent: Recent, first: int, end: int) -> list[Record]:
         if first >= recent.first:

@@ -3,9 +3,11 @@
 A restored or rolled-back ledger looks like one of a market that stands still. So a console takes its ledger
 for whole only once it has had the record of the present interval, or its own leader has found nothing newer.
 It takes that back if the coordinator finds that another serves the market, or that the head may be forged.
+An unsigned head, of an earlier release, counts only while its own leader serves from that very end.
 """
 
 from hushgrid.console.records import Recent
+from hushgrid.ledger.genuine import has_signatures
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import Health
 
@@ -32,6 +34,8 @@ class CatchingUp:
             and health.phase != "recovering"
             and health.next_interval <= recent.end
         )
+        if recent.head and not has_signatures(recent.head):
+            return not (is_vouched_for and health and health.next_interval == recent.end)
         was_whole = self._whole_to is not None and self._whole_to <= recent.end
         if (is_whole := is_current or is_vouched_for or was_whole) and recent.error is None:
             self._whole_to = recent.end

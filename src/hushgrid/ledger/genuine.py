@@ -15,7 +15,7 @@ _HAS_SIGNED_RECORDS_FILE = "has-signed-records"
 
 def check_signatures(record: Record, directory: Directory) -> None:
     """Raises `Damaged`. A record of an earlier release passes, since only a later record can vouch for it."""
-    if _has_signatures(record) and not was_genuine(record, ListedKeys(directory)):
+    if has_signatures(record) and not was_genuine(record, ListedKeys(directory)):
         raise Damaged(
             f"record {record.interval} lacks the signature of a coordinator or of the auditor, by version "
             f"{directory.fleet.version} of the directory. Copy the newest here. If that is it, it is forged"
@@ -41,9 +41,9 @@ class GenuineReader:
         if (head := self._reader.head()) is None:
             return None
         check_signatures(head, self._directory())
-        if self._has_seen_signatures and not _has_signatures(head):
+        if self._has_seen_signatures and not has_signatures(head):
             raise Damaged(f"its newest record, {head.interval}, is unsigned: it has been put back, or forged")
-        if _has_signatures(head) and not self._has_seen_signatures:
+        if has_signatures(head) and not self._has_seen_signatures:
             self._has_seen_signatures = True
             with suppress(OSError):
                 self._note.touch()
@@ -61,5 +61,5 @@ class GenuineReader:
         return records
 
 
-def _has_signatures(record: Record) -> bool:
+def has_signatures(record: Record) -> bool:
     return record.version >= 6
