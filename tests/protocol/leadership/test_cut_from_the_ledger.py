@@ -66,18 +66,15 @@ def test_the_lead_moves_to_one_that_can_write(monkeypatch, fails_after_s, standb
     assert audit(street.cluster) == []
 
 
-def test_a_deadline_too_short_for_that_costs_one_interval(monkeypatch):
+@pytest.mark.parametrize(("before_the_gate_s", "outcome"), [(33, "fresh"), (5, "deadline")])
+def test_a_deadline_too_short_for_that_costs_one_interval_at_most(monkeypatch, before_the_gate_s, outcome):
     street = Street(monkeypatch, 3.0, fails_after_s=2.0)
+    play_until(street.cluster, 63 - before_the_gate_s)
     street.holed = {street.leaders[0]}
-    assert street.finish() == ["fresh", "deadline", "fresh", "fresh", "fresh"]
+    assert street.finish() == ["fresh", outcome, "fresh", "fresh", "fresh"]
 
 
-ONLY_OVER_2_KB = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the padded lease gets through, and the sealed totals do not"
-)
-
-
-@pytest.mark.parametrize("loses_renewals", [True, pytest.param(False, marks=ONLY_OVER_2_KB)])
+@pytest.mark.parametrize("loses_renewals", [True, False])
 def test_or_none(monkeypatch, loses_renewals):
     street = Street(monkeypatch, 6.0, fails_after_s=2.0, loses_renewals=loses_renewals)
     street.holed = {street.leaders[0]}

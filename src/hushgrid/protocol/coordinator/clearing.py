@@ -54,7 +54,11 @@ class Clearing:
         gate: Gate,
         term: Term,
         record_of: Callable[[Verdict], Record],
+        awaits_the_store: bool,
     ) -> None:
+        """`awaits_the_store` is False if the store took the last record, though it had failed its totals."""
+        self.has_failed_to_save = False
+        self._awaits_the_store = awaits_the_store
         self.phase = Phases(CLEARING_MOVES)
         self.gate = gate
         self.verdict = Verdict("deadline")
@@ -161,15 +165,19 @@ class Clearing:
     def _save(self) -> Work[ClearingPhase]:
         """However slow the store is, since the record would have to wait behind this anyway.
 
-        It gives up in the end, since a store that can't take so much may still take the record.
+        It gives up in the end, since a store that can't take so much may still take the record. But it then
+        waits until a small notice is taken, or a full store would keep a fresh record from the devices.
         """
         assert self._sealed
         for _ in range(_TRIES_TO_SAVE):
             saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
             yield from until(lambda: saving.done and self._surely_leads())  # noqa: B023
             if not saving.error and saving.result():
-                break
+                return ClearingPhase.OPENING
             self._resources.election.note_failure(is_needed=False)
+        self.has_failed_to_save = True
+        if self._awaits_the_store:
+            yield from self._resources.election.insist_on("acted", self._cells.notice_of_acts() or b"")
         return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:

@@ -28,11 +28,11 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.assignment import most_cells
 from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign
-from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.ledger import Topic, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.route import Route
 from hushgrid.protocol.step import Context
-from hushgrid.protocol.work import Work, result_of
+from hushgrid.protocol.work import Work, result_of, sleep, until
 from hushgrid.protocol.world import Membership
 
 CLEARLY_MORE = 1.05
@@ -98,6 +98,18 @@ class Election:
 
     def note_success(self) -> None:
         self._is_stuck = False
+
+    def insist_on(self, topic: Topic, data: bytes, for_s: float = math.inf) -> Work[None]:
+        """Posts that until the store takes it. Meanwhile the lead may move to one that can write."""
+        give_up_at = self._context.now() + for_s
+        while self._context.now() < give_up_at:
+            saving = self._context.save(Post(topic, data))
+            yield from until(lambda: saving.done)  # noqa: B023
+            if not saving.error and saving.result():
+                break
+            self.note_failure(is_needed=True)
+            yield from sleep(self._context, timeouts.LEDGER_RETRY_S)
+        self.note_success()
 
     def note_record(self, record: Record) -> None:
         """A stale record is small, so it may get through where the others failed."""
