@@ -25,6 +25,8 @@ KEY_FILE = "node.key"
 CERTIFICATE_FILE = "node.crt"
 AUTHORITY_FILE = "authority.crt"
 AUDITOR_KEY_FILE = "auditor.key"
+HOLDS_RECORDS = "hushgrid-holds-records"
+"""A host says this in each handshake, so that even a server whose directory lacks it gets to know."""
 
 
 class Identity:
@@ -55,6 +57,7 @@ class Identity:
             self.answering = tls_context(ssl.PROTOCOL_TLS_SERVER, *files)
             self.dialling = tls_context(ssl.PROTOCOL_TLS_CLIENT, *files)
             self.answering.num_tickets = 0
+            self.answering.set_alpn_protocols([HOLDS_RECORDS])
 
     def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, bytes] | None:
         """Another node's credential and raw key, if this node's authority issued it that DER certificate.

@@ -99,6 +99,13 @@ class Membership(Verifier, Protocol):
         """A host that has called, and was enrolled after this directory."""
 
     @property
+    def unlisted_holds_records(self) -> bool:
+        """Such a host has said that it holds records, so the market has run on a later directory."""
+
+    holds_records: bool
+    """A host sets this, and says it to the coordinators that it calls."""
+
+    @property
     def key_problem(self) -> str | None:
         """Why hosts would not accept this coordinator or its signature, and what to do about it."""
 

@@ -46,7 +46,7 @@ from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S, REVIEW_EVERY_S, Events, may_be_enrolled, objection
 from hushgrid.transport.queue_group import QueueGroup
 from hushgrid.transport.route_check import MOST_REDIAL_S
-from hushgrid.transport.session import Session
+from hushgrid.transport.session import Session, caller_holds_records
 from hushgrid.transport.sizes import SMALL_FIELDS_BYTES
 
 CONNECTED = "connected to a broker"
@@ -312,7 +312,7 @@ class BrokerLinks:
         if (contact := contact or self._sender(subject)) is None:
             if stranger := _sender_in(subject):
                 self._count(stranger, payload, SMALL_FIELDS_BYTES)
-                self.membership.note_unlisted(stranger)
+                self.membership.note_unlisted(stranger, caller_holds_records(payload))
             return self.events.drop("unknown_peer", None)
         if not contact.is_shut_out:  # much of its flood may still be on the way, and must cost little to skip
             self._count(contact.peer, payload, contact.limit_bytes)

@@ -310,7 +310,7 @@ class Contact:
         called = self.called
         if called and called.credential:
             return False
-        if called and called.greeting.endswith(self._own.membership.identity.certificate):
+        if called and self._own.membership.identity.certificate in called.greeting:
             self._say(called.greeting)
             return True
         self.called = None
@@ -318,7 +318,9 @@ class Contact:
 
     def _call(self) -> Session | None:
         if self.called is None and not self.is_shut_out:
-            self.called = Session.call(self._own.membership.identity, self.peer)
+            membership = self._own.membership
+            tells_of_records = membership.holds_records and self.peer.role == "coordinator"
+            self.called = Session.call(membership.identity, self.peer, tells_of_records)
             self._called_at = self._own.now()
             self._tend_in(_FIRST_RETRY_S)
             if not self._own.keeps_calling(self.peer):

@@ -18,7 +18,7 @@ import time
 from collections import deque
 from typing import Protocol
 
-from hushgrid.fleet.identity import is_the_authority, read_credential
+from hushgrid.fleet.identity import HOLDS_RECORDS, is_the_authority, read_credential
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
 from hushgrid.system.tcp import silent_for_s
@@ -86,6 +86,10 @@ class Link:
     def peer(self) -> Peer:
         assert self.credential is not None
         return self.credential.peer
+
+    @property
+    def caller_holds_records(self) -> bool:
+        return self._tls.selected_alpn_protocol() == HOLDS_RECORDS
 
     def was_used_within(self, seconds: float) -> bool:
         """Returns whether the peer is still connected, and has sent frames so lately, read or not."""

@@ -21,6 +21,7 @@ import time
 from collections.abc import Iterable
 from functools import partial
 
+from hushgrid.fleet.identity import HOLDS_RECORDS
 from hushgrid.fleet.names import Credential, Peer, Role, peer_name
 from hushgrid.protocol.messages import NewDirectory, encode
 from hushgrid.system import tcp
@@ -154,7 +155,7 @@ class Links:
             raise Rejected("wrong_peer")
         if (reason := objection(self._membership.directory, credential)) is not None:
             if reason == "unknown_peer":
-                self._membership.note_unlisted(peer)
+                self._membership.note_unlisted(peer, link.caller_holds_records)
             raise Rejected(reason)
         if self._acceptor and link.dialled is None and self._events.is_cut_off(peer):
             self._acceptor.slow_down(link)
@@ -255,7 +256,10 @@ class Links:
             return None
         if peer in self._retries:
             self._retries.pop(peer).cancel()
-        link = self._dialled[peer] = Link(self, self._membership.identity.dialling, peer)
+        context = self._membership.identity.dialling
+        if self._membership.holds_records:
+            context.set_alpn_protocols([HOLDS_RECORDS])
+        link = self._dialled[peer] = Link(self, context, peer)
         address = self._config.dial.get(peer_name(peer), address)
         self._connecting[link] = self.loop.create_task(self._connect(link, address))
         return link

@@ -88,8 +88,9 @@ class FileMembership(ListedKeys):
         self.fetcher = Fetcher(self.part)
         self._recent: deque[Mapping[bytes, bytes]] = deque(maxlen=_RECENT_DIRECTORIES)
         """The parts of a server's last few directories, which others may still be fetching."""
-        self._highest_caller = -1
-        """Of the hosts that were turned away as unlisted."""
+        self.holds_records = False
+        self._highest_caller = self._highest_holder = -1
+        """Of the hosts that were turned away as unlisted, and of those among them that hold records."""
         self._directory_watch = Watch(config.directory)
         self._keys_watch = Watch(config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE)
         self.identity, self._listed = self._first_identities()
@@ -181,9 +182,15 @@ class FileMembership(ListedKeys):
             return []
         return [] if all(map(self.part, index.hashes)) else index.hashes
 
-    def note_unlisted(self, caller: Peer) -> None:
+    def note_unlisted(self, caller: Peer, holds_records: bool) -> None:
         if caller.role == "host":
             self._highest_caller = max(self._highest_caller, caller.number)
+            if holds_records:
+                self._highest_holder = max(self._highest_holder, caller.number)
+
+    @property
+    def unlisted_holds_records(self) -> bool:
+        return self._highest_holder >= self.fleet.hosts
 
     @property
     def unlisted_caller(self) -> int | None:

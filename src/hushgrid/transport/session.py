@@ -27,7 +27,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hushgrid.fleet.exchange import KEY_BYTES, derive_key
-from hushgrid.fleet.identity import Identity
+from hushgrid.fleet.identity import HOLDS_RECORDS, Identity
 from hushgrid.fleet.names import Credential, Peer, peer_name
 from hushgrid.system.errors import Rejected
 
@@ -75,9 +75,9 @@ class Session:
         self._pieces_bytes = 0
 
     @classmethod
-    def call(cls, identity: Identity, peer: Peer) -> "Session":
+    def call(cls, identity: Identity, peer: Peer, holds_records: bool = False) -> "Session":
         session = cls(identity, peer, calling=True)
-        session._greet(identity, HELLO + session._public)
+        session._greet(identity, HELLO + session._public, HOLDS_RECORDS.encode() if holds_records else b"")
         return session
 
     @classmethod
@@ -152,10 +152,10 @@ class Session:
         self._pieces = pieces
         return None
 
-    def _greet(self, identity: Identity, said: bytes) -> None:
+    def _greet(self, identity: Identity, said: bytes, more: bytes = b"") -> None:
         """The signature covers the certificate too, since one certificate can be spelt in two ways."""
-        signature = identity.key.sign(_CONTEXT + self._names + said + identity.certificate)
-        self.greeting = said + signature + identity.certificate
+        signature = identity.key.sign(_CONTEXT + self._names + said + identity.certificate + more)
+        self.greeting = said + signature + identity.certificate + more
         self.id = said[SESSION_ID]
 
     def _agree(self, identity: Identity, packet: bytes, start: bytes) -> bytes:
@@ -182,6 +182,11 @@ class Session:
         self._secret = None
         self.credential = credential
         return theirs
+
+
+def caller_holds_records(packet: bytes) -> bool:
+    """Returns whether this is the hello of a host that says so."""
+    return packet.startswith(HELLO) and packet.endswith(HOLDS_RECORDS.encode())
 
 
 def _certificate_in(data: bytes) -> bytes:

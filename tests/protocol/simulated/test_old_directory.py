@@ -105,3 +105,22 @@ def test_a_new_host_that_waits_for_its_directory_holds_up_no_new_leader(monkeypa
         story.cluster.kill(server, down_s, power_loss=True)
     story.play_to(4.9)
     assert len(story.statuses) == 5 and story.statuses[-1] == "fresh"
+
+
+@pytest.mark.slow
+def test_one_that_holds_records_does_even_if_the_ledger_and_the_log_are_put_back_to_agree(monkeypatch):
+    def called(fleet, number, **named):
+        return FixedMembership(
+            fleet, number, unlisted_caller=fleet.hosts, unlisted_holds_records=True, **named
+        )
+
+    story = Story()
+    story.play_to(1.5)
+    story.stop(story.hosts[1:], until=3)
+    story.play_to(2.95)
+    story.stop(story.hosts[:1])  # it stands for the caller, whose link is refused
+    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.FixedMembership", called)
+    story.put_back(2, auditor_too=True)
+    story.play_to(4.9)
+    story.assert_no_interval_has_two_records()
+    assert "its directory lacks host" in story.problem

@@ -9,6 +9,7 @@ undone. So a leader first restores all that it can (see `ledger_check`), and the
    says it does, and can't show it, counts as silent. So does one on another chain, and so do agents that the
    ledger counts and the directory lacks. Hosts that it lacks get a moment to call. While a record is
    overdue, those that do must be outnumbered by hosts that hold records, beside a log that has the head.
+   One that holds records itself is never outnumbered.
 4. An empty ledger beside an empty log starts only within a day of the first gate.
 5. Every host must answer if no server can have seen the next record: the log has lost its past, and this
    coordinator has not had the ledger in sight since that gate. A record may have reached just one host.
@@ -49,6 +50,8 @@ class Evidence:
     is_overridden: bool = False
     has_watched_the_ledger: bool = True
     """This coordinator has led since before the next record's gate, and has seen no record lost since."""
+    unlisted_holds_records: bool = False
+    """A host that the directory lacks has said so. One that only waits for its hand-over holds none."""
 
 
 def objection(evidence: Evidence) -> Objection | None:
@@ -68,7 +71,8 @@ def objection(evidence: Evidence) -> Objection | None:
         return None
     has_a_logged_head = evidence.head_hash is not None and evidence.log_had_the_head
     are_outnumbered = has_a_logged_head and hosts.nothing_newer > evidence.unlisted_hosts
-    if hosts.has_unlisted_host and evidence.is_overdue and not are_outnumbered:
+    can_be_passed_over = are_outnumbered and not evidence.unlisted_holds_records
+    if hosts.has_unlisted_host and evidence.is_overdue and not can_be_passed_over:
         return "unlisted_host"
     if evidence.hosts_may_yet_call:
         return "hosts_may_call"

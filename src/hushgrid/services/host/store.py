@@ -85,6 +85,7 @@ class Store:
         self._entries.journal.prepare()
         memory = self._replayed()
         head = memory.head
+        self._membership.holds_records = head is not None
         self._owed = self._owed_by_the_journal(head) if head and head.events else {}
         if head and not self._saved_setpoints(head.interval):
             head = self._newest_record(before=head.interval)  # so that it is sent again
@@ -166,6 +167,7 @@ class Store:
 
     def follow(self, job: FollowRecord, is_last_queued: bool) -> None:
         record, memory = job.record, self.state.memory
+        self._membership.holds_records = True
         named = named_wrongly(memory.head, record, memory.followed) if memory.head else {}
         self._owed = still_owed({**self._owed, **named}, record)
         with self._entries.put_off(not is_last_queued and not job.is_for_devices):
