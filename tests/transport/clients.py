@@ -12,6 +12,28 @@ from hushgrid.transport.runtime import NodeRuntime
 from tests.transport.support import HOST_0, HOST_1, config_of
 
 
+class Holder:
+    """It has a token, and keeps dialling one server."""
+
+    def __init__(self, net, keys, address, token=None):
+        self.errors, self.connections = [], 0
+        token = token or (keys / TOKEN_FILE).read_text()
+        credentials = trusting((keys / BROKER_AUTHORITY_FILE).read_text()), token
+        self.nats = NatsClient(net.loop, [address], 0, lambda: credentials, self)
+        net.closing.append(self.nats)
+
+    def broker_up(self, address):
+        self.connections += 1
+        self.errors.clear()
+
+    def broker_down(self, address, why):
+        self.errors.append(why)
+
+    @property
+    def is_refused(self):
+        return not self.nats.up and any("Authorization Violation" in error for error in self.errors)
+
+
 class Client:
     """Says whatever it likes to one server, by default the first."""
 

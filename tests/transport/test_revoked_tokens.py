@@ -9,10 +9,10 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
+from hushgrid.authority.hand_over import read_layout
 from hushgrid.cli.broker import find_server
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_access import (
-    BROKER_AUTHORITY_FILE,
     GUARD,
     MAX_PAYLOAD_BYTES,
     MOST_REFUSED,
@@ -23,37 +23,15 @@ from hushgrid.fleet.broker_access import (
 )
 from hushgrid.fleet.directory.revoked_tokens import PAGE_TOKENS, sign_pages, unchecked_page
 from hushgrid.fleet.names import Peer
-from hushgrid.transport.nats import NatsClient, trusting
 from hushgrid.transport.pairs import Pairs
 from hushgrid.transport.revocations import KEPT_FILE, PAGE, RevokedTokens
 from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.authority.enrolled import Enrolled
 from tests.support import eventually
+from tests.transport.clients import Holder
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1, Brokered, Network, config_of, next_version
 
 OTHER_COORDINATOR = Peer("coordinator", 1)
-
-
-class Holder:
-    """It has a token, and keeps dialling one server."""
-
-    def __init__(self, net, keys, address, token=None):
-        self.errors, self.connections = [], 0
-        token = token or (keys / TOKEN_FILE).read_text()
-        credentials = trusting((keys / BROKER_AUTHORITY_FILE).read_text()), token
-        self.nats = NatsClient(net.loop, [address], 0, lambda: credentials, self)
-        net.closing.append(self.nats)
-
-    def broker_up(self, address):
-        self.connections += 1
-        self.errors.clear()
-
-    def broker_down(self, address, why):
-        self.errors.append(why)
-
-    @property
-    def is_refused(self):
-        return not self.nats.up and any("Authorization Violation" in error for error in self.errors)
 
 
 class Revoking(Brokered):
@@ -222,7 +200,7 @@ def test_a_guard_takes_no_forged_altered_or_older_page(net):
     net.stop_broker(0)
     folder, key = net.folder(0), net.made.authority.key
     access = GuardAccess(json.loads((folder / "nats.conf").read_text()), (folder / "guard.key").read_bytes())
-    revoked = RevokedTokens(SimpleNamespace(subscribe_to=len), access, folder)
+    revoked = RevokedTokens(SimpleNamespace(), access, folder)
     users = [BrokerAccess(net.made.authority)._user(serial) for serial in range(4)]
     (true,), (older,) = sign_pages(key, 0, [0], 5, ()), sign_pages(key, 0, [1], 4, ())
     (forged,), (altered,) = (
@@ -242,6 +220,32 @@ def test_a_page_changes_only_with_its_serial_numbers():
     for serials in [7, 9], []:
         (page,) = map(unchecked_page, sign_pages(key, 3, serials, 6, first))
         assert (page.version, len(page.users)) == (6, len(serials))
+
+
+@pytest.mark.processes
+def test_the_enrolment_service_tells_a_broker_of_revocations_that_no_coordinator_does(tmp_path):
+    names = "coordinator-0", "host-1"
+    with (
+        Enrolled(tmp_path, 2, "--period-s", 3, broker=True) as market,
+        closing(Network(tmp_path / "thief")) as net,
+    ):
+        ((address,),) = market.membership("host-1").directory.brokers
+        market.start("broker-0")
+        innocent, *thieves = (Holder(net, market.machine(name), address) for name in ("host-0", *names))
+        net.until(lambda: all(each.nats.up for each in (innocent, *thieves)))
+        for name in names:
+            market.enroll(f"revoke {name}")
+        market.run("auditor-0", "enroll", str(market.grid), "serve")
+        net.until(lambda: all(each.is_refused for each in thieves))
+        assert innocent.nats.up
+
+
+def test_the_enrolment_service_answers_no_revoked_coordinator(tmp_path):
+    market = Enrolled(tmp_path, 1, broker=True)
+    market.enroll("revoke coordinator-0")
+    assert read_layout(market.grid).coordinators == []
+    market.enroll("renew coordinator-0 --new-key")
+    assert read_layout(market.grid).coordinators == ["coordinator-0"]
 
 
 @pytest.mark.processes

@@ -1,5 +1,6 @@
 """Nothing that a home writes closes the route between the brokers, or another node's connection."""
 
+import asyncio
 import json
 import re
 import socket
@@ -14,7 +15,8 @@ from hushgrid.fleet.broker_access import TOKEN_FILE, BrokerAccess, beacon_subjec
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.transport import broker_links
 from hushgrid.transport.broker_links import credentials
-from tests.support import free_port
+from hushgrid.transport.revocations import DIGEST, OfferedPages
+from tests.support import eventually, free_port
 from tests.transport.clients import Client, Host
 from tests.transport.relay import Relay
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1, HOST_2, Brokered
@@ -55,6 +57,18 @@ class Logged(Brokered):
         lines = self.log()
         return [line[:200] for line in lines if re.search("rid:.*(Violation|Control Line|Indicator)", line)]
 
+    def await_both_guards(self):
+        """Each answers an offer once at most, so more answers than offers show that both have subscribed."""
+        asker, offers = self.raw(0, COORDINATOR, b"hushgrid.coordinator-0.guard"), 0
+
+        def offer():
+            nonlocal offers
+            offers += 1
+            asker.nats.publish(b"hushgrid.guard.coordinator-0", DIGEST)
+            self.loop.run_until_complete(asyncio.sleep(0.5))
+
+        eventually(lambda: len(asker.got) > offers, 120, offer)
+
     def flush(self, home, witness):
         """Until all that host 2 has written has crossed the route, or the route has closed."""
         witness.got.clear()
@@ -84,7 +98,9 @@ def test_nor_does_one_that_goes_to_the_enrolment_service(net):
     token = BrokerAccess(net.made.authority).enrolment_token()
 
     async def serve():
-        return EnrolmentService(net.servers[0].address, lambda: (context, token), waiting, _Questions())
+        return EnrolmentService(
+            net.servers[0].address, lambda: (context, token), waiting, _Questions(), OfferedPages()
+        )
 
     net.closing.append(net.loop.run_until_complete(serve()).client)
     home, witness = net.raw(1, HOST_2), net.raw(0, HOST_1, b"hushgrid.host-1.* 0")
@@ -179,10 +195,10 @@ def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
         assert stranger.number in victim.cut_off()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beacon can't be read in a queue group")
 @pytest.mark.parametrize("role", ["coordinator", "concentrator"])
 def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
     runner = Peer(role, 0)
+    net.await_both_guards()
     (net.keys(HOST_2) / TOKEN_FILE).write_text(BrokerAccess(net.made.authority).token(runner, 1, 2.0**32, 1))
     beacon = beacon_subject(0, peer_name(runner)).encode()
     thief, home = net.raw(0, HOST_2), net.raw(1, HOST_1, beacon)

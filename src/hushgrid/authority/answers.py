@@ -21,7 +21,7 @@ from cryptography.x509 import DuplicateExtension, InvalidVersion, UnsupportedGen
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.register import Newcomer, Register
-from hushgrid.fleet.authority import PublicKeys, certificate_pem, requested_keys
+from hushgrid.fleet.authority import PublicKeys, certificate_pem, requested_keys, signed_at
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.exchange import encrypt_to
 from hushgrid.fleet.invitations import (
@@ -193,7 +193,7 @@ class Answerer:
         return Credentials(
             host=peer.number,
             certificate=certificate_pem(certificate),
-            token=self._access.token(peer, issued.serial, issued.expires_at, agents),
+            token=self._access.token(peer, issued.serial, issued.expires_at, agents, signed_at(certificate)),
             authority_certificate=certificate_pem(authority.certificate),
             timetable=deployment.settings.timetable,
             directory=register.bundle_for(register.hosts.cell_of(peer.number)) if with_directory else b"",

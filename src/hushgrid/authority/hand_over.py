@@ -17,22 +17,26 @@ _HAND_OVER_EVERY_S = 5.0  # with no period
 class Layout(NamedTuple):
     timetable: Timetable
     coordinators: list[str]
-    """Their names."""
+    """The names of those that are not revoked."""
     brokers: tuple[tuple[str, ...], ...]
     waiting_pairs: tuple[int, ...]
     last_command: bytes | None
     """It changes with each command that is saved, and with no join."""
+    handed_over: bytes | None
+    """The signed index that the coordinators were given last."""
 
 
 def read_layout(folder: Path) -> Layout:
     with opened(folder) as deployment:
         servers = deployment.register.servers
+        revoked = deployment.register.revoked_servers()
         return Layout(
             deployment.settings.timetable,
-            [*map(peer_name, servers.nodes("coordinator"))],
+            [peer_name(peer) for peer in servers.nodes("coordinator") if peer not in revoked],
             servers.index.brokers,
             servers.notes.waiting_pairs,
             deployment.register.store.fact("last_command"),
+            deployment.register.store.fact("handed_over"),
         )
 
 

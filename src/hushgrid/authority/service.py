@@ -4,6 +4,7 @@ It also hands the newest index to the coordinators, which then ask it for the pa
 once an interval and between two clearings, so however many homes join, a cell gets one roll an interval and
 no pass is repeated for it.
 
+It shows the brokers' guards the tokens that this index revokes, as the coordinators do.
 A command that comes after that is handed over at once, to be in force by the next gate.
 """
 
@@ -28,6 +29,7 @@ from hushgrid.authority.storage import REGISTER_FILE, Store
 from hushgrid.fleet.authority import MOST_CERTIFICATE_DAYS
 from hushgrid.fleet.broker_access import (
     ENROLMENT,
+    GUARD,
     MOST_REQUEST_BYTES,
     BrokerAccess,
     answer_subject,
@@ -36,6 +38,7 @@ from hushgrid.fleet.broker_access import (
     subject,
 )
 from hushgrid.fleet.directory.bundle import Bundle
+from hushgrid.fleet.directory.index import unchecked_index
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch
 from hushgrid.system.logs import log_to_stderr
@@ -43,6 +46,7 @@ from hushgrid.transport import fetching
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.nats import Credentials, NatsClient, trusting
 from hushgrid.transport.parts import split
+from hushgrid.transport.revocations import GuardFeed, OfferedPages
 
 T = TypeVar("T")
 
@@ -89,11 +93,13 @@ class _Server:
         credentials: Credentials,
         waiting: dict[str, tuple["_Server", bytes]],
         questions: _Questions,
+        revoked: OfferedPages,
     ):
         self._waiting = waiting
         self._questions = questions
         self._failure: str | None = None
         self.client = NatsClient(asyncio.get_running_loop(), [address], 0, credentials, self)
+        self.feed = GuardFeed(self.client, ENROLMENT, revoked)
         self.subscribe()
 
     async def send(self, to: str, whole: bytes) -> None:
@@ -114,7 +120,9 @@ class _Server:
 
     def broker_message(self, subject: bytes, payload: bytes) -> None:
         sender = subject.rpartition(b".")[2].decode(errors="replace")
-        if sender in self._questions.askers:
+        if subject == self.feed.inbox:
+            self.feed.hear(payload)
+        elif sender in self._questions.askers:
             self._questions.waiting[sender] = self, payload
             self._questions.arrived.set()
         elif len(self._waiting) < _MOST_WAITING and len(payload) <= MOST_REQUEST_BYTES:
@@ -126,7 +134,7 @@ class _Server:
     def subscribe(self) -> None:
         asked = {
             b"%b %b" % (subject(name, ENROLMENT).encode(), self._questions.group)
-            for name in self._questions.askers
+            for name in (GUARD, *self._questions.askers)
         }
         self.client.subscribe_to({b"%b %b" % (request_subject("*").encode(), new_queue_group()), *asked})
 
@@ -144,11 +152,13 @@ class _Service:
         self._waiting: dict[str, tuple[_Server, bytes]] = {}
         self._servers: dict[str, _Server] = {}
         self._questions = _Questions()
+        self._revoked = OfferedPages()
         self._sending = asyncio.Lock()
         """The pieces of two messages to one coordinator must not get mixed."""
 
     async def run(self) -> None:
         self._follow(self._layout)
+        self._offer_revocations(self._layout.handed_over)
         stopped = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopped.set)
@@ -170,7 +180,9 @@ class _Service:
             for server in self._servers.values():
                 server.subscribe()
         for address in listed - self._servers.keys():
-            self._servers[address] = _Server(address, self._credentials, self._waiting, self._questions)
+            self._servers[address] = _Server(
+                address, self._credentials, self._waiting, self._questions, self._revoked
+            )
 
     async def _tick(self) -> None:
         while True:
@@ -178,6 +190,7 @@ class _Service:
             for server in self._servers.values():
                 server.client.check()
                 server.client.tick()
+                server.feed.tick()
 
     async def _answer(self) -> None:
         began = 0.0
@@ -215,12 +228,18 @@ class _Service:
     async def _hand_over(self) -> None:
         reached = {address for address, server in self._servers.items() if server.client.up}
         signed_index = await self._work(hand_over.next_index, self._folder, reached)
+        self._offer_revocations(signed_index)
         up = [self._servers[address] for address in reached.intersection(self._layout.brokers[0])]
         if signed_index and up:
             server = random.choice(up)  # the pieces of two copies would get mixed
             async with self._sending:
                 for name in self._layout.coordinators:
                     await server.send(subject(ENROLMENT, name), Bundle(signed_index).encode())
+
+    def _offer_revocations(self, signed_index: bytes | None) -> None:
+        if signed_index:
+            with contextlib.closing(Store.open(authority_folder(self._folder))) as store:
+                self._revoked.follow(unchecked_index(signed_index), store.part)
 
     async def _give_parts(self) -> None:
         questions = self._questions

@@ -7,7 +7,8 @@ broker is not trusted. An invitation's token reaches only the enrolment service.
 What a member writes must not close the route between two servers, and NATS 2.15 lets it in two ways. A
 carriage return in a reply subject is misread there, unless the message is for a queue group. So whatever a
 member can publish to is read only in queue groups. And a message's line names every group that wants it, and
-has a limit. So a member can't choose the names of groups.
+has a limit. So a member can't choose the names of groups. Hosts read beacons in no group, so each guard
+reads them in one, which puts that group on every beacon's line.
 
 Tokens are bearer tokens: otherwise a node would sign whatever challenge a broker chose. All keys are derived
 from the authority's, so its backup covers them.
@@ -102,6 +103,11 @@ def subscriptions_allowed(token: str) -> int:
         return MOST_SUBSCRIPTIONS
 
 
+def numbers_in(tags: Iterable[str]) -> dict[str, int]:
+    """Reads a token's tags, which the authority has signed."""
+    return {name: int(number) for name, _, number in (tag.partition(":") for tag in tags)}
+
+
 def guard_subject(server: str) -> str:
     """On which a guard names the hosts that it has cut off."""
     return beacon_subject(GUARD, server)
@@ -147,23 +153,30 @@ class BrokerAccess:
         }
 
     def write_token(
-        self, folder: Path, peer: Peer, serial: int, expires_at: float, agents: int = 1, durable: bool = True
+        self,
+        folder: Path,
+        peer: Peer,
+        serial: int,
+        expires_at: float,
+        agents: int = 1,
+        durable: bool = True,
+        signed_at: int = 0,
     ) -> None:
         """With what the node needs to know a server by."""
-        token = self.token(peer, serial, expires_at, agents)
+        token = self.token(peer, serial, expires_at, agents, signed_at)
         replace_file(folder / TOKEN_FILE, token.encode(), durable=durable, private=True)
         if not (folder / BROKER_AUTHORITY_FILE).exists():  # a deployment may have put its own there
             pem = certificate_pem(self.authority.certificate)
             replace_file(folder / BROKER_AUTHORITY_FILE, pem, durable=durable)
 
-    def token(self, peer: Peer, serial: int, expires_at: float, agents: int) -> str:
+    def token(self, peer: Peer, serial: int, expires_at: float, agents: int, signed_at: int = 0) -> str:
         """The name goes into subjects, where `*` would match everyone's, so it is only taken as a `Peer`.
 
-        A guard's limits on a host are for so many `agents`.
+        A guard's limits on a host are for so many `agents`. The date `signed_at` is its certificate's.
         """
         claims = {"sub": self._user(serial), "name": peer_name(peer), "exp": int(expires_at)}
         agents = max(1, agents)
-        tags = [f"host:{peer.number}", f"agents:{agents}"] if peer.role == "host" else []
+        tags = [f"{peer.role}:{peer.number}", f"agents:{agents}", f"signed:{signed_at}"]
         rights = _rights(peer.role, peer_name(peer), agents)
         return _jwt(_ACCOUNT, self._account, claims, rights | {"tags": tags})
 

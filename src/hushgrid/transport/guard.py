@@ -31,7 +31,10 @@ from hushgrid.fleet.broker_access import (
     MOST_REFUSED,
     QUEUE_GROUPS,
     GuardAccess,
+    beacon_subject,
     guard_subject,
+    new_queue_group,
+    numbers_in,
 )
 from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
 from hushgrid.system import tcp
@@ -161,6 +164,9 @@ class Guard:
             loop, address, 0, lambda: (context, access.fleet_token()), _Inbox(self._hear_coordinator)
         )
         self._revoked = RevokedTokens(self._fleet, access, config_path.parent)
+        # With a queue group on its line, no beacon can close the route. See `broker_access`.
+        beacons = b"%b %b" % (beacon_subject("*", "*").encode(), new_queue_group())
+        self._fleet.subscribe_to({*self._revoked.inboxes, beacons})
         self._replies = f"{_REPLIES}.{self._name}"
         events = (f"$SYS.ACCOUNT.{access.account}.{event}" for event in ("CONNECT", "DISCONNECT"))
         self._system.subscribe_to({subject.encode() for subject in (self._replies, *events)})
@@ -173,6 +179,7 @@ class Guard:
         """The latest of those at the last look, so that many cost the server one change."""
         self._server_id = ""
         self._users: dict[int, str] = {}
+        self._tags: dict[int, dict[str, int]] = {}
         self._has_named_all = False
         self._whose: dict[int, Reading | None] = {}
         """By connection. Naming all their users would cost the server a signature check for each."""
@@ -205,6 +212,7 @@ class Guard:
             self._has_named_all = False
             self._refused.clear()
             self._users.clear()
+            self._tags.clear()
             self._whose.clear()
 
     def broker_has_room(self) -> None:
@@ -236,13 +244,14 @@ class Guard:
     def _note(self, connection: int, user: str, tags: list[str] | None) -> Iterator[int]:
         """Notes whose a connection is, and yields it if that token is revoked."""
         self._users[connection] = user
-        self._whose[connection] = _reading(connection, user, tags)
+        self._tags[connection] = numbers_in(tags or ())
+        self._whose[connection] = _reading(connection, user, self._tags[connection])
         if self._catch(connection):
             yield connection
 
     def _catch(self, connection: int) -> bool:
         user = self._users[connection]
-        if user not in self._revoked:
+        if not (user in self._revoked or self._revoked.is_outdated(self._tags[connection])):
             return False
         if user not in self._caught:
             reading = self._whose[connection]
@@ -255,7 +264,7 @@ class Guard:
         yield from self._note(client["id"], client.get("user", ""), client.get("tags"))
         reading = self._whose[client["id"]]
         if not is_new:
-            del self._whose[client["id"]], self._users[client["id"]]
+            del self._whose[client["id"]], self._users[client["id"]], self._tags[client["id"]]
         if reading:
             reading = reading._replace(messages=sent.get("msgs", 0), sent_bytes=sent.get("bytes", 0))
             yield from (self._debts.connected if is_new else self._debts.disconnected)(reading, now)
@@ -326,9 +335,8 @@ def _name(host: int) -> str:
     return "an invitation" if host == INVITED else f"host-{host}"
 
 
-def _reading(connection: int, user: str, tags: list[str] | None) -> Reading | None:
-    """None unless it is a host's or an invitation's. The authority has signed the tags."""
-    numbers = {name: int(number) for name, _, number in (tag.partition(":") for tag in tags or ())}
+def _reading(connection: int, user: str, numbers: dict[str, int]) -> Reading | None:
+    """Returns None unless the numbers in its tags are a host's or an invitation's."""
     if "invitation" in numbers:
         return Reading(connection, user, INVITED, 1)
     return Reading(connection, user, numbers["host"], numbers["agents"]) if "host" in numbers else None

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.protocol.messages import Begin, Gossip
 from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.transport.beacon import BrokerState, BrokerWatch
@@ -126,8 +126,9 @@ class Pairs:
 
     def _watch_every_pair(self) -> None:
         self._watched = directory = self._membership.directory
-        self._revoked.follow(directory)
-        new_feed = partial(GuardFeed, me=self._config.peer, pages=self._revoked)
+        assert directory.index
+        self._revoked.follow(directory.index, directory.parts.get)
+        new_feed = partial(GuardFeed, me=peer_name(self._config.peer), pages=self._revoked)
         first_cells = dict.fromkeys(directory.brokers if not self._config.broker else (), -1)
         first_cells |= {
             brokers_of(self._config, directory, cell): cell for cell in reversed(directory.fleet.cells)

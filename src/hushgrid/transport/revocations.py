@@ -5,7 +5,8 @@
     coordinator -> guard    PAGE and one page, for each that is newer
 
 Every coordinator does this at every broker, leading or not, and remembers nothing of any guard. So what is
-lost is sent again, and a guard with an old or empty disk catches up. A guard takes only a signed page that is
+lost is sent again, and a guard with an old or empty disk catches up. The enrolment service does the same, so
+the operator can't keep a revocation from a guard. A guard takes only a signed page that is
 newer than its own, so a coordinator can neither revoke a token nor revive one.
 """
 
@@ -14,13 +15,24 @@ import heapq
 import logging
 import math
 import time
+from collections.abc import Mapping
 from functools import lru_cache
 from pathlib import Path
 
 import msgspec
 
-from hushgrid.fleet.broker_access import GUARD, MOST_REFUSED, GuardAccess, key_in, subject, user_named
-from hushgrid.fleet.directory import BadDirectory, Directory
+from hushgrid.fleet.broker_access import (
+    ENROLMENT,
+    GUARD,
+    MOST_REFUSED,
+    GuardAccess,
+    key_in,
+    subject,
+    user_named,
+)
+from hushgrid.fleet.directory import BadDirectory
+from hushgrid.fleet.directory.bundle import Find
+from hushgrid.fleet.directory.index import DirectoryIndex
 from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, Place, open_page, unchecked_page
 from hushgrid.fleet.directory.roll import decode_keys
@@ -53,7 +65,7 @@ def _by_place(signed_pages: tuple[bytes, ...]) -> Pages:
 
 
 class OfferedPages:
-    """The pages of a coordinator's directory."""
+    """The pages of a whole directory."""
 
     def __init__(self) -> None:
         self.offer = b""
@@ -62,14 +74,14 @@ class OfferedPages:
         self._by_keys: dict[bytes, Pages] = {}
         self.answer = lru_cache(maxsize=4)(self._answer)  # hundreds of guards ask the same
 
-    def follow(self, directory: Directory) -> None:
+    def follow(self, index: DirectoryIndex, find: Find) -> None:
         """Reads only those cells whose keys have changed."""
-        assert directory.index
         known, self._by_keys = self._by_keys, {}
-        self._pages = _by_place(directory.index.revoked_tokens)
-        for number, row in enumerate(directory.index.cells):
+        self._pages = _by_place(index.revoked_tokens)
+        for row in index.cells:
             if row.keys not in known:
-                known[row.keys] = _by_place(decode_keys(directory.cells[number].encoded_keys).revoked_tokens)
+                keys = find(row.keys)  # the register may have moved on
+                known[row.keys] = _by_place(decode_keys(keys).revoked_tokens if keys else ())
             self._by_keys[row.keys] = known[row.keys]
             self._pages |= known[row.keys]
         self.offer = DIGEST + hash_of(_versions(self._pages)) if self._pages else b""
@@ -93,11 +105,11 @@ class OfferedPages:
 
 
 class GuardFeed:
-    """A coordinator's side of the exchange, on its connection to one broker."""
+    """The offering side of the exchange, on its connection to one broker."""
 
-    def __init__(self, client: NatsClient, me: Peer, pages: OfferedPages) -> None:
-        self.inbox = subject(GUARD, peer_name(me)).encode()
-        self._subject = subject(peer_name(me), GUARD).encode()
+    def __init__(self, client: NatsClient, me: str, pages: OfferedPages) -> None:
+        self.inbox = subject(GUARD, me).encode()
+        self._subject = subject(me, GUARD).encode()
         self._client = client
         self._pages = pages
         self._offered = b""
@@ -124,6 +136,7 @@ class KeptPages:
         self._access = access
         self._urgency = dict.fromkeys(map(key_in, access.revoked_in_config), (False, 0))
         """By user: whether it is a server, and the version of the page that first listed it."""
+        self._revoked_before: dict[str, int] = {}
         self.file.load(self._read)
 
     def __contains__(self, user: str) -> bool:
@@ -131,6 +144,11 @@ class KeptPages:
 
     def __len__(self) -> int:
         return len(self._urgency)
+
+    def is_outdated(self, tags: Mapping[str, int]) -> bool:
+        """Returns whether a token with these tags is revoked by its date. One of them names its node."""
+        before = max((self._revoked_before.get(f"{tag}-{n}", 0) for tag, n in tags.items()), default=0)
+        return 0 < tags.get("signed", 0) < before
 
     def foremost(self) -> list[str]:
         """Returns as many users as a server can be told to refuse: servers, and then the newest."""
@@ -144,6 +162,8 @@ class KeptPages:
         self.pages[page.place] = page.version, signed
         for user in page.users:
             self._urgency.setdefault(user, (page.place.cell == OF_THE_CHARTER, page.version))
+        for node, at in page.revoked_before:
+            self._revoked_before[node] = max(at, self._revoked_before.get(node, 0))
         return True
 
     def save(self) -> None:
@@ -169,15 +189,19 @@ class RevokedTokens:
         self._digest = hash_of(_versions(self._kept.pages))
         # A wildcard would also match hosts, which may write to any name.
         names = [peer_name(Peer("coordinator", number)) for number in range(_MOST_COORDINATORS)]
+        names.append(ENROLMENT)
         self._reply_to = {subject(name, GUARD).encode(): subject(GUARD, name).encode() for name in names}
-        client.subscribe_to(set(self._reply_to))
+        self.inboxes = set(self._reply_to)
+        self.is_outdated = self._kept.is_outdated
 
     def __contains__(self, user: str) -> bool:
         return user in self._kept
 
     def hear(self, sent_on: bytes, message: bytes) -> None:
         kind, body = message[:1], message[1:]
-        if kind == DIGEST and sent_on in self._reply_to and body != self._digest:
+        if sent_on not in self.inboxes:
+            return
+        if kind == DIGEST and body != self._digest:
             self._to_ask.add(self._reply_to[sent_on])
         elif kind == PAGE:
             with contextlib.suppress(BadDirectory):

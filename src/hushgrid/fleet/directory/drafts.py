@@ -27,6 +27,7 @@ from hushgrid.fleet.directory.roll import (
     sign_roll,
 )
 from hushgrid.fleet.exchange import KEY_BYTES
+from hushgrid.fleet.names import Peer, peer_name
 
 
 class CellDraft(NamedTuple):
@@ -73,7 +74,10 @@ def sign_next(
         roll, signed_roll = _signed_roll(roll, found, charter, key)
         last_keys = find(rows[roll.number].keys) if roll.number in rows else None
         last_pages = decode_keys(last_keys).revoked_tokens if last_keys else ()
-        pages = sign_pages(key, roll.number, [serial for _, serial in roll.revoked], version, last_pages)
+        dates = [(peer_name(Peer("host", host)), at) for host, at in roll.revoked_before]
+        pages = sign_pages(
+            key, roll.number, [serial for _, serial in roll.revoked], version, last_pages, dates
+        )
         keys = encode_keys(replace(cell.keys, revoked_tokens=pages))
         rows[roll.number] = row = row_of(cell._replace(roll=roll), hash_of(signed_roll), hash_of(keys))
         made |= {row.roll: signed_roll, row.keys: keys}
@@ -98,7 +102,9 @@ def sign_next(
         agents=agents,
         is_divided=is_divided,
         cells=cells,
-        revoked_tokens=sign_pages(key, OF_THE_CHARTER, charter.revoked, version, last.revoked_tokens),
+        revoked_tokens=sign_pages(
+            key, OF_THE_CHARTER, charter.revoked, version, last.revoked_tokens, charter.revoked_before
+        ),
         ancestors=ancestors_after(last_index, last) if last_index and version == last.version + 1 else b"",
     )
     index = replace(index, cells=placed(index, last))

@@ -35,21 +35,32 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     serials_hash: bytes
     """It tells the authority whether it must derive the users again."""
     users: tuple[bytes, ...]
+    revoked_before: tuple[tuple[str, int], ...] = ()
+    """As in the charter. It ends the tokens that a restored authority has forgotten."""
 
 
 def sign_pages(
-    authority: Ed25519PrivateKey, cell: int, serials: Sequence[int], version: int, last: Sequence[bytes]
+    authority: Ed25519PrivateKey,
+    cell: int,
+    serials: Sequence[int],
+    version: int,
+    last: Sequence[bytes],
+    revoked_before: Sequence[tuple[str, int]] = (),
 ) -> tuple[bytes, ...]:
     """Returns the pages that follow `last`. One that is no longer needed stays, empty, to replace itself."""
     pages = []
-    for number, at in enumerate(range(0, max(len(serials), PAGE_TOKENS * len(last)), PAGE_TOKENS)):
+    for number, at in enumerate(
+        range(0, max(len(serials), len(revoked_before), PAGE_TOKENS * len(last)), PAGE_TOKENS)
+    ):
         own = serials[at : at + PAGE_TOKENS]
         serials_hash = parts.hash_of(b" ".join([b"%d" % serial for serial in own]))
-        if number < len(last) and unchecked_page(last[number]).serials_hash == serials_hash:
+        dates = tuple(revoked_before[at : at + PAGE_TOKENS])
+        before = unchecked_page(last[number]) if number < len(last) else None
+        if before and (before.serials_hash, before.revoked_before) == (serials_hash, dates):
             pages.append(last[number])
             continue
         users = tuple(user_key(authority, serial) for serial in own)
-        page = Page(FORMAT, Place(cell, number), version, serials_hash, users)
+        page = Page(FORMAT, Place(cell, number), version, serials_hash, users, dates)
         pages.append(parts.sign(_KIND, page, operator_key(authority)))
     return tuple(pages)
 
