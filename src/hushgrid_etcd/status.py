@@ -98,6 +98,6 @@ def _server_context(config: MemberConfig, clients: Clients) -> ssl.SSLContext | 
         return None
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(config.ca_file, cadata=clients.coordinators_pem)
+    context.load_verify_locations(config.ca_file, cadata=clients.issuer_pem)
     context.load_cert_chain(config.cert_file, config.key_file)
     return context

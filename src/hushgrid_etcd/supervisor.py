@@ -171,6 +171,7 @@ class Supervisor:
 
     def _found(self, invitee: Status, life: Life | None, members: Sequence[Status]) -> Path:
         if life is None:
+            self._clients.require_a_recent_list()
             self._say("every member's disk is empty: starting a new ledger")
             folder, flags = self._disk.begin_life(keep=None), [f"--initial-cluster-token={self._status.wait}"]
         else:
@@ -212,7 +213,7 @@ class Supervisor:
             if not self._clients.has_news:
                 no_news_at = time.monotonic()
             elif has_joined and self._may_restart(no_news_at):
-                self._say("restarting etcd, to shut out a revoked coordinator")
+                self._say("restarting etcd, to shut out a revoked key")
                 self._restart(folder)
                 hopeful_at = no_news_at = time.monotonic()
             if not founder and self._has_quorum():
@@ -247,6 +248,7 @@ class Supervisor:
         return is_overdue or rules.has_its_turn(self._told_status(), others)
 
     def _serve(self, folder: Path, scrub: Scrub) -> None:
+        self._clients.keep_list_recent()
         if self._status.state == "serving":
             if self._said == _LACKS_DAYS:
                 self._say_whether_caught_up()

@@ -19,6 +19,8 @@ from hushgrid.transport.peers import objection
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.ledger.support import Cluster
 from tests.support import eventually, free_port
+from tests.transport.clients import Holder
+from tests.transport.support import Network
 
 CONCENTRATOR = "concentrator-0"
 
@@ -180,26 +182,45 @@ def test_every_file_counts_when_an_option_is_given_twice(enrolled):
     assert len(_revoked(enrolled)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd refuses only the keys that are listed")
 @pytest.mark.processes
-def test_a_coordinators_forgotten_key_to_the_ledger_is_revoked_with_it(tmp_path):
+@pytest.mark.parametrize(
+    "commands", [("revoke {}", "renew {} --new-key"), ("renew {} --new-key", "revoke {} --superseded")]
+)
+def test_a_coordinators_forgotten_key_to_the_ledger_is_revoked_with_it(tmp_path, commands):
     with closing(Cluster(tmp_path / "etcd")) as cluster:  # no member is started
         etcd = [f"--etcd={url}" for url in cluster.ledger.endpoints] + [f"--etcd-ca={cluster.ledger.ca_file}"]
     enrolled = Enrolled(tmp_path, 1, "--ledger=etcd", *etcd)
     shutil.copytree(enrolled.grid, tmp_path / "backup")
     lost = _forget_a_renewal(enrolled, COORDINATOR, "--new-key")
-    enrolled.enroll(f"revoke {COORDINATOR}")
-    serial = read_certificate(lost / "nodes" / COORDINATOR / LEDGER_KEY_FILE).serial_number
-    assert f"{serial:x}" in revoked_in((enrolled.grid / COORDINATORS_FILE).read_bytes())
+
+    def is_refused(folder):
+        serial = read_certificate(folder / "nodes" / COORDINATOR / LEDGER_KEY_FILE).serial_number
+        return f"{serial:x}" in revoked_in((enrolled.grid / COORDINATORS_FILE).read_bytes())
+
+    assert not is_refused(lost)  # the node may be using it
+    for command in commands:
+        enrolled.enroll(command.format(COORDINATOR))
+    assert is_refused(lost) and not is_refused(enrolled.grid)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="brokers end tokens by serial number, not by date"
-)
-def test_the_token_of_a_forgotten_certificate_is_revoked_with_its_node(enrolled):
-    lost = _forget_a_renewal(enrolled, "host-1")
-    enrolled.enroll("revoke host-1")
-    assert read_certificate(lost / "nodes/host-1/node.crt").serial_number in _revoked(enrolled)
+@pytest.mark.processes
+@pytest.mark.parametrize("name", [CONCENTRATOR, "host-1"])
+def test_the_token_of_a_forgotten_certificate_is_revoked_with_its_node(tmp_path, enrolled, name):
+    lost = _forget_a_renewal(enrolled, name)
+    ((address,),) = enrolled.membership(COORDINATOR).directory.brokers
+    with enrolled, closing(Network(tmp_path / "thief")) as net:
+        enrolled.start("broker-0", COORDINATOR)
+        thief = Holder(net, lost / "nodes" / name, address)
+        net.until(lambda: thief.nats.up)
+        enrolled.enroll(f"revoke {name}")
+        enrolled.enroll(f"renew {name} --new-key")
+        successor = Holder(net, enrolled.grid / "nodes" / name, address)
+        net.until(lambda: successor.nats.up)
+        shutil.copytree(
+            enrolled.grid / "nodes" / COORDINATOR, enrolled.machine(COORDINATOR), dirs_exist_ok=True
+        )
+        net.until(lambda: thief.is_refused)
+        assert successor.nats.up
 
 
 def test_a_coordinators_key_that_recover_ends_keeps_its_posts_until_it_is_revoked(enrolled):

@@ -1,25 +1,84 @@
 """A replica of the auditor can be shut out of the log's etcd only if its key to that is its own."""
 
+import shutil
+from contextlib import closing
+
 import pytest
 
-from hushgrid.services.auditor.config import AuditorConfig
-from hushgrid.transport.config import load_config
-from tests.authority.enrolled import output_of
+from hushgrid.ledger.etcd_store import connect
+from hushgrid.system.config import load_table
+from hushgrid.system.errors import BadInput
+from hushgrid_etcd.clients import Clients
+from hushgrid_etcd.config import MemberConfig
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, output_of
+from tests.etcd.support import can_write, let_in_by
+from tests.ledger.support import ALL, Cluster
+from tests.support import eventually, free_port
+
+STOLEN = "auditor-1"
 
 
 @pytest.fixture
-def replicas(tmp_path):
-    members, client = [f"{name}.example:7310" for name in "abc"], tmp_path / "etcd/client"
-    output_of("ledger", "init", tmp_path / "etcd", *members)
-    options = ["--island", "--coordinator=ops.example:7400", "--broker=ops.example:7200"]
-    options += ["--auditor=a.example:7300", "--auditor=b.example:7300"]
-    options += [f"--auditor-etcd=https://{member}" for member in members]
-    files = {"ca": "ledger-authority.crt", "cert": "ledger.crt", "key": "ledger.key"}
-    options += [f"--auditor-etcd-{kind}={client / name}" for kind, name in files.items()]
-    output_of("init", tmp_path / "grid", *options)
-    return [load_config(tmp_path / f"grid/nodes/auditor-{n}/node.toml", AuditorConfig) for n in range(2)]
+def cluster(tmp_path):
+    with closing(Cluster(tmp_path / "etcd")) as cluster:
+        yield cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they share the one that `init` is given")
-def test_each_replica_has_its_own_key_to_the_logs_etcd(replicas):
-    assert len({config.log.key_file.read_bytes() for config in replicas}) == 2
+@pytest.fixture
+def enrolled(tmp_path, cluster):
+    """No member is started, and the ledger's etcd never is."""
+    options = [f"--auditor-etcd={url}" for url in cluster.ledger.endpoints]
+    options += [f"--auditor-etcd-ca={cluster.ledger.ca_file}", f"--auditor=127.0.0.1:{free_port()}"]
+    options += ["--ledger=etcd", "--etcd=https://ledger.example:1", f"--etcd-ca={cluster.ledger.ca_file}"]
+    with Enrolled(tmp_path, 1, *options) as enrolled:
+        for file in cluster.etcd.member_files:
+            shutil.copy(enrolled.grid / "auditors.crt", file.parent)
+        yield enrolled
+
+
+@pytest.mark.processes
+def test_each_replica_has_its_own_key_to_the_logs_etcd(enrolled):
+    assert len({enrolled.config(name).log.key_file.read_bytes() for name in (AUDITOR, STOLEN)}) == 2
+
+
+@pytest.mark.processes(minutes=2)
+def test_the_logs_members_shut_out_a_revoked_replica_for_good_and_never_let_a_coordinator_in(
+    cluster, enrolled
+):
+    honest, stolen = (enrolled.config(name).log for name in (AUDITOR, STOLEN))
+    cluster.heal()
+    with connect(stolen) as held_open, connect(honest) as welcome:
+        eventually(lambda: all(can_write(held_open, url) for url in stolen.endpoints), 90)
+        assert not let_in_by(cluster, enrolled.config(COORDINATOR).ledger)
+        assert "share one key" not in enrolled.enroll(f"revoke {STOLEN}")
+        enrolled.copy("directory.signed", AUDITOR)
+        enrolled.start(AUDITOR)
+
+        def is_shut_out(url):
+            """The second write shows that the member was there to refuse the first."""
+            return not can_write(held_open, url) and can_write(welcome, url)
+
+        eventually(lambda: all(map(is_shut_out, 2 * stolen.endpoints)), 120)
+    enrolled.stop(AUDITOR)
+    cluster.kill(*ALL)
+    cluster.heal()
+    eventually(lambda: let_in_by(cluster, honest) == [*ALL], 90)
+    assert not let_in_by(cluster, stolen)
+
+
+@pytest.mark.processes
+def test_a_member_serves_only_one_role(cluster, enrolled):
+    shutil.copy(enrolled.grid / "coordinators.crt", cluster.etcd.member_files[0].parent)
+    with pytest.raises(BadInput, match="keep only"):
+        Clients(load_table(cluster.etcd.member_files[0], MemberConfig))
+
+
+def test_a_board_that_gives_the_replicas_a_key_to_share_is_told_what_that_costs(tmp_path):
+    log = [
+        "--auditor-etcd=https://log.example:1",
+        *(f"--auditor-etcd-{x}={x}" for x in ("ca", "cert", "key")),
+    ]
+    assert "share one key" in output_of(
+        "init", tmp_path / "grid", "--island", f"--auditor=127.0.0.1:{free_port()}", *log
+    )
+    assert "share one key" in output_of("enroll", tmp_path / "grid", "revoke", AUDITOR)

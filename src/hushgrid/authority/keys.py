@@ -8,7 +8,7 @@ from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.register import Register
 from hushgrid.fleet.authority import PublicKeys
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system.errors import BadInput
 
 
@@ -64,6 +64,13 @@ def same_key_warning(peer: Peer) -> str:
     return (
         f"The newest certificate of {peer_name(peer)} has the same key, so whoever holds that is not "
         "cut off. If it is stolen, first renew with --new-key, or with a --csr for a new one."
+    )
+
+
+def shared_etcd_key_warning(role: Role) -> str:
+    return (
+        f"A revoked {role} can still write to etcd, since {role}s share one key to etcd, or need none. "
+        "Give each its own: see docs/ledger.md, under 'Who may write'."
     )
 
 

@@ -9,25 +9,20 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.authority.members import Table
 from hushgrid.authority.register import Register
-from hushgrid.authority.settings import SQLITE_LEDGER, SQLITE_LOG, Settings
+from hushgrid.authority.settings import Settings
 from hushgrid.authority.unfinished import Certified, Writes
+from hushgrid.fleet.authority import signed_at
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_servers
 from hushgrid.fleet.directory.files import write_directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, public_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
-from hushgrid.fleet.ledger_access import (
-    COORDINATORS_FILE,
-    LEDGER_KEY_FILE,
-    write_coordinators_file,
-    write_ledger_key,
-)
+from hushgrid.fleet.ledger_access import write_clients_file, write_ledger_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.concentrator.config import ConcentratorConfig
@@ -60,10 +55,9 @@ class NodeFolders:
         return sorted((self.folder / NODES_FOLDER).glob(f"*/{CERTIFICATE_FILE}"))
 
     def write_for_members(self) -> None:
-        """Even if nothing has changed, since an earlier release may have left it out."""
-        if self.settings.issues_ledger_keys:
-            revoked_keys = self.register.servers.charter.revoked_keys
-            write_coordinators_file(self.folder / COORDINATORS_FILE, self.register.authority, revoked_keys)
+        """Writes their files even if nothing has changed, since new members need a recent date."""
+        for role in self.settings.roles_with_etcd_keys:
+            write_clients_file(self.folder, self.register.authority, self.register.servers.charter, role)
 
     def write_whole_directory(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
@@ -135,13 +129,15 @@ class NodeFolders:
         certificate = x509.load_der_x509_certificate(certified.certificate)
         key = Ed25519PrivateKey.from_private_bytes(certified.key) if certified.key else None
         write_keys(folder, self.register.authority, certificate, key, durable=durable)
-        if peer.role == "coordinator" and self.settings.issues_ledger_keys:
-            write_ledger_key(
-                folder, self.register.authority, peer, public_key(certificate).public_bytes_raw()
-            )
+        public = public_key(certificate).public_bytes_raw()
+        has_etcd_key = peer.role in self.settings.roles_with_etcd_keys
+        if has_etcd_key and (serial := self.register.servers.etcd_serial(peer, public)):
+            write_ledger_key(folder, self.register.authority, peer, public, serial)
         if self.register.servers.index.brokers and peer.role != "auditor":
             expires_at = certificate.not_valid_after_utc.timestamp()
-            access.write_token(folder, peer, certificate.serial_number, expires_at, agents, durable)
+            access.write_token(
+                folder, peer, certificate.serial_number, expires_at, agents, durable, signed_at(certificate)
+            )
 
     def _write_brokers(self, access: BrokerAccess, placed: set[int | None]) -> None:
         for pair, addresses in enumerate(self.register.servers.index.brokers):
@@ -156,7 +152,14 @@ class NodeFolders:
             if peer.role != "auditor" and not self.register.is_revoked(issued):
                 agents = len(self.register.hosts.agents_of(peer.number)) if peer.role == "host" else 0
                 self.of_node(peer).mkdir(exist_ok=True)
-                access.write_token(self.of_node(peer), peer, issued.serial, issued.expires_at, agents)
+                access.write_token(
+                    self.of_node(peer),
+                    peer,
+                    issued.serial,
+                    issued.expires_at,
+                    agents,
+                    signed_at=issued.signed_at,
+                )
 
     def _write_config(self, peer: Peer, renews: bool, durable: bool) -> None:
         if not (path := self.of_node(peer) / CONFIG_FILE).exists():
@@ -168,15 +171,12 @@ class NodeFolders:
             case "host":
                 return HostConfig(number=peer.number, timetable=timetable, bids=Path("bids"), renews=renews)
             case "coordinator":
-                ledger = self.settings.etcd or SQLITE_LEDGER
-                if self.settings.issues_ledger_keys:
-                    own = Path(LEDGER_KEY_FILE)
-                    ledger = msgspec.structs.replace(ledger, cert_file=own, key_file=own)
+                ledger = self.settings.store_for(peer.role)
                 return CoordinatorConfig(
                     number=peer.number, timetable=timetable, ledger=ledger, grid=self.settings.grid
                 )
             case "auditor":
-                log = self.settings.auditor_etcd or SQLITE_LOG
+                log = self.settings.store_for(peer.role)
                 return AuditorConfig(number=peer.number, timetable=timetable, log=log)
             case "concentrator":
                 return ConcentratorConfig(number=peer.number)

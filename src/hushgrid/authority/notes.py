@@ -70,6 +70,8 @@ class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     """The version and the start of any terms that begin before the first gate, where no interval shows it."""
     settled_months: dict[str, Month] = {}
     """Those from before the last change of zone, whose ends the present zone does not give."""
+    keys_in_order: dict[str, tuple[bytes, ...]] = {}
+    """By coordinator and replica. An empty one holds the place of a key that a restore may have lost."""
 
 
 class CellNotes(msgspec.Struct, frozen=True, array_like=True):

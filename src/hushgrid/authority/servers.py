@@ -16,6 +16,7 @@ from hushgrid.fleet.broker_servers import server_name
 from hushgrid.fleet.directory import NO_INTERVAL, RecordKey
 from hushgrid.fleet.directory.charter import Charter
 from hushgrid.fleet.directory.index import DirectoryIndex
+from hushgrid.fleet.ledger_access import CLIENTS_FILES, serial_at
 from hushgrid.fleet.names import Credential, Peer, Role, parse_peer, peer_name
 from hushgrid.system.errors import BadInput
 
@@ -23,6 +24,7 @@ S = TypeVar("S", bound=msgspec.Struct)
 
 SERVER_ROLES: tuple[Role, ...] = ("auditor", "concentrator", "coordinator")
 _SALT_BYTES = 16
+_MOST_FORGOTTEN_KEYS = 16  # of one node, that no directory has listed
 
 
 class Servers:
@@ -215,6 +217,43 @@ class Servers:
             for own in self.charter.record_keys
         )
         self.change_index(keys_expire_at=tuple(ends))
+        self._list_etcd_keys(standing)
+
+    # Keys to etcd.
+
+    def etcd_serial(self, peer: Peer, key: bytes) -> int | None:
+        """Returns that of the key to etcd that goes with this one of the node's own, if any does."""
+        own = self.notes.keys_in_order.get(peer_name(peer), ())
+        return serial_at(self.charter, peer_name(peer), own.index(key)) if key in own else None
+
+    def allow_for_forgotten_keys(self) -> None:
+        gap = (b"",) * _MOST_FORGOTTEN_KEYS
+        self.change_notes(keys_in_order={node: own + gap for node, own in self._keys_in_order().items()})
+
+    def _keys_in_order(self) -> dict[str, tuple[bytes, ...]]:
+        """Returns those in the notes, followed by any others that the directory lists as current."""
+        notes = self.notes
+        current = [(each.node, each.public) for each in notes.other_keys]
+        for number, own in enumerate(self.charter.record_keys):
+            node = peer_name(Peer("coordinator", number))
+            current += [(node, key.public) for key in own if key.last_interval is None]
+        in_order = notes.keys_in_order
+        for node, key in current:
+            if parse_peer(node).role in CLIENTS_FILES and key not in in_order.setdefault(node, ()):
+                in_order[node] += (key,)
+        return in_order
+
+    def _list_etcd_keys(self, standing: Sequence[Issued]) -> None:
+        """A forgotten key may be the one that its node uses, so it ends only with all those before it."""
+        in_order, keys = self._keys_in_order(), {each.key for each in standing}
+        ended = (
+            (node, place)
+            for node, own in in_order.items()
+            for place, key in enumerate(own)
+            if keys.isdisjoint([key] if key else own[:place])
+        )
+        self.change_notes(keys_in_order=in_order)
+        self.change_charter(ended_etcd_keys=tuple(ended))
 
 
 def _checked(value: S, changes: dict[str, Any]) -> S:

@@ -5,6 +5,8 @@ from pathlib import Path
 import msgspec
 
 from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
+from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
+from hushgrid.fleet.names import Role
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import GridConfig
@@ -40,10 +42,22 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return msgspec.structs.replace(self, timetable=chain.timetable, etcd=etcd, auditor_etcd=log)
 
     @property
-    def issues_ledger_keys(self) -> bool:
-        """The authority does for an etcd with TLS, unless an earlier release made one key for all."""
-        etcd = self.etcd
-        return etcd is not None and etcd.ca_file is not None and etcd.cert_file is None
+    def etcds(self) -> dict[Role, LedgerConfig]:
+        """Returns them by the role of their clients."""
+        stores: dict[Role, LedgerConfig | None] = {"coordinator": self.etcd, "auditor": self.auditor_etcd}
+        return {role: etcd for role, etcd in stores.items() if etcd}
+
+    @property
+    def roles_with_etcd_keys(self) -> list[Role]:
+        """The authority issues keys to an etcd with TLS, unless its clients were given one to share."""
+        return [role for role, etcd in self.etcds.items() if etcd.ca_file and not etcd.cert_file]
+
+    def store_for(self, role: Role) -> LedgerConfig:
+        """Returns a coordinator's `[ledger]`, or a replica's `[log]`."""
+        store = self.etcds.get(role, SQLITE_LOG if role == "auditor" else SQLITE_LEDGER)
+        if role not in self.roles_with_etcd_keys:
+            return store
+        return msgspec.structs.replace(store, cert_file=Path(LEDGER_KEY_FILE), key_file=Path(LEDGER_KEY_FILE))
 
 
 def place_of(etcd: LedgerConfig | None) -> LedgerPlace:

@@ -7,7 +7,11 @@ from typing import NamedTuple
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.system.errors import BadInput
 
-_FILES = {"ca": "etcd's authority", "cert": "a client certificate", "key": "its key"}
+_FILES = {
+    "ca": "etcd's authority",
+    "cert": "a certificate to share, which can't be revoked",
+    "key": "its key",
+}
 
 
 class EtcdOptions(NamedTuple):

@@ -8,6 +8,7 @@ import msgspec
 
 from hushgrid.authority.chain import timetable_of
 from hushgrid.authority.deployment import creating
+from hushgrid.authority.keys import shared_etcd_key_warning
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
 from hushgrid.cli.enroll.currency import parse_currency
@@ -20,7 +21,7 @@ from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.fleet import PRIVATE_HOMES
-from hushgrid.fleet.ledger_access import COORDINATORS_FILE
+from hushgrid.fleet.ledger_access import CLIENTS_FILES
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.services.coordinator.config import NO_LIMIT_KW, GridConfig
@@ -124,10 +125,11 @@ def main(arguments: argparse.Namespace) -> int:
         limit_kw, price = settings.grid.limit_kw, settings.grid.wholesale_price
         print(f"It may import {limit_kw:,.0f} kW, at {price:g} per MWh wherever no price has been posted.")
         print("Give it the meter's readings and the wholesale prices: see docs/grid.md.")
-    if deployment.settings.issues_ledger_keys:
-        print(
-            f"Copy {arguments.folder / COORDINATORS_FILE} to each ledger member's folder, before it starts."
-        )
+    for role in deployment.settings.roles_with_etcd_keys:
+        file = arguments.folder / CLIENTS_FILES[role]
+        print(f"Copy {file} to the folder of each member of the {role}s' etcd, before it starts.")
+    if etcd and etcd.cert_file:
+        print(shared_etcd_key_warning("auditor"))
     for number in () if arguments.direct else deployment.register.servers.brokers_of(0):
         print(f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:

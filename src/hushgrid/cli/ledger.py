@@ -22,6 +22,7 @@ from hushgrid.ledger.export import csv_lines, jsonl_lines, write_parquet
 from hushgrid.ledger.genuine import check_signatures
 from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.revocations import post_revocations
 from hushgrid.ledger.signer import Signer
 from hushgrid.ledger.source import locate, records_at
 from hushgrid.market.timetable import Timetable
@@ -161,12 +162,14 @@ def _restore(arguments: argparse.Namespace) -> None:
     timetable = load_table(arguments.into, _TimetableFile).timetable if is_config else None
     with closing(open_ledger(into, _NOT_A_COORDINATOR)) as ledger, closing(open_notices(into)) as notices:
         try:
+            if directory := _directory_of(arguments.into):
+                post_revocations(into, directory)
             posts, remarks = posts_to_restore(source, arguments.into, notices)
             added = restore(
                 lambda: _signed_records(source, arguments.into), posts, ledger, notices, timetable
             )
             remarks += vouch_for(posts, arguments.into)
-            if _directory_of(arguments.into) is None:
+            if directory is None:
                 remarks.append(f"The signatures were not checked, since {arguments.into} gives no directory.")
         except Unavailable as error:
             raise Unavailable(f"{error}. What was restored stays: run this again to carry on") from error

@@ -47,7 +47,7 @@ def renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
     names = [KEY_FILE, CERTIFICATE_FILE] if arguments.new_key else [CERTIFICATE_FILE]
     if deployment.has_brokers and peer.role != "auditor":
         names.append(TOKEN_FILE)
-    if deployment.settings.issues_ledger_keys and peer.role == "coordinator":
+    if peer.role in deployment.settings.roles_with_etcd_keys:
         names.append(LEDGER_KEY_FILE)
     files = " and ".join(names)
     return (
@@ -73,11 +73,8 @@ def revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
             lines.append(
                 "Its posts stand. If an older key may be stolen, repeat this with --compromised-since."
             )
-        if deployment.settings.etcd and not deployment.settings.issues_ledger_keys:
-            lines.append(
-                "It can still hold up the ledger, since coordinators share one key to etcd, or need none. "
-                "Give each its own: see docs/ledger.md, under 'Who may write'."
-            )
+    if peer.role in deployment.settings.etcds.keys() - deployment.settings.roles_with_etcd_keys:
+        lines.append(keys.shared_etcd_key_warning(peer.role))
     if peer.role == "host" and not arguments.superseded:
         lines.append("Its agents count as missing until you `retire` them, or it gets a new key or box.")
     if peer.role == "concentrator" and not arguments.superseded:

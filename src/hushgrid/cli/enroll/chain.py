@@ -9,7 +9,6 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.settings import SQLITE_LEDGER
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE
-from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.transport.config import DIRECTORY_FILE
 
@@ -86,13 +85,11 @@ def _what_configs_must_say(deployment: Deployment) -> str:
     chain = deployment.register.servers.charter.chain
     assert chain is not None
     settings = deployment.settings
-    ledger = chain.ledger._asdict() | _tls_files(settings.etcd)
-    if settings.issues_ledger_keys:
-        ledger |= {"cert_file": LEDGER_KEY_FILE, "key_file": LEDGER_KEY_FILE}
+    ledger = chain.ledger._asdict() | _tls_files(settings.store_for("coordinator"))
     path = "" if settings.etcd else f'\n    path = "{SQLITE_LEDGER.path}"  # unless it has another'
     log = ""
     if chain.log:
-        table = chain.log._asdict() | _tls_files(settings.auditor_etcd)
+        table = chain.log._asdict() | _tls_files(settings.store_for("auditor"))
         log = f"\nUnder [log], each replica of the auditor needs:{lines(table)}"
     return (
         f"Under [timetable], each host, coordinator and auditor needs this, or it stops:"
@@ -101,6 +98,6 @@ def _what_configs_must_say(deployment: Deployment) -> str:
     )
 
 
-def _tls_files(etcd: LedgerConfig | None) -> dict[str, str]:
-    paths = {key: getattr(etcd, key, None) for key in ("ca_file", "cert_file", "key_file")}
+def _tls_files(etcd: LedgerConfig) -> dict[str, str]:
+    paths = {key: getattr(etcd, key) for key in ("ca_file", "cert_file", "key_file")}
     return {key: str(path) for key, path in paths.items() if path}

@@ -8,6 +8,7 @@ from concurrent.futures import Future
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.mirror import Mirror
+from hushgrid.ledger.revocations import posting_revocations
 from hushgrid.protocol.auditor.log import AuditLog, Newest
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.world import World
@@ -43,6 +44,7 @@ def serve(config: AuditorConfig) -> None:
         chain = runtime.membership.fleet.seed + runtime.membership.directory.label
         recall = recall_from(note, runtime, chain) if note else None
         membership, timetable = runtime.membership, config.timetable
+        stack.enter_context(posting_revocations(config.log, config.peer, lambda: membership.directory))
         mirror = Mirror(config.data_dir, lambda: membership.directory)
         auditor = Auditor(
             runtime,

@@ -11,6 +11,7 @@ import msgspec
 from hushgrid.fleet.directory import Directory
 from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.posts import note_an_upgrade
+from hushgrid.ledger.revocations import posting_revocations
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.record import Record
@@ -21,7 +22,6 @@ from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
 from hushgrid.services.coordinator.mirroring import mirroring
-from hushgrid.services.coordinator.revocations import posting_revocations
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
 from hushgrid.system.errors import BadInput
@@ -49,7 +49,9 @@ def serve(
         make_proof_tables(runtime.membership.fleet.limits)
         ledger = open_ledger(config.ledger, config.number)
         stack.callback(runtime.submit, ledger.close)  # on the thread that uses it, after its last call
-        stack.enter_context(posting_revocations(config.ledger, config.number, runtime.membership))
+        stack.enter_context(
+            posting_revocations(config.ledger, config.peer, lambda: runtime.membership.directory)
+        )
         signer = Signer.of_node(config, runtime.membership)
         store = CheckedStore(config, ledger, signer)
         stack.enter_context(store.keeping_posts())
