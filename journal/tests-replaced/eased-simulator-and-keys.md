@@ -14,7 +14,7 @@ These were eased or deleted between 2374d0c and ead538d1.
 | X25 | A liar need not be named if the leader fails before the delivery | [An open bug](../bugs/X25-a-liar-is-not-named-after-a-failover.md), with a test that is expected to fail |
 | X26 | Three planted bugs get the cheat that shows them, in place of 8 seeds | It stays. Each must now be caught in one story, and another test holds that any 13 seeds play every cheat |
 | X27 | The successor of seed 503534 passes without the old cure | That cure went with the old pass. The seed is in `test_earlier_seeds.py` too |
-| X30 | The expected failures of H2, N360 and N190, and the one-day rule | The expected failures are back: [K40](../bugs/K40-a-revoked-coordinator-gets-into-etcd.md). The rule is not |
+| X30 | The expected failures of H2, N360 and N190, and the one-day rule | The expected failures are back: [K40](../bugs/K40-a-revoked-coordinator-gets-into-etcd.md). So is the rule, with its tests |
 | X33 | Jumps strike before the act, not in the save | [Two tests fill the gap](pages-and-speed-checked.md) |
 | X36 | A revoked token could get into a broker once | It can't again: `test_a_revoked_token_does_not_get_into_a_restarted_broker_even_once` |
 | X39 | The test that the auditor drops an abandoned pass | Its subject is gone: [no request spans ticks](units.md) |

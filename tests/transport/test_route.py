@@ -15,6 +15,7 @@ from hushgrid.fleet.broker_access import TOKEN_FILE, BrokerAccess, beacon_subjec
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.transport import broker_links
 from hushgrid.transport.broker_links import credentials
+from hushgrid.transport.guard import REPLY_SUBJECT
 from hushgrid.transport.revocations import DIGEST, OfferedPages
 from tests.support import eventually, free_port
 from tests.transport.clients import Client, Host
@@ -195,10 +196,23 @@ def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
         assert stranger.number in victim.cut_off()
 
 
+def test_one_beacon_with_a_reply_subject_leaves_the_route_open_and_its_sender_is_named(tmp_path, capfd):
+    with closing(Logged(tmp_path)) as net:
+        net.await_both_guards()
+        beacon, logged = beacon_subject(0, "coordinator-0").encode(), []
+        thief, home = net.raw(0, COORDINATOR), net.raw(1, HOST_1, beacon)
+        net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
+        thief.nats.publish(beacon + b" a\rb", b"odd")
+        net.until(lambda: (beacon, b"odd") in home.got or net.route_errors())
+        assert net.route_errors() == []
+        named = re.compile(f"{REPLY_SUBJECT}.*coordinator-0")
+        net.until(lambda: logged.append(capfd.readouterr().err) or named.search("".join(logged)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NATS misreads such a line if it comes in two")
 @pytest.mark.parametrize("role", ["coordinator", "concentrator"])
 def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
     runner = Peer(role, 0)
-    net.await_both_guards()
     (net.keys(HOST_2) / TOKEN_FILE).write_text(BrokerAccess(net.made.authority).token(runner, 1, 2.0**32, 1))
     beacon = beacon_subject(0, peer_name(runner)).encode()
     thief, home = net.raw(0, HOST_2), net.raw(1, HOST_1, beacon)

@@ -8,7 +8,7 @@ What a member writes must not close the route between two servers, and NATS 2.15
 carriage return in a reply subject is misread there, unless the message is for a queue group. So whatever a
 member can publish to is read only in queue groups. And a message's line names every group that wants it, and
 has a limit. So a member can't choose the names of groups. Hosts read beacons in no group, so each guard
-reads them in one, which puts that group on every beacon's line.
+reads them in one. A burst can still do it, so whoever sends a reply subject is named.
 
 Tokens are bearer tokens: otherwise a node would sign whatever challenge a broker chose. All keys are derived
 from the authority's, so its backup covers them.

@@ -14,6 +14,7 @@ from then on puts that one first.
 """
 
 import asyncio
+import functools
 import itertools
 import json
 import logging
@@ -44,6 +45,7 @@ from hushgrid.transport.nats import NatsClient
 from hushgrid.transport.revocations import RevokedTokens
 
 CUT_OFF = "cut off a host"
+REPLY_SUBJECT = "a token sends reply subjects, which can close the route: revoke it"
 SHUT_OUT = "shut out a revoked token"
 CUT_OFF_FOR_S = 3600.0
 INVITED = -1
@@ -164,9 +166,9 @@ class Guard:
             loop, address, 0, lambda: (context, access.fleet_token()), _Inbox(self._hear_coordinator)
         )
         self._revoked = RevokedTokens(self._fleet, access, config_path.parent)
-        # With a queue group on its line, no beacon can close the route. See `broker_access`.
         beacons = b"%b %b" % (beacon_subject("*", "*").encode(), new_queue_group())
         self._fleet.subscribe_to({*self._revoked.inboxes, beacons})
+        self._fleet.on_reply_subject = lambda subject, _: _warn_of_a_reply_subject(subject)
         self._replies = f"{_REPLIES}.{self._name}"
         events = (f"$SYS.ACCOUNT.{access.account}.{event}" for event in ("CONNECT", "DISCONNECT"))
         self._system.subscribe_to({subject.encode() for subject in (self._replies, *events)})
@@ -329,6 +331,14 @@ class _Inbox:
 
     def broker_has_room(self) -> None:
         """All that is sent on it is repeated."""
+
+
+@functools.lru_cache
+def _warn_of_a_reply_subject(subject: bytes | None) -> None:
+    """Does so once. If the sender is hidden here, the guard of its own server names it."""
+    if subject:
+        sender = subject.rpartition(b".")[2].decode(errors="replace")
+        log.warning(REPLY_SUBJECT, extra={"fields": {"peer": sender}})
 
 
 def _name(host: int) -> str:
