@@ -62,7 +62,6 @@ They also list some faults that have no file here.
 | [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | open |
 | [K39](K39-smaller-leaks.md) | a copy's size hinted at a home's devices, and other small leaks | partly fixed |
 | [K47](K47-new-homes-and-opt-outs-count-as-missing.md) | new homes, and homes that opted out, counted as missing | partly fixed |
-| [K40](K40-a-revoked-coordinator-gets-into-etcd.md) | a revoked coordinator can still get into etcd | open |
 | [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts is not named | open |
 | [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | open |
 | [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
@@ -73,7 +72,6 @@ They also list some faults that have no file here.
 | [K54](K54-a-founding-waits-for-every-member.md) | With one member down, a second's restart stops the ledger | open |
 | [K55](K55-clocks-that-are-ahead.md) | Clocks that are ahead use up the future | open |
 | [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | open |
-| [N871](N871-a-revoked-replica-writes-to-the-log.md) | A revoked replica of the auditor still writes to the log's etcd | open |
 | [K35](K35-a-replica-that-missed-an-opening.md) | A log that is put back opens a second set at a replica that missed the first | open |
 | [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | open |
 | [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | partly fixed |

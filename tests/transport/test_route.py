@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 import socket
+import subprocess
 from contextlib import ExitStack, closing
 
 import pytest
@@ -17,6 +18,7 @@ from hushgrid.transport import broker_links
 from hushgrid.transport.broker_links import credentials
 from hushgrid.transport.guard import REPLY_SUBJECT
 from hushgrid.transport.revocations import DIGEST, OfferedPages
+from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.support import eventually, free_port
 from tests.transport.clients import Client, Host
 from tests.transport.relay import Relay
@@ -33,7 +35,8 @@ class Logged(Brokered):
     def start_broker(self, number):
         config = self.made.folder / f"broker-{number}/nats.conf"
         config.write_text(json.dumps(json.loads(config.read_text()) | {"log_file": "log"}))
-        return super().start_broker(number)
+        with config.with_name("guard.log").open("a") as log:
+            return subprocess.Popen(broker_argv(config), stderr=log)
 
     def at(self, number, peer):
         return self.start(peer, broker=(self.servers[number].address,))
@@ -196,30 +199,31 @@ def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
         assert stranger.number in victim.cut_off()
 
 
-def test_one_beacon_with_a_reply_subject_leaves_the_route_open_and_its_sender_is_named(tmp_path, capfd):
-    with closing(Logged(tmp_path)) as net:
-        net.await_both_guards()
-        beacon, logged = beacon_subject(0, "coordinator-0").encode(), []
-        thief, home = net.raw(0, COORDINATOR), net.raw(1, HOST_1, beacon)
-        net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
-        thief.nats.publish(beacon + b" a\rb", b"odd")
-        net.until(lambda: (beacon, b"odd") in home.got or net.route_errors())
-        assert net.route_errors() == []
-        named = re.compile(f"{REPLY_SUBJECT}.*coordinator-0")
-        net.until(lambda: logged.append(capfd.readouterr().err) or named.search("".join(logged)))
+def test_one_beacon_with_a_reply_subject_leaves_the_route_open_and_its_sender_is_named(net):
+    net.await_both_guards()
+    beacon, log = beacon_subject(0, "coordinator-0").encode(), net.made.folder / "broker-0/guard.log"
+    thief, home = net.raw(0, COORDINATOR), net.raw(1, HOST_1, beacon)
+    net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
+    thief.nats.publish(beacon, b"last")  # so that no others come in the same read
+    net.until(lambda: (beacon, b"last") in home.got)
+    thief.nats.publish(beacon + b" a\rb", b"odd")
+    net.until(lambda: (beacon, b"odd") in home.got or net.route_errors())
+    assert net.route_errors() == []
+    net.until(lambda: re.search(f"{REPLY_SUBJECT}.*coordinator-0", log.read_text()))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="NATS misreads such a line if it comes in two")
 @pytest.mark.parametrize("role", ["coordinator", "concentrator"])
 def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
     runner = Peer(role, 0)
+    net.await_both_guards()
     (net.keys(HOST_2) / TOKEN_FILE).write_text(BrokerAccess(net.made.authority).token(runner, 1, 2.0**32, 1))
     beacon = beacon_subject(0, peer_name(runner)).encode()
     thief, home = net.raw(0, HOST_2), net.raw(1, HOST_1, beacon)
     net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
-    for _ in range(20):  # one such message does not always do it
-        for size in range(100):
-            thief.nats.publish(beacon + b" a\rb", bytes(size))
+    for _ in range(200):  # one such message does not always do it
+        for size in range(1000):
+            thief.nats.publish(beacon + b" a\rb", bytes(size % 100))
         home.got.clear()
         net.until(lambda: thief.nats.publish(beacon, b"after") or (beacon, b"after") in home.got)
         assert net.route_errors() == []
