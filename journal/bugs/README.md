@@ -86,6 +86,8 @@ They also list some faults that have no file here.
 | [Modes](a-battery-with-modes-beside-other-sources.md) | the ledger stays off beside a battery with modes and another source | open |
 | [N921](N921-all-lines-cut-with-the-broker-up.md) | a generator's grace ran out while every host's line was cut | open |
 | [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate leaves out a host with a slow disk | open |
+| [K40](K40-a-revoked-coordinator-gets-into-etcd.md) | a revoked coordinator could still get into etcd | partly fixed |
+| [K42](K42-a-token-closes-the-route.md) | a server's token closed the route between two brokers | partly fixed |
 
 ## Closed
 
@@ -565,6 +567,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N955](N955-a-restore-forgot-where-a-month-ended.md) | a restored authority paid an event twice | fixed |
 | [N956](N956-a-corrected-sheet-undid-nothing.md) | a corrected sheet did not undo a mistyped kW | fixed |
 | [N957](N957-a-sheet-cut-short-reached-no-node.md) | a sheet that was cut short never reached the auditor | fixed |
+| [N871](N871-a-revoked-replica-writes-to-the-log.md) | A revoked replica of the auditor still wrote to the log's etcd | fixed |
 
 ## Suspected, and tried without harm
 

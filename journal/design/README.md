@@ -110,6 +110,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Members' accounts, and their pay](members.md) | Whose home an agent is, and credits for events | |
 | [What a restored authority knows](restoring.md) | | |
 | [One time zone](time-zone.md) | | |
+| [Keys to etcd that can always be ended](keys-to-etcd.md) | | |
 
 ## Hosts and gateways
 
