@@ -79,7 +79,9 @@ class Bench:
             for at in range(0, len(self._homes), 256)
         )
         return [
-            proof for each in kinds for proof in hand_in(self._context, self.cell, each, self._bid_kw).proofs
+            bid.proofs[0]
+            for each in kinds
+            for bid in hand_in(self._context, self.cell, each, self._bid_kw).bids
         ]
 
     def start(self) -> Proofs:
@@ -89,7 +91,7 @@ class Bench:
 
     def one_pass(self, auditor: Proofs, proofs: list[bytes]) -> tuple[float, float]:
         """Returns what the proofs take, and then the question about the seals."""
-        bids = [(host, m.Bid(b"", [proof])) for host, proof in enumerate(proofs)]
+        bids = [(host, m.Bid(b"", [proof], salt=os.urandom(32))) for host, proof in enumerate(proofs)]
         batches = (dict(bids[at : at + BATCH]) for at in range(0, len(bids), BATCH))
         frames = [m.encode(m.Proofs(self._announce, 0, 0, batch)) for batch in batches]
         auditor.hear(SENDER, m.Proofs(self._announce, 0, 1, {}))  # another plan, so that it forgets the last

@@ -252,14 +252,3 @@ def test_an_idle_device_does_not_stand_in_for_a_meter_that_has_been_silent_for_a
     home.now += 3601
     home.report(50, power_kw=0)
     assert household.bids(0, AGENT).unsound_agents().tolist() == [7]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with no meter, an idle charger's zero counts as cover"
-)
-def test_a_home_whose_only_device_is_an_idle_charger_does_not_count_as_cover():
-    port = Port(Car(), 600)
-    for name in port.ranges:
-        port.report(name, 0.0)
-    bids = Household({"car": port}, 300).bids(0, AGENT)
-    assert len(bids.unsound_agents()) or bids.p_max_kw.any()

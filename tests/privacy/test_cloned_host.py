@@ -9,7 +9,7 @@ from hushgrid.proof import UNITS_PER_KW
 from hushgrid_testbed.attack.active import match
 from hushgrid_testbed.attack.active.homes import model_bids
 from hushgrid_testbed.attack.active.strategies import on_grid
-from tests.privacy.support import HomeRead, still_open
+from tests.privacy.support import HomeRead
 
 
 def sent_by_a_copy(share):
@@ -29,7 +29,6 @@ def sent_by_a_copy(share):
     return found
 
 
-@still_open("a seal does not depend on the bid, and neither copy knows of the other")
 def test_two_bids_never_go_under_one_seal():
     """The operator can take the masks off either row, by calling the home absent."""
     (announce, bid, sealed), (again, other_bid, other_sealed) = map(sent_by_a_copy, (1.0, 0.5))

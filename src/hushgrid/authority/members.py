@@ -16,7 +16,7 @@ from hushgrid.fleet.directory.charter import Fee
 from hushgrid.fleet.directory.parts import pack, unpack
 from hushgrid.fleet.directory.roll import Envelopes, Keys, Roll
 from hushgrid.fleet.exchange import KEY_BYTES
-from hushgrid.fleet.fleet import Protocols
+from hushgrid.fleet.fleet import NEW_PROTOCOLS, Protocols
 from hushgrid.fleet.names import parse_peer
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.units import Flags, Floats, Index, Ints
@@ -79,7 +79,7 @@ class Members:
 
     @classmethod
     def nobody(cls, fees: int) -> Self:
-        return cls(np.zeros(0, HOST), np.zeros(0, AGENT), np.zeros((0, fees, 2)))
+        return cls(np.zeros(0, HOST), np.zeros(0, AGENT), np.zeros((0, fees, 2)), protocols=NEW_PROTOCOLS)
 
     @classmethod
     def of(cls, roll: Roll, keys: Keys, fees: Sequence[Fee]) -> Self:

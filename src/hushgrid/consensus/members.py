@@ -51,9 +51,15 @@ def members_of(fleet: Fleet, host: int, exchange_key: bytes, down: bytes = b"") 
     return known[host, exchange_key]
 
 
-def seal_of(context: Context, fleet: Fleet, member: Member, seal_key: bytes) -> Row:
+def seal_of(context: Context, fleet: Fleet, member: Member, seal_key: bytes, salt: bytes = b"") -> Row:
     """Returns a member's seal. It is bound to the cell's directory."""
-    return seal(context, member, seal_key + _name_of(fleet))
+    plain = seal(context, member, seal_key + _name_of(fleet))
+    return plain + salted_part(context, fleet, member, seal_key, salt) if salt else plain
+
+
+def salted_part(context: Context, fleet: Fleet, member: Member, seal_key: bytes, salt: bytes) -> Row:
+    """Returns what a salt adds to a seal. The rest hides a total by itself, so their sum is logged."""
+    return seal(context, member, seal_key + _name_of(fleet) + salt)
 
 
 def name_of_plan(fleet: Fleet, plan: int) -> bytes:

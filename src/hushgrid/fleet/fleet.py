@@ -23,8 +23,10 @@ SAMPLE_SIZE = 256
 PRIVATE_HOMES = 3000
 """The smallest fleet in which a week of totals is measured to keep each home's consumption private."""
 
-PROTOCOL = 10
-"""The pass that this release speaks."""
+PROTOCOL = 11
+"""The pass that a new deployment speaks."""
+FIRST_PROTOCOL = 10
+"""The pass of 0.3.0. It has the same frames, but no `consensus.salts`."""
 
 
 class LoweredShare(NamedTuple):
@@ -41,12 +43,15 @@ class LoweredShare(NamedTuple):
 class Protocols(NamedTuple):
     """The pass that a cell speaks from an interval on, and the one that it speaks until then."""
 
-    current: int = PROTOCOL
+    current: int = FIRST_PROTOCOL
     first_interval: int = 0
-    before: int = PROTOCOL
+    before: int = FIRST_PROTOCOL
 
     def at(self, interval: int) -> int:
         return self.current if interval >= self.first_interval else self.before
+
+
+NEW_PROTOCOLS = Protocols(PROTOCOL, 0, PROTOCOL)
 
 
 class Part(NamedTuple):

@@ -13,7 +13,7 @@ from hushgrid.market.units import Floats, Index, among
 
 LEAST_ENVELOPE_KW = 2.0
 """The board signs no smaller one. If everybody else's were zero, the totals would show one home's bid."""
-_CROWD_SHARE, _ROOM_TO_HIDE_KW, _WIDER_THAN_THE_CROWD = 0.25, 4.0, 1.25
+_CROWD_SHARE, ROOM_TO_HIDE_KW, _WIDER_THAN_THE_CROWD = 0.25, 4.0, 1.25
 """A home is hidden if this share of the homes may import so much, or nearly as much as it may.
 `benchmarks.chosen_home.thin_cover` measures each."""
 
@@ -58,4 +58,4 @@ NO_TERMS = HomeTerms()
 def most_hidden_kw(import_kw: Floats) -> float:
     """Returns the widest limit under which a home is hidden among homes with these limits on import."""
     crowd_kw = np.sort(import_kw)[-math.ceil(_CROWD_SHARE * len(import_kw)) :].min(initial=math.inf)
-    return round(_WIDER_THAN_THE_CROWD * float(crowd_kw), 3) if crowd_kw < _ROOM_TO_HIDE_KW else math.inf
+    return round(_WIDER_THAN_THE_CROWD * float(crowd_kw), 3) if crowd_kw < ROOM_TO_HIDE_KW else math.inf

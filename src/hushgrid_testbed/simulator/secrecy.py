@@ -72,8 +72,8 @@ class Eavesdropper:
     def knowing_the_seals(self) -> Iterator[None]:
         """This is the only part that knows where a pass makes its seals and masks."""
 
-        def seal(context: Context, fleet: Fleet, member: Member, key: bytes) -> Row:
-            row = seal_of(context, fleet, member, key)
+        def seal(context: Context, fleet: Fleet, member: Member, key: bytes, salt: bytes) -> Row:
+            row = seal_of(context, fleet, member, key, salt)
             agent = int(fleet.agent_numbers.searchsorted(member.number))
             if fleet.homes[agent] and fleet.fewest_homes <= 1 and not fleet.part:
                 self._with_homes[context.digest].add(int(fleet.host[agent]))

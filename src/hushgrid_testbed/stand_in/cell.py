@@ -70,10 +70,10 @@ class MadeProofs(ProofBook):
                 )
                 rows.append(given.row)
                 inputs.append(given.inputs)
-                for home, proof in zip(homes, given.proofs, strict=True):
-                    self._bids[home.host] = m.Bid(b"", [proof])
+                for home, bid in zip(homes, given.bids, strict=True):
+                    self._bids[home.host] = bid
                     self._unchecked.append(home.host)
-                    self._unchecked_bytes += len(proof)
+                    self._unchecked_bytes += len(bid.proofs[0])
                     if self.has_a_batch:
                         self._send_the_batch()
                         yield None

@@ -10,12 +10,15 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.consensus.members import seal_of
+from hushgrid.consensus.salts import salt_of
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.market.traits import Traits
 from hushgrid.market.units import Floats
 from hushgrid.proof import Commitment, Context, Member, Row, curve, transcript
 from hushgrid.proof.curve import TRIALS, native
 from hushgrid.proof.prover import dithered_roots
 from hushgrid.proof.transcript import S_AT, S_BYTES, T0_AT, T1_AT
+from hushgrid.protocol import messages as m
 from hushgrid_testbed.emulated_proof import fixed_parts, prove_openly
 
 _BITS = np.unpackbits(np.arange(256, dtype=np.uint8)[None], axis=0, bitorder="little").astype(np.uint64)
@@ -39,7 +42,7 @@ class Alike(NamedTuple):
 
 
 class HandedIn(NamedTuple):
-    proofs: list[bytes]
+    bids: list[m.Bid]
     row: Row
     """The sum of their inputs and their seals."""
     inputs: Commitment
@@ -53,9 +56,14 @@ def hand_in(
     model = prove_openly(context, first, alike.exchange_key, bid_kw, b"")
     c = model.proof[:T1_AT]
     proofs = [c] * len(homes) if is_trusted else _proofs_like(model.proof, context, homes, bid_kw)
-    seals = [seal_of(context, cell, each.member, each.seal_key) for each in homes]
+    salts = [salt_of(context, model.input, Traits.NONE, each.proving_key, each.seal_key) for each in homes]
+    seals = [
+        seal_of(context, cell, each.member, each.seal_key, salt)
+        for each, salt in zip(homes, salts, strict=True)
+    ]
+    bids = [m.Bid(b"", [proof], salt=salt) for proof, salt in zip(proofs, salts, strict=True)]
     row = Row.sum(context.probes, [model.input] * len(homes) + seals)
-    return HandedIn(proofs, row, Commitment(curve.public_sum(c, [first.scale * len(homes)])))
+    return HandedIn(bids, row, Commitment(curve.public_sum(c, [first.scale * len(homes)])))
 
 
 def _proofs_like(model: bytes, context: Context, homes: Sequence[Home], bid_kw: Floats) -> list[bytes]:

@@ -152,7 +152,8 @@ class _Plan:
             rows += [Row(self._thin(row)) for row in bid.generators]
             for member, row, proof in zip(members.all, rows, bid.proofs, strict=False):
                 if row is not None:
-                    seal = self._thin(seal_of(self._context, self._cell, member, secrets.seal_key(host)).data)
+                    keys = secrets.seal_key(host), bid.salt if member is members.homes else b""
+                    seal = self._thin(seal_of(self._context, self._cell, member, *keys).data)
                     yield Input(
                         plan=self._plan,
                         host=host,

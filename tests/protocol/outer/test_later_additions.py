@@ -69,7 +69,7 @@ def test_a_word_that_will_be_shown_can_hold_nothing_else(word):
 
 
 def test_only_the_frames_of_a_pass_take_the_number_of_a_new_protocol(monkeypatch):
-    monkeypatch.setattr("hushgrid.fleet.fleet.PROTOCOL", 77)
+    monkeypatch.setattr("hushgrid.fleet.fleet.FIRST_PROTOCOL", 77)
     spec = importlib.util.find_spec("hushgrid.protocol.messages.frames")
     later = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(later)

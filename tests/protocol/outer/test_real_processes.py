@@ -21,10 +21,10 @@ devices.base.preset = "evcc"
 
 
 def release(number, protocol):
-    """Returns Python's arguments for the command line of a release with these two constants."""
+    """Returns Python's arguments for the command line of a release that speaks only that protocol."""
     return "-c", (
         "import hushgrid.fleet.fleet as fleet, hushgrid.system.release as release\n"
-        f"release.RELEASE, fleet.PROTOCOL = {number!r}, {protocol}\n"
+        f"release.RELEASE, fleet.FIRST_PROTOCOL, fleet.PROTOCOL = {number!r}, {protocol}, {protocol}\n"
         "from hushgrid.cli.main import main\n"
         "main()"
     )

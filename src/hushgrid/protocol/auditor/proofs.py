@@ -1,7 +1,7 @@
 """The auditor's own check of every proof, and the seals of the sets that have passed it.
 
 It keeps the newest plan of each cell from each sender, in memory. A cell sends its proofs again to a replica
-that has lost them. Once a set is in the log, its seals follow from the directory alone.
+that has lost them. Once a set is in the log, its seals follow from that entry and the directory.
 """
 
 import logging
@@ -13,7 +13,8 @@ from weakref import WeakKeyDictionary
 import msgspec
 import numpy as np
 
-from hushgrid.consensus.members import Members, generators_among, in_order, members_of, seal_of
+from hushgrid.consensus.members import Members, generators_among, in_order, members_of, salted_part, seal_of
+from hushgrid.consensus.salts import traits_in
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.fleet.names import Peer
@@ -22,6 +23,7 @@ from hushgrid.market.units import Flags
 from hushgrid.proof import Commitment, Member, Row, commit_sealed, verify_all
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import pass_context
+from hushgrid.protocol.auditor.census import UNSAID, Said
 from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
@@ -58,8 +60,20 @@ class ProvedSet(msgspec.Struct, frozen=True, array_like=True):
     participants: bytes
     generators: list[int]
     seals: list[bytes]
-    """The rows: the homes' sum first, and then each generator's."""
+    """The rows, without `salts`: the homes' sum first, and then each generator's."""
     sum: m.CellSum
+    salts: bytes
+    """As in `SetFixed`."""
+    said: bytes
+    """As `Said`, by the cell's agents."""
+
+
+class Given(NamedTuple):
+    """What the members of a set have given the auditor, with their proofs."""
+
+    inputs: list[Commitment]
+    salts: bytes
+    said: Said
 
 
 class CellProofs:
@@ -85,6 +99,10 @@ class CellProofs:
         """Both have the members with a true proof."""
         self._inputs: dict[int, Commitment] = {}
         self._homes_seal = Row.sum(self._context.probes, [])
+        self._salts: dict[int, bytes] = {}
+        """By the number of a member that has homes."""
+        self._salted = Row.sum(self._context.probes, [])
+        self._said: Said = np.full(fleet.agents, UNSAID, np.int16)
         self._last: ProvedSet | None = None
 
     def take(self, bids: dict[int, m.Bid]) -> None:
@@ -106,6 +124,10 @@ class CellProofs:
         self._generators += generators
         self._inputs |= inputs
         self._homes_seal += self._seal_of_homes(homes)
+        self._salts |= {member.number: bids[host].salt for host, member in homes if bids[host].salt}
+        self._salted += self._salted_part_of(homes)
+        for host, _ in homes:
+            self._note_traits(host, bids[host].salt)
 
     def lacking(self, participants: bytes) -> list[int]:
         """Returns the hosts whose agents in this set are not just those of some of their proved members."""
@@ -128,10 +150,16 @@ class CellProofs:
         inputs = [Commitment.sum([self._inputs[member.number] for member in homes])]
         inputs += [self._inputs[number] for number in own_seals]
         rounding_kw = _most_rounding_kw(homes + [member for _, member in generators])
-        total = m.CellSum(
-            [each.data for each in inputs], [commit_sealed(row).data for row in seals], rounding_kw
+        salted = self._salted - self._salted_part_of(absent)
+        points = [commit_sealed(row).data for row in (seals[0] + salted, *seals[1:])]
+        self._last = ProvedSet(
+            participants=participants,
+            generators=[*own_seals],
+            seals=[row.data for row in seals],
+            sum=m.CellSum([each.data for each in inputs], points, rounding_kw),
+            salts=salted.data if self._salts else b"",
+            said=self._said.astype("<i2").tobytes(),
         )
-        self._last = ProvedSet(participants, [*own_seals], [row.data for row in seals], total)
         return self._last
 
     def seals_one_by_one(self) -> dict[int, bytes]:
@@ -166,9 +194,27 @@ class CellProofs:
     def _seal(self, host: int, member: Member) -> Row:
         return seal_of(self._context, self._fleet, member, self._keys_of(host).seal_key)
 
+    def _salted_part_of(self, members: list[OnHost]) -> Row:
+        parts = [
+            salted_part(self._context, self._fleet, member, self._keys_of(host).seal_key, salt)
+            for host, member in members
+            if (salt := self._salts.get(member.number))
+        ]
+        return Row.sum(self._context.probes, parts)
+
+    def _note_traits(self, host: int, salt: bytes) -> None:
+        """Homes that share a host have none, or that host could stop the market by dying."""
+        if self._fleet.host_sizes[host] == 1:
+            traits = traits_in(self._context, salt, self._keys_of(host).seal_key)
+            self._said[self._fleet.agents_of(host)] = UNSAID if traits is None else traits
+
     def _sure_seal(self, host: int, member: Member) -> Row:
         """Draws it until two draws agree, since a member is blamed if its own seal does not fit its row."""
-        while (seal := self._seal(host, member)) != self._seal(host, member):
+
+        def draw() -> Row:
+            return self._seal(host, member) + self._salted_part_of([(host, member)])
+
+        while (seal := draw()) != draw():
             log.error("two draws of the same seal differ; test this machine's memory")
         return seal
 
@@ -257,18 +303,22 @@ class Proofs:
             plans = [each for each in plans if each.name == chosen]
         return next(filter(None, (each.proved(participants) for each in plans)), None)
 
-    def inputs(self, announce: m.Announce, fleet: Fleet, participants: Flags) -> list[Commitment] | None:
-        """Returns the commitments to a set's inputs, or None unless it has checked all their proofs."""
-        cells = [self.proved(announce, cell, to_bitmap(own)) for cell, own in _by_cell(fleet, participants)]
-        proved = [each for each in cells if each]
-        if len(proved) < len(cells):
-            return None
+    def given(self, announce: m.Announce, fleet: Fleet, participants: Flags) -> Given | None:
+        """Returns None unless it has checked all the proofs of that set."""
+        proved, said = [], np.full(fleet.agents, UNSAID, np.int16)
+        for cell, own in _by_cell(fleet, participants):
+            if (of_the_cell := self.proved(announce, cell, to_bitmap(own))) is None:
+                return None
+            proved.append(of_the_cell)
+            said[fleet.cell(cell).agent_numbers] = np.frombuffer(of_the_cell.said, "<i2")
         inputs = [[*map(Commitment, each.sum.inputs)] for each in proved]
         homes, generators = in_order(inputs, [each.generators for each in proved])
-        return [Commitment.sum(homes), *generators]
+        salted = [Row(each.salts) for each in proved if each.salts]
+        salts = Row.sum(len(announce.probes), salted).data if salted else b""
+        return Given([Commitment.sum(homes), *generators], salts, said)
 
-    def seals(self, announce: m.Announce, fleet: Fleet, participants: Flags) -> Seals:
-        """Returns those of a set that is in the log, or raises `SealsAreComing`."""
+    def seals(self, announce: m.Announce, fleet: Fleet, participants: Flags, salts: bytes) -> Seals:
+        """Returns those of a set that is in the log with these `salts`, or raises `SealsAreComing`."""
         cells = _by_cell(fleet, participants)
         at_hand = [
             self._seals_of(announce, SetOfACell(announce.digest, cell, to_bitmap(own))) for cell, own in cells
@@ -279,7 +329,8 @@ class Proofs:
             by_cell, [generators_among(fleet.cell(cell), own) for cell, own in cells]
         )
         total = Row.sum(len(announce.probes), [row for row, _ in homes])
-        return [(total, Commitment.sum([point for _, point in homes])), *generators]
+        total = total + Row(salts) if salts else total
+        return [(total, commit_sealed(total)), *generators]
 
     def add_up(self, announce: m.Announce, of: SetOfACell) -> Seals:
         """Returns the seals of one cell's part of a set that is in the log. It needs no proofs."""

@@ -14,6 +14,7 @@ would show the difference. These rules keep that from happening.
 6. One outlook an hour is signed, an hour before it applies. No pass may name one older than the last three.
    Its forecast has the premium of each peak event, and those must be within the board's programme.
 7. Blurs that expose a home, and exact openings that no search needs, are held to the `budgets`.
+8. A set has enough homes of each kind, by the `census`. No set follows one that has not.
 
 The auditor also opens each interval only between its gate and its deadline, by its own clock.
 
@@ -42,7 +43,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags, Limits, price_tolerance
 from hushgrid.proof import UNITS_PER_KW
 from hushgrid.protocol.agent_lists import numbers_in
-from hushgrid.protocol.auditor import budgets
+from hushgrid.protocol.auditor import budgets, census
 from hushgrid.protocol.auditor.log import (
     OUTLOOKS_KEPT,
     Begun,
@@ -101,7 +102,7 @@ def begin(interval: int, newest: Newest, now: float, token: bytes) -> list[Entry
     if (last := newest.log) is None:
         return [Begun(interval, token, now)]
     carried = last.prices, last.outlooks, last.usual_day, last.counted, budgets.spent_after(last)
-    return [Begun(interval, token, now, *carried)]
+    return [Begun(interval, token, now, *carried, last.census)]
 
 
 def begin_again(log: IntervalLog, now: float, token: bytes) -> list[Entry]:
@@ -154,6 +155,19 @@ def open_column(
     check_closes_in(log, opened)
     check_budgets(log, fleet.limits, opened)
     return [opened] if fixed else [SetFixed.of(fleet, announce, participants), opened]
+
+
+def take_census(
+    log: IntervalLog, fleet: Fleet, participants: Flags, said: census.Said, secret: bytes
+) -> bytes | None:
+    """Rule 8. Returns the census to log with a new set, or None if the set must be logged as refused."""
+    if log.has_refused_a_set:
+        raise Refused("too_few_of_a_kind")
+    if not census.is_taken_in(fleet):
+        return b""
+    taken = census.Census.after(log.census, said, fleet, secret)
+    yet_to_run = new_homes(fleet, log.begun.counted) & ~participants
+    return taken.to_keep() if taken.is_covered_by(participants, yet_to_run, log.interval) else None
 
 
 def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants: Flags) -> None:

@@ -196,6 +196,9 @@ def _too_many_drops(usual: float) -> int:
 
 
 def _small_set(log: IntervalLog) -> AuditWarning | None:
+    if log.has_refused_a_set:
+        message = "A set was refused: it lacked too many homes of one kind, or too few in it had a meter."
+        return AuditWarning("small_set", log.interval, message)
     for fixed in log.sets:
         if fixed.homes < _USUAL_SHARE * fixed.homes_enrolled:
             message = (

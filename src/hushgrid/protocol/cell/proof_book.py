@@ -100,7 +100,7 @@ class ProofBook:
         for generator, row in zip(members.generators, bid.generators, strict=True):
             self.generator_rows[generator.number] = Row.read(row, self.context.probes)
         self.members[host] = members
-        self._bids[host] = m.Bid(bid.down[: self._fleet.host_sizes[host] // 8 + 1], bid.proofs)
+        self._bids[host] = m.Bid(bid.down[: self._fleet.host_sizes[host] // 8 + 1], bid.proofs, salt=bid.salt)
         self._unchecked.append(host)
         self._unchecked_bytes += sum(map(len, bid.proofs))
 

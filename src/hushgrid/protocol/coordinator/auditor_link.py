@@ -37,6 +37,7 @@ _ADVICE: dict[str, str] = {
     "old_outlook": "the last record lacked its newest outlooks, and it will serve the next gate",
     "unproved": "it lacks the proofs of a pass, so that is run again",
     "unconfirmed": "the proofs don't bear out this coordinator's totals; check its software and memory",
+    "too_few_of_a_kind": "too many homes of one kind are away, or too few of those present have a meter",
     "interval_is_over": "its log is at a later interval than the ledger",
 }
 

@@ -11,7 +11,9 @@ import numpy as np
 
 from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.consensus.plan import Role
+from hushgrid.consensus.salts import salt_of
 from hushgrid.fleet.exchange import public_half
+from hushgrid.fleet.fleet import FIRST_PROTOCOL
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import peers
@@ -146,15 +148,19 @@ class DevicePass:
         yield from until(lambda: proving.done)
         if proving.error or not members.all:
             raise _SitsOut("lacks_cover" if lacks_cover else "no_bids")
+        salt = b""
+        if members.homes and fleet.protocols.at(self.announce.interval) > FIRST_PROTOCOL:
+            salt = salt_of(self._proofs, proving.result()[0].input, frozen.traits, secrets[0], seal_key)
         rows = [
-            proved.input + seal_of(self._proofs, fleet, member, seal_key)
-            for member, proved in zip(members.all, proving.result(), strict=True)
+            proved.input
+            + seal_of(self._proofs, fleet, each, seal_key, salt if each is members.homes else b"")
+            for each, proved in zip(members.all, proving.result(), strict=True)
         ]
         self._homes = len(members.homes.agents) if members.homes else 0
         row = self._masking.masked([rows.pop(0)] if members.homes else [])
         yield from self._pause((began_at - self._context.now()) % timeouts.PROVING_STEP_S)
         proofs = [proved.proof for proved in proving.result()]
-        return m.Bid(down, proofs, [each.data for each in rows], lacks_cover), row
+        return m.Bid(down, proofs, [each.data for each in rows], lacks_cover, salt), row
 
     def _bidders(self, frozen: FrozenBids) -> Flags:
         """Returns the agents that have a bid to give. A rating may have fallen since the gate."""

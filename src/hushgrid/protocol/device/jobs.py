@@ -8,6 +8,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.traits import Traits
 from hushgrid.market.units import Index, Limits
 from hushgrid.proof import Context, Member, Proved
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
@@ -39,6 +40,7 @@ class FrozenBids(NamedTuple):
     """The version of the fee and the envelopes that went into them."""
     checksum: int | None = None
     """Of `sound`, as it was read."""
+    traits: Traits = Traits.NONE
 
     def is_damaged(self) -> bool:
         return self.checksum not in (None, self.sound.checksum())

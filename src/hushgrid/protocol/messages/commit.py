@@ -127,7 +127,7 @@ AuditRefusalReason = Literal[
     "interval_is_over", "outside_its_time", "log_lost", "log_unavailable", "other_directory", "malformed",
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
-    "old_outlook", "log_in_doubt", "set_grew", "unproved", "unconfirmed",
+    "old_outlook", "log_in_doubt", "set_grew", "unproved", "unconfirmed", "too_few_of_a_kind",
     "not_leading", "out_of_turn", "new_schedule", "outside_the_programme", "unwitnessed",
 ]  # fmt: skip
 

@@ -1,13 +1,14 @@
 """A message as the bytes of one frame: the MessagePack array `[number, [tag, field, ...]]`.
 
-The number of a pass's frame is that pass's protocol. That of every other frame is `OUTER`, for ever.
+The number of a pass's frame is the protocol that last changed those frames. That of every other frame is
+`OUTER`, for ever.
 """
 
 from typing import get_args
 
 import msgspec
 
-from hushgrid.fleet.fleet import PROTOCOL
+from hushgrid.fleet.fleet import FIRST_PROTOCOL
 from hushgrid.protocol.messages.clocks import AskClock, Clock
 from hushgrid.protocol.messages.commit import AskTime, AuditReply, AuditRequest, EndTerm, Time
 from hushgrid.protocol.messages.fields import Count, Malformed, OtherVersion
@@ -41,7 +42,7 @@ SentByHosts = OuterFromHosts | PassFromHosts | Steps | AskClock | Clock
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
 _NUMBERS = {
-    kind.__struct_config__.tag: PROTOCOL if issubclass(kind, PassMessage) else OUTER
+    kind.__struct_config__.tag: FIRST_PROTOCOL if issubclass(kind, PassMessage) else OUTER
     for kind in get_args(Message)
 }
 """By tag, the number that its frames start with."""

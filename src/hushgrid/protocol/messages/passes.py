@@ -163,6 +163,8 @@ class Bid(msgspec.Struct, frozen=True, array_like=True):
     """Each generator's row, under its seal alone."""
     lacks_cover: bool = False
     """Whether it has only generators, since the plan would not hide the last home that the host has left."""
+    salt: Short = b""
+    """Of its homes' seal. See `consensus.salts`."""
 
 
 class Branch(InPlan, frozen=True, tag="Branch"):

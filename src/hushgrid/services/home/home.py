@@ -14,6 +14,7 @@ from hushgrid.devices.choices import PAUSE, Choices
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.reports import HouseholdStatus
+from hushgrid.devices.traits import traits_of
 from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.device_names import OPTED_OUT
@@ -77,6 +78,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             host.expire_after,
             home.take_outlook,
             LastTold(note),
+            traits=traits_of([device.port.model for device in config.devices]),
         )
         home.start()
         homes.append(home)

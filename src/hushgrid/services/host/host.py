@@ -9,6 +9,7 @@ from hushgrid.fleet.wiring import peers
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
+from hushgrid.market.traits import Traits
 from hushgrid.proof import Proved, prove
 from hushgrid.protocol.device import jobs
 from hushgrid.protocol.device.device import Device
@@ -48,8 +49,10 @@ class Host(Driver):
         take_outlook: TakeOutlook | None = None,
         last_told: LastTold | None = None,
         prover: Prover = prove,
+        traits: Traits = Traits.NONE,
     ) -> None:
         self._prover = prover
+        self._traits = traits | Traits.FOLLOWS_THE_OUTLOOK if take_outlook else traits
         self.own_prices: OwnPrices | None = None
         """The newest that its devices worked out."""
         self.protocol_problem: str | None = None
@@ -154,7 +157,8 @@ class Host(Driver):
             case jobs.ForgetBids(first_to_come):
                 return bidding.forget(first_to_come)
             case jobs.FreezeBids(interval, agents, read_by):
-                return bidding.freeze(interval, agents, read_by, head)
+                frozen = bidding.freeze(interval, agents, read_by, head)
+                return frozen and frozen._replace(traits=self._traits)
             case jobs.NotePass(announce, agents, fleet):
                 return bidding.note(announce, agents, fleet)
             case jobs.ProveBids():

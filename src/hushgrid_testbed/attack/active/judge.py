@@ -93,6 +93,11 @@ class Judge:
         prices = [price for each in everyone for price in (each.context.prices[0], each.context.prices[-1])]
         self._flat = ~responsive(truth.bids, min(prices, default=0.0), max(prices, default=0.0))
         self._inputs_at = cache(self._true_inputs)
+        self._salts = {
+            (each.context.pass_digest, each.homes[0]): each.salt
+            for each in everyone
+            if each.homes and each.salt
+        }
         self._seals_of = cache(self._seals_of_a_set)
         self._zones: dict[float, int] = {}
         self._true: dict[Unknown, int] = {}
@@ -175,7 +180,8 @@ class Judge:
         for host in np.unique(fleet.host[agents]).tolist():
             cell, down = fleet.cell(fleet.cell_of(host)), to_bitmap(~agents[fleet.agents_of(host)])
             for member in members_of(cell, cell.own_host[host], SECRETS.exchange_key(host), down).all:
-                seals[member] = seal_of(context, cell, member, SECRETS.seal_key(host))
+                salt = self._salts.get((context.pass_digest, member), b"")
+                seals[member] = seal_of(context, cell, member, SECRETS.seal_key(host), salt)
         return dict(sorted(seals.items(), key=lambda each: each[0].number))
 
     # The rows.

@@ -47,10 +47,14 @@ class Joined:
     def masks(self) -> dict[SecretEdge, Row]:
         return {edge: edge.mask(self.context) for edge in self.edges}
 
+    @property
+    def salt(self) -> bytes:
+        return next((each.bid.salt for each in self.hand_ins if each.bid), b"")
+
     @cached_property
     def seal(self) -> Row:
         assert self.homes
-        return seal_of(self.context, self.fleet, self.homes[0], SECRETS.seal_key(self.host))
+        return seal_of(self.context, self.fleet, self.homes[0], SECRETS.seal_key(self.host), self.salt)
 
     @cached_property
     def row(self) -> Row:

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -16,7 +16,7 @@ from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.protocol.auditor import proofs, rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.log import IntervalLog
-from hushgrid.protocol.device import admission
+from hushgrid.protocol.device import admission, device_pass
 from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.attack.active import strategies
@@ -41,6 +41,8 @@ class Weakening(NamedTuple):
     """The numbers of cells beside cell 0 with which it gains."""
     hosts: int | None = None
     """By default each agent has its own."""
+    unsalted: bool = False
+    """Salts would stop its attack too, so hosts go without them, as under protocol 10."""
 
 
 def _instead(owner: object, name: str, other: object) -> Patch:
@@ -123,7 +125,7 @@ WEAKENINGS = {
     "check_token": Weakening(strategies.restored_backup, "read", _instead(rules, "check_token", _any_token)),
     "check_directory": Weakening(strategies.old_directory, "narrowed_by"),
     "check_outlook": Weakening(strategies.old_outlook, "read", min_share=0.9),
-    "check_same_set_and_ladder": Weakening(strategies.raced_replicas, "read"),
+    "check_same_set_and_ladder": Weakening(strategies.raced_replicas, "read", unsalted=True),
     "check_enough_homes": Weakening(strategies.set_of_one, "read"),
     "check_shrinks": Weakening(strategies.unrecorded_blurred_absence, "unrecorded"),
     "check_on_the_grid": Weakening(strategies.between_the_prices, "openings", _any_price),
@@ -131,7 +133,10 @@ WEAKENINGS = {
     "check_count": Weakening(strategies.every_column, "openings"),
     "check_closes_in": Weakening(strategies.away_from_the_price, "openings"),
     "open_generators": Weakening(
-        strategies.generators_curves, "generator_prices", _instead(rules, "open_generators", lambda *_: [])
+        strategies.generators_curves,
+        "generator_prices",
+        _instead(rules, "open_generators", lambda *_: []),
+        unsalted=True,
     ),
     "check_not_countersigned": Weakening(strategies.after_the_record, "openings"),
     "check_record": Weakening(strategies.unrecorded_absence, "unrecorded"),
@@ -150,17 +155,17 @@ WEAKENINGS = {
         strategies.blurred_difference, "read", _instead(rules, "blur", _of_no_column)
     ),
     "a seal keyed without the pass": Weakening(
-        strategies.two_ladders, "read", _instead(members, "seal", _seal_of_no_pass)
+        strategies.two_ladders, "read", _instead(members, "seal", _seal_of_no_pass), unsalted=True
     ),
     "a seal keyed without the agents": Weakening(
-        strategies.two_plans, "read", _instead(members, "seal", _seal_of_any_agents), hosts=12
+        strategies.two_plans, "read", _instead(members, "seal", _seal_of_any_agents), hosts=12, unsalted=True
     ),
     "no dither": Weakening(strategies.last_bits, "read", _instead(prover, "_dither", lambda *_: 0)),
     "a seal with no blinding": Weakening(
         strategies.examined, "read", _instead(members, "seal", _unblinded_seal)
     ),
     "seals under the newest directory": Weakening(
-        strategies.new_directory, "read", _under_the_newest_directory
+        strategies.new_directory, "read", _under_the_newest_directory, unsalted=True
     ),
     "a seal keyed without the cell's directory": Weakening(
         strategies.cell_on_an_old_directory, "narrowed_by", _of_no_directory, cells=range(1, 4)
@@ -178,5 +183,11 @@ WEAKENINGS = {
 RULES = tuple(name for name in WEAKENINGS if hasattr(rules, name))
 
 
-def without(defence: str) -> AbstractContextManager[object]:
-    return (WEAKENINGS[defence].patch or _instead(rules, defence, lambda *_: None))()
+@contextmanager
+def without(defence: str) -> Iterator[None]:
+    weakening = WEAKENINGS[defence]
+    with (
+        (weakening.patch or _instead(rules, defence, lambda *_: None))(),
+        patch.object(device_pass, "salt_of", return_value=b"") if weakening.unsalted else nullcontext(),
+    ):
+        yield

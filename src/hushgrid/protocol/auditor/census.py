@@ -1,0 +1,99 @@
+"""What kinds of home the fleet has, and whether a set leaves each kind its cover.
+
+A set of enough homes may still hide a battery among none, or a house among meterless ones that bid zero. So
+it must hold `min_share` of each kind too, and homes with no meter don't count towards `min_homes`.
+
+An absent home says nothing, so its traits must be remembered. The log carries them from set to set,
+encrypted, for a secret sample of the homes. journal/design/kinds-of-home.md has the figures.
+"""
+
+import hmac
+import math
+from typing import Self
+
+import msgspec
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from numpy.typing import NDArray
+
+from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
+from hushgrid.market.terms import ROOM_TO_HIDE_KW
+from hushgrid.market.traits import Traits
+from hushgrid.market.units import Flags, Floats
+
+Said = NDArray[np.int16]
+"""By agent: the traits that it has given in one pass, or `UNSAID`."""
+UNSAID = -1
+
+_SAMPLE_HOMES = 4096
+_FEWEST_OF_A_KIND = 100
+"""In the sample. Fewer could all be behind one fault, and must not be able to stop the market."""
+_SLACK = 2.0, 3.0
+"""Times the root of a kind's number, which is over four times what chance moves it by. It is drawn anew in
+each interval, or a refusal at the very limit would tell the operator one home's kind."""
+_KINDS = [trait for trait in Traits if trait is not Traits.NO_METER]
+
+
+class _Sample(msgspec.Struct, frozen=True, array_like=True):
+    agents: int
+    share: float
+    traits: bytes
+    """One for each of so many agents whose lot is within that share."""
+
+
+class Census:
+    def __init__(self, fleet: Fleet, secret: bytes, traits: NDArray[np.uint8], lots: Floats) -> None:
+        self._fleet, self._secret, self._traits = fleet, secret, traits
+        self._share = _SAMPLE_HOMES / max(1, fleet.home_count)
+        self._sampled = lots <= self._share
+
+    @classmethod
+    def after(cls, kept: bytes, said: Said, fleet: Fleet, secret: bytes) -> Self:
+        """Returns the one that the log has kept, with what homes have just said. A new key starts afresh."""
+        try:
+            sample = msgspec.msgpack.decode(_cipher(secret).decrypt(kept, None), type=_Sample)
+        except InvalidTag:
+            sample = _Sample(0, 0.0, b"")
+        lots = _draws(secret, b"lots", max(fleet.agents, sample.agents))
+        known = np.zeros(len(lots), np.uint8)
+        known[np.flatnonzero(lots[: sample.agents] <= sample.share)] = np.frombuffer(sample.traits, np.uint8)
+        traits = np.where(said == UNSAID, known[: fleet.agents], said).astype(np.uint8)
+        return cls(fleet, secret, traits, lots[: fleet.agents])
+
+    def to_keep(self) -> bytes:
+        sample = _Sample(self._fleet.agents, self._share, self._traits[self._sampled].tobytes())
+        return _cipher(self._secret).encrypt(msgspec.msgpack.encode(sample), None)
+
+    def is_covered_by(self, participants: Flags, yet_to_run: Flags, interval: int) -> bool:
+        """Homes whose envelopes leave them room are a kind too, which the directory gives."""
+        fleet, sampled = self._fleet, self._fleet.homes & ~yet_to_run & self._sampled
+        slack = float(np.interp(_draws(self._secret, b"slack %d" % interval, 1)[0], (0, 1), _SLACK))
+        metered = np.count_nonzero(participants & fleet.homes & ~self._having(Traits.NO_METER))
+        if metered < fleet.min_homes - slack * math.sqrt(fleet.min_homes):
+            return False
+        import_kw, _ = fleet.terms_at(interval).envelopes_of(fleet.agent_numbers)
+        has_room = (import_kw >= ROOM_TO_HIDE_KW) & (fleet.host_sizes[fleet.host] == 1)
+        for kind in (*map(self._having, _KINDS), has_room):
+            known, present = np.count_nonzero(kind & sampled), np.count_nonzero(kind & sampled & participants)
+            fewest = fleet.min_share_at(interval) * known - slack * math.sqrt(known)
+            if known >= _FEWEST_OF_A_KIND and present < fewest and (kind & participants).any():
+                return False
+        return True
+
+    def _having(self, trait: Traits) -> Flags:
+        return (self._traits & trait.value).astype(np.bool_)
+
+
+def is_taken_in(fleet: Fleet) -> bool:
+    """A board that has chosen a smaller fleet has given up the promise that this rule keeps."""
+    return fleet.min_homes >= PRIVATE_HOMES
+
+
+def _draws(secret: bytes, purpose: bytes, count: int) -> Floats:
+    seed = int.from_bytes(hmac.digest(secret, b"census " + purpose, "sha256"))
+    return np.random.PCG64(seed).random_raw(count) / 2.0**64
+
+
+def _cipher(secret: bytes) -> AESSIV:
+    return AESSIV(hmac.digest(secret, b"census key", "sha256"))

@@ -1,0 +1,140 @@
+"""Only homes of a kind hide each other, so the real auditor opens no set that lacks too many of one kind."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.consensus.salts import salt_of
+from hushgrid.devices.models.base_load import BaseLoad
+from hushgrid.devices.models.battery import Battery
+from hushgrid.devices.models.car import Car
+from hushgrid.devices.traits import traits_of
+from hushgrid.fleet.fleet import LoweredShare
+from hushgrid.market.terms import HomeTerms
+from hushgrid.market.traits import Traits
+from hushgrid.proof import Row
+from hushgrid.protocol import pass_context
+from hushgrid.protocol.auditor import census
+from hushgrid.protocol.auditor.warnings import Lookout
+from hushgrid_testbed.simulator.stores import FixedAuditorKeys
+from tests.privacy.support import HomeRead, still_open
+from tests.protocol.auditor.support import LADDER, TIMETABLE, Replica, fleet_of, opening, proofs_of, refused
+
+MIN_HOMES, VICTIM = 400, 10
+AGENT = np.arange(602, dtype=np.int32)
+FLEET = dataclasses.replace(fleet_of(600, min_share=0.75), hosts=len(AGENT), host=AGENT, min_homes=MIN_HOMES)
+EVERYONE, A_FIFTH = FLEET.active, AGENT % 5 == 0
+THE_VICTIM_ALONE = ~A_FIFTH | (AGENT == VICTIM)
+"""Of that fifth."""
+HOUSE, CHARGER, WITH_A_BATTERY = map(traits_of, ([BaseLoad()], [Car()], [BaseLoad(), Battery(10, 5)]))
+REFUSED = "too_few_of_a_kind"
+
+
+@pytest.fixture(autouse=True)
+def a_small_fleet_is_promised_privacy(monkeypatch):
+    monkeypatch.setattr(census, "PRIVATE_HOMES", MIN_HOMES)
+
+
+class Market:
+    """Each request goes to a replica that has just started, and so knows only what the log has."""
+
+    def __init__(self, traits, fleet=FLEET):
+        self.traits, self.fleet, self.interval, self.passes = traits, fleet, 0, 0
+        self.auditor = Replica(fleet)
+
+    def refusal(self, participants, relayed=lambda salt: salt):
+        self.passes += 1
+        announce = self.auditor.announce(self.passes, LADDER[:2], self.interval)
+        proofs, inputs = proofs_of(self.fleet, announce, participants)
+        context, keys = pass_context.of_the_fleet(announce), FixedAuditorKeys().secrets()
+        for host, bid in proofs.bids.items():
+            salt = salt_of(context, Row.sum(2, []), int(self.traits[host]), b"own", keys.seal_key(host))
+            proofs.bids[host] = replace(bid, salt=relayed(salt))
+        self.auditor.receive(proofs)
+        return refused(self.auditor.ask(replace(opening(announce, participants, exact=False), inputs=inputs)))
+
+    def next_interval(self):
+        self.auditor = Replica(self.fleet, twin=self.auditor)
+        self.auditor.clock.time += TIMETABLE.period_s
+        self.interval += 1
+        return self
+
+
+def after_a_full_set(traits, fleet=FLEET):
+    market = Market(traits, fleet)
+    assert market.refusal(EVERYONE) is None
+    return market.next_interval()
+
+
+def test_homes_whose_only_device_is_a_charger_take_part_but_do_not_count_towards_min_homes():
+    assert Market(np.where(A_FIFTH, CHARGER, HOUSE)).refusal(EVERYONE) is None
+    assert Market(np.where(AGENT % 2, CHARGER, HOUSE)).refusal(EVERYONE) == REFUSED
+
+
+def test_nor_do_they_stand_in_for_the_share_of_the_homes_with_a_meter(monkeypatch):
+    monkeypatch.setattr(census, "PRIVATE_HOMES", 10)
+    market = after_a_full_set(np.where(A_FIFTH, HOUSE, CHARGER), dataclasses.replace(FLEET, min_homes=10))
+    assert market.refusal(THE_VICTIM_ALONE) == REFUSED
+
+
+@pytest.mark.parametrize(
+    ("few", "crowd"), [(WITH_A_BATTERY, HOUSE), (Traits.FOLLOWS_THE_OUTLOOK, Traits.NONE)]
+)
+def test_no_set_is_opened_without_the_other_homes_of_the_victims_kind(few, crowd):
+    market = after_a_full_set(np.where(A_FIFTH, few, crowd))
+    assert market.refusal(THE_VICTIM_ALONE) == REFUSED
+    assert [each.code for each in Lookout().see(market.auditor.log.newest().log)] == ["small_set"]
+
+
+def test_nor_without_the_others_whose_envelopes_leave_them_room():
+    limits_kw = np.where(A_FIFTH, 11.0, 2.0)
+    fleet = dataclasses.replace(FLEET, terms=(HomeTerms(1).with_envelopes(limits_kw, limits_kw),))
+    assert Market(np.full(len(AGENT), HOUSE), fleet).refusal(THE_VICTIM_ALONE) == REFUSED
+
+
+def test_the_operators_own_homes_cannot_take_their_place_by_claiming_that_kind():
+    market = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE))
+    market.traits[np.flatnonzero(~A_FIFTH)[:180]] = WITH_A_BATTERY
+    assert market.refusal(THE_VICTIM_ALONE) == REFUSED
+
+
+@pytest.mark.parametrize("relayed", [lambda salt: b"", lambda salt: salt[:16] + bytes(16)])
+def test_nor_can_it_make_the_auditor_forget_them_by_altering_their_salts(relayed):
+    market = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE))
+    assert market.refusal(EVERYONE, relayed) is None
+    assert market.refusal(THE_VICTIM_ALONE) == REFUSED
+
+
+def test_a_refusal_ends_the_interval_so_trying_sets_shows_nobodys_kind():
+    market = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE))
+    assert [market.refusal(each) for each in (THE_VICTIM_ALONE, EVERYONE)] == [REFUSED] * 2
+    assert market.next_interval().refusal(EVERYONE) is None
+
+
+@pytest.mark.parametrize("homes", [600, 4000, 50_000])
+def test_the_largest_outage_that_min_share_allows_is_never_refused_if_it_strikes_by_chance(homes):
+    draw, agents = np.random.default_rng(0), np.arange(homes + 2, dtype=np.int32)
+    fleet = dataclasses.replace(fleet_of(homes, min_share=0.75), hosts=len(agents), host=agents)
+    owns = draw.random((len(agents), 8)) < [0.02, 0.05, 0.1, 0.2, 0.5, 0.9, 1, 0]
+    taken = census.Census.after(b"", np.packbits(owns).astype(np.int16), fleet, b"secret")
+    for interval in range(100):
+        assert taken.is_covered_by(draw.permutation(agents) >= homes // 4, ~fleet.active, interval)
+
+
+@pytest.mark.parametrize("remedy", ["outage", "retire"])
+def test_the_board_can_let_the_market_go_on_without_half_of_a_kind(remedy):
+    market, left = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE)), ~A_FIFTH | (AGENT < 250)
+    assert market.refusal(left) == REFUSED
+    change = {"lowered_share": LoweredShare(0.6, 0, 9)} if remedy == "outage" else {"active": left}
+    market.fleet = dataclasses.replace(FLEET, version=2, **change)
+    assert market.next_interval().refusal(left) is None
+
+
+@still_open("a kind of under a hundred homes must not be able to stop the market")
+def test_no_set_is_opened_without_the_other_owners_of_a_rare_device():
+    owners = AGENT % 10 == 0
+    market = after_a_full_set(np.where(owners, WITH_A_BATTERY, HOUSE))
+    if market.refusal(~owners | (AGENT == VICTIM)) is None:
+        raise HomeRead("only the victim's battery responds in that set")
