@@ -5,11 +5,11 @@ from collections.abc import Collection, Mapping
 
 import msgspec
 
-from hushgrid.fleet.fleet import PROTOCOL, Fleet
+from hushgrid.fleet.fleet import FIRST_PROTOCOL, PROTOCOL, Fleet
 from hushgrid.protocol.messages import Hello, Releases
 from hushgrid.system.release import RELEASE
 
-SPOKEN = (PROTOCOL,)
+SPOKEN = tuple(range(FIRST_PROTOCOL, PROTOCOL + 1))
 """The protocols of the passes that this release can run."""
 _MOST_COUNTED = 8  # a host may name any release, and each becomes a label of a metric
 
