@@ -1,6 +1,7 @@
 """Only homes of a kind hide each other, so the real auditor opens no set that lacks too many of one kind."""
 
 import dataclasses
+from functools import partial
 
 import numpy as np
 import pytest
@@ -18,9 +19,13 @@ from hushgrid.proof import Row
 from hushgrid.protocol import pass_context
 from hushgrid.protocol.auditor import census
 from hushgrid.protocol.auditor.warnings import Lookout
+from hushgrid.services.host.host import Host
+from hushgrid_testbed.faults import injection
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.privacy.support import HomeRead, still_open
 from tests.protocol.auditor.support import LADDER, TIMETABLE, Replica, fleet_of, opening, proofs_of, refused
+from tests.protocol.simulated.support import cluster_for
+from tests.protocol.support import steady
 
 MIN_HOMES, VICTIM = 400, 10
 AGENT = np.arange(602, dtype=np.int32)
@@ -71,6 +76,16 @@ def after_a_full_set(traits, fleet=FLEET):
 def test_homes_whose_only_device_is_a_charger_take_part_but_do_not_count_towards_min_homes():
     assert Market(np.where(A_FIFTH, CHARGER, HOUSE)).refusal(EVERYONE) is None
     assert Market(np.where(AGENT % 2, CHARGER, HOUSE)).refusal(EVERYONE) == REFUSED
+
+
+@pytest.mark.parametrize(("traits", "reason"), [(HOUSE, None), (CHARGER, "auditor_refused")])
+def test_a_homes_kind_reaches_the_auditor_from_its_host(monkeypatch, traits, reason):
+    monkeypatch.setattr(census, "PRIVATE_HOMES", 16)
+    monkeypatch.setattr(injection, "Host", partial(Host, traits=traits))
+    market = steady(20, 2)
+    cluster = cluster_for(market, host=np.arange(len(market.roles)), fleet={"min_homes": 16})
+    cluster.run()
+    assert [record.reason for record in cluster.ledger.records] == [reason] * 2
 
 
 def test_nor_do_they_stand_in_for_the_share_of_the_homes_with_a_meter(monkeypatch):
