@@ -1,0 +1,1 @@
+# The auditor counts homes by their kind
