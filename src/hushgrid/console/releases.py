@@ -39,7 +39,7 @@ def _is_ready(cell: CellHealth, protocol: int) -> bool:
     said = cell.releases
     speakers = said.speakers.get(protocol, 0)
     are_enough = speakers >= max(1, _READY_SHARE * sum(said.hosts.values()))
-    return are_enough and protocol in said.served and protocol > said.protocol
+    return are_enough and protocol in said.served and protocol > (said.protocol or 0)
 
 
 def protocol_problems(cells: list[CellHealth]) -> Iterator[Problem]:
