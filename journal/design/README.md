@@ -136,6 +136,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Real devices without glue](real-devices.md) | The first adapters, and their libraries | in part, by [chargers.md](chargers.md) and [sunspec.md](sunspec.md) |
 | [Only measured power counts](only-measured-power.md) | | |
 | [Lasting choices](lasting-choices.md) | | |
+| [The auditor counts homes by their kind](kinds-of-home.md) | | |
 
 ## The market and the grid
 
