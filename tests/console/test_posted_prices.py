@@ -71,7 +71,7 @@ def test_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_path):
     assert filed.json() == {"first_interval": 3, "last_interval": 3}
 
 
-def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
+def as_the_gate_closes(tmp_path, route, post):
     site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
     site.commit(3)
     board = site.board()
@@ -91,6 +91,30 @@ def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
             board.records.clock, "now", lambda: site.timetable.first_gate_at + 601 + sum(late_s)
         ),
     ):
-        post = {"first_interval": 3, "step_s": 300, "prices": [900]}
-        filed = site.client(board, "meter").post("/api/prices", json=post)
-    assert filed.status_code == 400
+        return site.client(board, "meter").post(route, json=post)
+
+
+def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
+    post = {"first_interval": 3, "step_s": 300, "prices": [900]}
+    assert as_the_gate_closes(tmp_path, "/api/prices", post).status_code == 400
+
+
+def test_nor_is_a_reading_confirmed_then(tmp_path):
+    answer = as_the_gate_closes(tmp_path, "/api/meter", {"import_kw": 220})
+    assert answer.status_code == 424 and "gate of interval 3" in answer.text
+
+
+@pytest.mark.parametrize("leads", [True, False])
+def test_nor_a_price_by_a_console_whose_clock_is_a_few_seconds_slow(tmp_path, leads):
+    site = Site(tmp_path, Timetable(first_gate_at=int(time.time()) - 601))
+    site.commit(3)
+    board, gate_at = site.board(), site.timetable.gate_at(3)
+    client, clock = site.client(board, "meter"), board.records.clock
+    if leads:
+        clock.reported_error_s = -6.0
+    for ago_s in () if leads else (600, 300):
+        with mock.patch.object(time, "monotonic", return_value=time.monotonic() - ago_s):
+            clock.see(mock.Mock(committed_at=gate_at + 0.4 - ago_s))
+    with mock.patch.object(time, "time", return_value=gate_at - 5.6):
+        filed = client.post("/api/prices", json={"first_interval": 3, "step_s": 600, "prices": [900]})
+    assert filed.json() == {"first_interval": 4, "last_interval": 4}

@@ -1,14 +1,17 @@
 """Confirmed posts survive any one disk, a routine change of key and a restore. A thief's never return."""
 
+import asyncio
 import random
 import shutil
 import time
 from contextlib import closing, suppress
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.console.controls import current_posts
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.posts import Posts
@@ -55,6 +58,14 @@ def test_a_coordinator_with_an_empty_disk_clears_nothing_until_the_auditor_has_g
     assert price_and_alarm(site) == (300, False)
     site.change_key()
     assert price_and_alarm(site) == (300, False)
+
+
+def test_a_console_on_an_empty_disk_reads_back_the_auditors_prices(site):
+    site.lose_disk(COORDINATOR)
+    posts = site.store().posts
+    board = SimpleNamespace(posts=posts, posted=posts.read(), current=lambda: None)
+    assert board.posted.wholesale_price(5) is None
+    assert asyncio.run(current_posts(board)).wholesale_price(5) == 300
 
 
 def test_an_auditor_that_hung_up_as_an_older_release_does_is_asked_again_at_the_gate(site, monkeypatch):

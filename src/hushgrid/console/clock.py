@@ -10,6 +10,8 @@ import time
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 
+_SEEN_WITHIN_S = 1.0
+
 
 class Clock:
     def __init__(self) -> None:
@@ -34,7 +36,15 @@ class Clock:
                 self._offset_s = head.committed_at - now
 
     def now(self) -> float:
-        """Unix seconds. The machine's own, unless the records show that to be wrong."""
+        """Returns Unix seconds. Unless the records show the machine's to be far ahead, it takes the later."""
         own = time.time()
-        markets = own - self.reported_error_s if self._offset_s is None else time.monotonic() + self._offset_s
-        return own if abs(own - markets) <= CLOCK_SLACK_S else markets
+        leaders = own - self.reported_error_s
+        markets = leaders if self._offset_s is None else time.monotonic() + self._offset_s
+        return max(each for each in (own, leaders, markets) if each <= markets + CLOCK_SLACK_S)
+
+    def at_the_latest(self) -> float:
+        """A record is seen a little after its commit, so a time that comes from records may be behind."""
+        if self._offset_s is None:
+            return self.now()
+        ahead_s = time.time() - self.reported_error_s - (time.monotonic() + self._offset_s)
+        return self.now() + (0.0 if 0 <= ahead_s <= CLOCK_SLACK_S else _SEEN_WITHIN_S)

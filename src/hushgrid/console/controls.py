@@ -12,6 +12,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 from typing import Annotated, NamedTuple
@@ -135,7 +136,7 @@ class PostedPrice(Intervals):
 class Filed(NamedTuple):
     posted: Posted
     next_gate: int
-    """The first that was still open once the store had the post."""
+    """The first that was surely still open once the store had the post."""
     is_at_auditor: bool
 
 
@@ -173,7 +174,22 @@ class Writer:
             return edit(posted, head)
 
         board.posted = posted = board.posts.add(make, lambda: max(after, board.records.clock.now()))
-        return Filed(posted, board.next_gate(None), board.posts.deposit(_AWAITS_THE_AUDITOR_S))
+        closed = board.timetable.interval_at(board.records.clock.at_the_latest())
+        return Filed(posted, 0 if closed is None else closed + 1, board.posts.deposit(_AWAITS_THE_AUDITOR_S))
+
+
+async def current_posts(board: Board) -> Posted:
+    """A console that has just started may have an old disk, so it first asks the auditor."""
+
+    def with_the_auditors() -> Posted:
+        board.posts.deposit(_AWAITS_THE_AUDITOR_S)
+        return board.posts.read()
+
+    board.current()
+    if board.posts.may_lack_some:
+        with suppress(Unavailable):
+            board.posted = await asyncio.to_thread(with_the_auditors)
+    return board.posted
 
 
 def routes(board: Board) -> APIRouter:
@@ -210,14 +226,16 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             filed.append(FiledReading(interval=interval, plausible=is_plausible, late=is_late))
             return None if is_late else Post(reading=reading)
 
-        await writer.post(request, edit)
-        return filed[-1]
+        next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
+        if not answer.late and next_gate > answer.interval + 1:
+            raise _too_close(answer.interval + 1)
+        return answer
 
     @router.get("/prices", responses=refusals(409, 424))
     async def posted_prices() -> list[PostedPrice]:
         """The wholesale prices that no record has used up, soonest first."""
         connection(board)
-        head = board.current().head
+        posted, head = await current_posts(board), board.current().head
         return [
             PostedPrice(
                 first_interval=span.first,
@@ -225,7 +243,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
                 starts_at=_date_of_gate(span.first, board.timetable),
                 price=span.price,
             )
-            for span in sorted(board.posted.wholesale, key=lambda span: span.first)
+            for span in sorted(posted.wholesale, key=lambda span: span.first)
             if head is None or span.end > head.interval + 1
         ]
 
@@ -257,14 +275,18 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         if (firsts[-1].first + 1 if first is None else first) >= spans[-1].end:
             raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
         if first is None:
-            raise HTTPException(
-                424,
-                f"The gate of interval {firsts[-1].first} closed as these prices were stored, so only its "
-                "record can say whether they reached it. Send them again.",
-            )
+            raise _too_close(firsts[-1].first)
         return FiledPrices(
             first_interval=first, last_interval=spans[-1].end - 1, at_auditor=filed.is_at_auditor
         )
+
+
+def _too_close(interval: int) -> HTTPException:
+    return HTTPException(
+        424,
+        f"The gate of interval {interval} closed as this was stored, so only its record can say whether it "
+        "came in time. Send it again.",
+    )
 
 
 async def _first_reached(board: Board, span: Span, next_gate: int) -> int | None:
@@ -295,8 +317,7 @@ def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
     @router.get("/controls", responses=refusals(424))
     async def controls() -> ControlsState:
         """What the next gate will be cleared with, and the latest changes."""
-        board.current()
-        return _state(board, board.posted)
+        return _state(board, await current_posts(board))
 
     @router.post("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def change_terms(body: NewTerms, request: Request) -> ControlsState:
