@@ -17,7 +17,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.authority import storage
 from hushgrid.authority.answers import Answerer
-from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
 from hushgrid.fleet import invitations
 from hushgrid.fleet.authority import request_pem
@@ -279,8 +278,7 @@ def own_board(tmp_path):
 @pytest.mark.processes
 def test_a_restored_service_signs_nothing_until_it_has_relearnt_what_is_used(own_board, tmp_path):
     board, backup = own_board, tmp_path / "backup"
-    with opened(board.grid):  # or the service's files may come and go as they are copied
-        shutil.copytree(board.grid, backup)
+    shutil.copytree(board.grid, backup)
     invitation = Invitation.parse(used(board, tmp_path))
     kept = board.machine("auditor-0") / "data/adopted-directory.signed"
     eventually(lambda: kept.read_bytes() == (board.grid / "directory.signed").read_bytes())

@@ -90,3 +90,12 @@ def test_an_ended_chains_last_interval_counts(board):
     board.enroll("chain-end 35")
     credits, printed = settled(board.grid, MONTH, [old, export(board, "new", 5)])
     assert credits == {"A": 50} and "12 event intervals" in printed
+
+
+def test_the_end_that_the_board_gives_is_not_taken_for_that_of_a_chain_that_never_began(board):
+    old = export(board, "old", 40, range(24, 36))
+    with at_gate(100):
+        for start in "23:00", "23:50":
+            board.enroll(f"new-chain --first-gate-at {moment(f'2026-01-31T{start}', 'UTC')}")
+    assert "chain 0's ledger" in board.enroll("chain-end 39")
+    assert settled(board.grid, MONTH, [old, export(board, "new", 5)])[0] == {"A": 50}

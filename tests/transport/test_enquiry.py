@@ -86,3 +86,19 @@ def test_an_offer_is_on_disk_when_it_is_acknowledged_and_a_restored_authority_ge
     assert call(Enquiry.ask)[AUDITOR].signed_index == news.index
     assert call(Enquiry.fetch)[AUDITOR].parts == news.by_hash()
     net.close()
+
+
+def test_an_offer_that_is_adopted_in_mid_call_is_not_missed(tmp_path):
+    net = Network(tmp_path / "fleet")
+    membership, news = net.start(AUDITOR).membership, with_a_part_of(16, net.made)
+    call, waiting_offer = calling(net, tmp_path), membership.waiting_offer
+    assert call(Enquiry.offer, news.index, news.by_hash().get) == {AUDITOR: 1}
+
+    def once_adopted():
+        membership.adopt(waiting_offer())
+        return waiting_offer()
+
+    membership.waiting_offer = once_adopted
+    held = call(Enquiry.ask)[AUDITOR]
+    net.close()
+    assert held.signed_index == news.index

@@ -210,6 +210,16 @@ def test_a_mistake_of_the_boards_changes_nothing_that_is_published(tmp_path):
     assert (releases.public / "metadata/timestamp.json").read_bytes() == before
 
 
+def test_a_folder_from_before_a_change_of_keys_signs_nothing(tmp_path):
+    releases = Releases(tmp_path / "releases")
+    backup = shutil.copytree(releases.public, tmp_path / "backup")
+    releases.do("replace-keys")
+    shutil.rmtree(releases.public)
+    shutil.copytree(backup, releases.public)
+    code, printed = hushgrid("release", releases.folder, "renew")
+    assert code == 2 and "is older than the keys" in printed
+
+
 def test_the_board_does_not_sign_over_files_that_were_altered_in_its_folder(tmp_path):
     releases = Releases(tmp_path / "releases")
     releases.do("add", tiny_release(tmp_path, "1.0"))

@@ -103,6 +103,12 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     return archive
 
 
+def last_that_ran(register: Register) -> int:
+    """Returns the newest earlier chain, but for any that was given up before its first gate."""
+    unused = {each.number for each in register.servers.notes.ended_chains if each.last_interval < 0}
+    return max({*range(register.servers.charter.chain_number)} - unused, default=0)
+
+
 def state_end(register: Register, number: int, last_interval: int) -> None:
     """Notes which record was an earlier chain's last."""
     if number not in range(current := register.servers.charter.chain_number):

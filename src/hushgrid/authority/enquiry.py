@@ -5,7 +5,8 @@ authority may send:
 
 - a newer index. The server fetches what it lacks, and acknowledges with an empty frame once all is on disk.
   The auditor is offered each directory, so that the operator can't keep it on an old one.
-- an empty frame. The server announces the offer that it has yet to adopt, if any, and then tells the time.
+- an empty frame. The server announces the offer that it has yet to adopt, or else its directory, and then
+  tells the time.
 - questions for parts, as in `transport.fetching`.
 - `WHICH_SOFTWARE`. The server names its release, and the protocols that it speaks.
 """

@@ -29,7 +29,7 @@ def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -
             send(b"")
 
     if not frame:
-        send(membership.waiting_offer())
+        send(membership.waiting_offer() or membership.signed)  # it may have adopted that since the call began
         send(int(time.time()).to_bytes(8))
     elif frame == WHICH_SOFTWARE:
         send(msgspec.msgpack.encode(own_software(time.monotonic() - _STARTED_AT)))

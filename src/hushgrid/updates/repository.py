@@ -86,7 +86,12 @@ class Repository:
 
     def unlock(self, key_files: Sequence[Path]) -> None:
         """Takes these keys, and those in the folder. Raises `BadInput` unless they are enough."""
-        role = self._roots[-1].roles[Root.type]
+        role, later = self._roots[-1].roles[Root.type], len(self._roots) + 1
+        if any((self.folder / KEYS_FOLDER).glob(f"board-{later}-*.key")):
+            raise BadInput(
+                f"{self._metadata} is older than the keys board-{later}-*.key, so boxes would refuse what it "
+                "signs. Copy it back from the web server. If `replace-keys` was cut short, delete those keys"
+            )
         for path in (*key_files, *(self.folder / KEYS_FOLDER).glob("*.key")):
             signer = _read_key(path)
             if signer.public_key.keyid in role.keyids:

@@ -29,12 +29,12 @@ def add_end_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "last_interval", type=int, metavar="INTERVAL", help="the last in the auditor's old log"
     )
-    parser.add_argument("--chain", type=int, metavar="N", help="default: the one before the present one")
+    parser.add_argument("--chain", type=int, metavar="N", help="default: the last earlier one that had begun")
 
 
 def state_end(deployment: Deployment, arguments: argparse.Namespace) -> str:
     register = deployment.register
-    number = register.servers.charter.chain_number - 1 if arguments.chain is None else arguments.chain
+    number = chain.last_that_ran(register) if arguments.chain is None else arguments.chain
     chain.state_end(register, number, arguments.last_interval)
     return f"`settle` now needs chain {number}'s ledger up to interval {arguments.last_interval}."
 
