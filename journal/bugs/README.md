@@ -568,6 +568,12 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N956](N956-a-corrected-sheet-undid-nothing.md) | a corrected sheet did not undo a mistyped kW | fixed |
 | [N957](N957-a-sheet-cut-short-reached-no-node.md) | a sheet that was cut short never reached the auditor | fixed |
 | [N871](N871-a-revoked-replica-writes-to-the-log.md) | A revoked replica of the auditor still wrote to the log's etcd | fixed |
+| [N930](N930-a-slow-console-confirmed-an-unused-price.md) | a console whose clock was a little slow confirmed a price that was never used | fixed |
+| [N931](N931-a-reading-at-the-gate-was-confirmed.md) | a reading just before a gate was confirmed, and an older one counted | fixed |
+| [N932](N932-old-prices-were-read-back.md) | a console on an old disk briefly read back old prices | fixed |
+| [N958](N958-the-end-of-a-chain-that-never-ran.md) | `chain-end` named a chain that had never run | fixed |
+| [N959](N959-restored-releases-signed-with-ended-keys.md) | a restored folder of releases signed with ended keys | fixed |
+| [N995](N995-an-offer-adopted-in-mid-call.md) | the authority missed a directory that the auditor adopted during its call | fixed |
 
 ## Suspected, and tried without harm
 
