@@ -50,11 +50,31 @@ _LIARS_FILE = "liars.json"
 
 
 class _Liar(Misbehaving):
-    """It is honest in the first interval, and takes the next misdeed with each record."""
+    """It is honest in the first interval, and takes the next misdeed with each record.
+
+    With `false_sum` it takes the lie out of its row only once it is examined. So the lie reaches the total
+    even if its branch is late for its parent, and the cell asks for the row instead.
+    """
 
     def __init__(self, world: World, misdeeds: Sequence[Misdeed]) -> None:
         super().__init__(world, None)
         self._by_interval = dict(enumerate(misdeeds, 1))
+        self._examined_in: int | None = None
+
+    def overhear(self, node: Node) -> Node:
+        receive = node.receive
+
+        def hear(peer: Peer, message: m.Message) -> None:
+            if isinstance(message, m.Ask):
+                self._examined_in = message.plan if message.evidence else self._examined_in
+            receive(peer, message)
+
+        node.receive = hear  # type: ignore[method-assign]
+        return node
+
+    def _covered_up(self, hand_in: m.HandIn) -> m.HandIn:
+        keeps_the_lie = self.misdeed == "false_sum" and hand_in.plan != self._examined_in
+        return hand_in if keeps_the_lie else super()._covered_up(hand_in)
 
     def send(self, peers: Iterable[Peer], message: m.Message) -> None:
         super().send(peers, message)
@@ -67,7 +87,10 @@ def emulate(root: str, name: str) -> None:
     liars = json.loads((run.setup / _LIARS_FILE).read_text())
 
     def wrap(home: str, world: World, build: Callable[[World], Node]) -> Node:
-        return build(_Liar(world, liars[home]) if home in liars else world)
+        if home not in liars:
+            return build(world)
+        liar = _Liar(world, liars[home])
+        return liar.overhear(build(liar))
 
     await_release(run, name)
     serve(run, parse_peer(name).number, wrap)

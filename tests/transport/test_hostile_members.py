@@ -47,5 +47,4 @@ def test_a_liar_in_every_cell_costs_no_pass_and_no_honest_home_its_place(tmp_pat
     assert (seen["status"], seen["passes"], seen["check"]) == (["fresh"] * 4, [1] * 4, 0)
     assert not any(seen["honest_left_out_by_cell"])
     left_out = dict(zip(seen["misdeeds"], seen["liars_left_out"], strict=True))
-    assert left_out["false_edge"] == seen["liars"] == 4
-    assert left_out["false_sum"]  # a false branch that is late for its parent counts for nothing
+    assert left_out["false_edge"] == left_out["false_sum"] == seen["liars"] == 4
