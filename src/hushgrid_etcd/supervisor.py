@@ -25,7 +25,7 @@ from hushgrid_etcd.database import is_cut_short
 from hushgrid_etcd.disk import Disk, Life, last_written_at
 from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
 from hushgrid_etcd.raft_log import RaftLog, commit_all
-from hushgrid_etcd.replica import Replica
+from hushgrid_etcd.replica import Heads, Replica
 from hushgrid_etcd.rules import Others, Status
 from hushgrid_etcd.status import StatusServer, ask
 
@@ -69,6 +69,7 @@ class Supervisor:
         """From when it starts etcd as a founder until it has verified its replica."""
         self._verified = False
         self._reported: str | None = None
+        self._shared_damage: str | None = None
 
     def run(self) -> NoReturn:
         StatusServer(self._config, self._told_status, self._archivist.files, self._clients)
@@ -252,7 +253,7 @@ class Supervisor:
         if self._status.state == "serving":
             if self._said == _LACKS_DAYS:
                 self._say_whether_caught_up()
-            scrub.step()
+            self._scrub(scrub)
             return
         if not self._verified:
             self._status = replace(self._status, state="verifying")
@@ -263,6 +264,37 @@ class Supervisor:
         self._timeout_s = _PATIENCE_S
         self._say_whether_caught_up()
 
+    def _scrub(self, scrub: Scrub) -> None:
+        """Damage that all three replicas share is a client's doing. No disk can mend it, so they go on."""
+        try:
+            if scrub.step():
+                self._shared_damage = None
+        except BrokenChain as error:
+            damage = str(error)
+            if damage != self._shared_damage and any(
+                self._damage_of(one) != damage for one in self._others()
+            ):
+                raise
+            self._shared_damage = damage
+            news = f"finds the same damage at every member, so a client has altered the store: {damage}"
+            self._say(f"this member {news}")
+            self._report(self._status.client_url, news)
+
+    def _damage_of(self, other: Status | None) -> str | None:
+        """Returns what this member's own checks find in the replica of another that serves."""
+        try:
+            if other and other.state == "serving":
+                replica = Replica(self._client, other.client_url)
+                replica.require(self._known_heads())
+                last(replica.walk())
+        except BrokenChain as error:
+            return str(error)
+        return None
+
+    def _known_heads(self) -> list[Heads]:
+        serving = [other for other in self._others() if other and other.state == "serving"]
+        return [one.heads for one in (self._status, *serving)]
+
     def _say_whether_caught_up(self) -> None:
         """It serves either way, since the market needs no old lists. But the operator waits for this line."""
         self._say(_LACKS_DAYS if self._archivist.days_to_copy() else "caught up, and serving")
@@ -270,9 +302,8 @@ class Supervisor:
     def _walk_own_replica(self, folder: Path) -> Iterator[Record]:
         """Earlier lives are deleted only here, once this one is known to hold all that they did."""
         replica = Replica(self._client, self._status.client_url)
-        serving = [other for other in self._others() if other and other.state == "serving"]
         try:
-            replica.require(one.heads for one in (self._status, *serving))
+            replica.require(self._known_heads())
             yield from replica.walk()
         except NeedsUpgrade as error:
             self._say(str(error))

@@ -5,7 +5,6 @@ import os
 import re
 import sqlite3
 import struct
-import time
 from contextlib import closing
 from pathlib import Path
 
@@ -16,7 +15,7 @@ from hushgrid.ledger.etcd import record_key
 from hushgrid.ledger.etcd_store import connect
 from hushgrid.ledger.gateway import Gateway
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
-from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.ledger import Damaged, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid_etcd.disk import Disk
 from tests.console.support import Site, command
@@ -176,14 +175,20 @@ def test_status_shows_damage_to_an_old_record_without_being_asked(tmp_path, caps
     ]
 
 
+NO_HEAD = pytest.mark.xfail(
+    strict=True, raises=Damaged, reason="nobody mends a head that lacks its record"
+)
+
+
 @pytest.mark.processes(minutes=1)
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="every member takes that for damage, and stops")
-def test_the_ledger_still_serves_after_a_client_has_deleted_a_record(cluster):
+@pytest.mark.parametrize("deleted", [2, pytest.param(4, marks=NO_HEAD)])
+def test_the_ledger_still_serves_after_a_client_has_deleted_a_record(cluster, deleted):
     fill(cluster.ledger, RECORDS[:5])
     with connect(cluster.ledger) as client:
-        request = {"key": record_key(cluster.ledger.prefix, 4)}
+        request = {"key": record_key(cluster.ledger.prefix, deleted)}
         Gateway(client, cluster.ledger.endpoints).call("kv/deleterange", request, within_s=90)
     with closing(open_reader(cluster.ledger)) as reader:
-        for _ in range(120):
-            assert reader.read(0, 4) == RECORDS[:4]
-            time.sleep(0.5)
+        eventually(lambda: str(reader.reports()).count("a client has altered the store") == len(ALL))
+        assert reader.read(0, deleted - 1) == RECORDS[: deleted - 1]  # each is checked by the next
+        assert reader.head() == RECORDS[4]
+    fill(cluster.ledger, RECORDS[5:6])
