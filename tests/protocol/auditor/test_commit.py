@@ -346,3 +346,14 @@ def test_an_auditor_that_has_lost_its_log_does_not_sign_on_the_word_of_most_host
     term = auditor.term(head=first).number
     all_but_its_holder = auditor.witnessed(hosts=[0, 1, 2])
     assert refused(auditor.sign(stale_after(first, reason="second"), term, witnessed=all_but_its_holder))
+
+
+def test_a_thief_that_gets_the_term_of_a_lost_log_first_cannot_hide_another_coordinators_record(signed):
+    auditor, _, (first, second) = signed
+    auditor.log.put_back(0)
+    auditor = Auditor(twin=auditor)
+    term = auditor.term(head=first).number
+    all_but_its_holder = auditor.witnessed(hosts=[0, 1, 2])
+    auditor.term(head=second, peer=RIVAL)
+    assert refused(auditor.sign(stale_after(first, reason="second"), term, witnessed=all_but_its_holder))
+    assert auditor.term(peer=RIVAL).head == second.header

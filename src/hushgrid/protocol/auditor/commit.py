@@ -4,6 +4,7 @@
 2. It signs only for the coordinator that holds the newest *term*. It gives a new term only when the holder
    has resigned or fallen silent. So leaders on two copies of the ledger can't both write.
 3. It never goes back. A log that has lost records takes the newest genuine one that a leader shows it.
+   If that comes from a rival of the term's holder, the term ends.
 4. If its log may have lost a record (see `recall`), it ends the term and says that the log is in doubt. The
    next leader must then ask the hosts for newer records. The log is whole again with that leader's record.
 5. It does not take that leader's word for it. The term's first record needs the hosts' own signatures, on a
