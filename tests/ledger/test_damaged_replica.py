@@ -175,9 +175,7 @@ def test_status_shows_damage_to_an_old_record_without_being_asked(tmp_path, caps
     ]
 
 
-NO_HEAD = pytest.mark.xfail(
-    strict=True, raises=Damaged, reason="nobody mends a head that lacks its record"
-)
+NO_HEAD = pytest.mark.xfail(strict=True, raises=Damaged, reason="nobody mends a head that lacks its record")
 
 
 @pytest.mark.processes(minutes=1)

@@ -74,6 +74,7 @@ _OFFENCES: dict[str, Offence] = {
     "too_many_bytes": "sending too much",
     "reply_subject": "sending rubbish",
 }
+_FINISH_WITHIN_S = 8.0  # a container is killed after ten, by default
 _EXPIRY_CHECK_S = 6 * 3600.0
 _EXPIRY_WARNING_S = 30 * 86_400.0
 
@@ -364,6 +365,8 @@ class Runtime(NodeRuntime):
     Use it as a context manager, in the main thread: build a node on it, then call `run`.
     """
 
+    _in_progress: Callable[[], int | None] | None = None
+
     def __enter__(self) -> Self:
         config = self._config
         log_to_stderr(peer_name(config.peer), config.log_level)
@@ -388,9 +391,13 @@ class Runtime(NodeRuntime):
         self._node = None
         self._cleanup.close()
 
-    def run(self, node: Node) -> None:
-        """Until SIGTERM or SIGINT. Raises `SystemExit(1)` if the node fails, or `BadInput`."""
+    def run(self, node: Node, in_progress: Callable[[], int | None] | None = None) -> None:
+        """Runs until SIGTERM or SIGINT. Raises `SystemExit(1)` if the node fails, or `BadInput`.
+
+        An interval that is `in_progress` at the signal gets a few seconds to end.
+        """
         self._node = node
+        self._in_progress = in_progress
         is_a_home = self._me.role == "host" and self.membership.fleet.size_of(self._me.number) == 1
         self.every(_HOME_TICK_S if is_a_home and self._has_brokers else TICK_S, self._tick)
         self.every(_EXPIRY_CHECK_S, self._warn_of_expiry)
@@ -452,7 +459,15 @@ class Runtime(NodeRuntime):
             )
 
     def _signalled(self, *_signal: object) -> None:
-        self._loop.call_soon_threadsafe(self._stop)
+        interval = self._in_progress() if self._in_progress else None
+        self._loop.call_soon_threadsafe(self._stop_after, interval, time.monotonic() + _FINISH_WITHIN_S)
+
+    def _stop_after(self, interval: int | None, by: float) -> None:
+        goes_on = interval is not None and self._in_progress and self._in_progress() == interval
+        if goes_on and time.monotonic() < by:
+            self._loop.call_later(TICK_S, self._stop_after, interval, by)
+        else:
+            self._stop()
 
     def _stop(self) -> None:
         self._node = None

@@ -60,7 +60,7 @@ def serve(config: AuditorConfig) -> None:
         )
         runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log, auditor.note_log).look)
         runtime.use_workers(keys, auditor.proofs)
-        runtime.run(auditor)
+        runtime.run(auditor, auditor.interval_in_progress)
 
 
 class _Upkeep:
