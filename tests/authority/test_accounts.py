@@ -178,6 +178,11 @@ def test_a_bad_sheet_is_refused_with_its_line_and_enters_nobody(grid, tmp_path, 
     assert table(grid, "member") == {}
 
 
+def test_a_member_that_the_register_knows_is_never_taken_for_a_row_of_totals(grid):
+    invite(grid, "account,enrolled_kw\nTotal Fitness,5\n")
+    assert len(invite(grid, "account,enrolled_kw\nSmith,2\nJones,4\nTotal Fitness,6\n")) == 3
+
+
 def test_one_unknown_account_moves_nobody_out(grid):
     invite(grid, SHEET)
     assert "no account 'A-2'" in hushgrid("enroll", grid, "member", "A-1", "A-2", "--move-out")[1]

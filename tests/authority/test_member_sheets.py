@@ -2,13 +2,14 @@
 
 import pytest
 
-from hushgrid.authority.member_sheet import read_sheet
+from hushgrid.authority.member_sheet import read_sheet, refuse_totals
 from hushgrid.system.errors import BadInput
 
 
 def read(folder, titles, rows):
     (path := folder / "members.csv").write_text(f"Name,Account,Enrolled (kW){titles}\n{rows}\n")
-    return [row.enrolled_kw for row in read_sheet(path).rows]
+    refuse_totals(sheet := read_sheet(path))
+    return [row.enrolled_kw for row in sheet.rows]
 
 
 @pytest.mark.parametrize("last", ["Total,3,9", "Yhteensä,3,9", "Total,33,9"])

@@ -396,3 +396,15 @@ def test_a_plain_copy_that_no_node_has_answered_pays_no_older_kw(board):
     restore(board.grid, copy)
     board.auditor.is_up = False
     assert paid(board)[0] in (None, {"A": 90})
+
+
+def test_an_agent_that_was_named_by_mistake_can_be_taken_back_for_good(board):
+    enter(board, "X,5,2")
+    board.enroll(f"backup --out {(mistaken := board.grid.with_name('mistaken'))}")
+    assert "no sheet has given agent 1" in hushgrid("enroll", board.grid, "member", "X", "--not-agent", 1)[1]
+    board.enroll("member X --not-agent 2")
+    enter(board, "Y,5,2\nX,5,3")
+    assert paid(board)[0] == {"X": 0, "Y": 50}
+    restore(board.grid, mistaken)
+    board.enroll("recover")
+    assert paid(board)[0] == {"X": 0, "Y": 50}

@@ -134,6 +134,15 @@ def test_a_supplier_that_fails_or_cannot_be_understood_cancels_nothing(rig):
     assert rig.recorded() == [(6, 7, 3000)] and "/v3/auth/token answers 401" in rig.alarm
 
 
+def test_a_mistyped_program_cancels_no_event_that_the_supplier_still_lists(rig):
+    events = rig.event(6, 3000), rig.event(9, 3000)
+    assert len(rig.recorded(*events)) == 2
+    rig.ven = rig.new_ven(program_id="mistyped")
+    assert rig.recorded(events[0]) == [(6, 7, 3000)] and "lists no program mistyped" in rig.alarm
+    rig.ven = rig.new_ven()
+    assert rig.recorded(events[0]) == [(6, 7, 3000)] and not rig.alarm
+
+
 def test_a_deleted_event_goes_although_another_is_not_understood(rig):
     other = rig.event(50, 50, kind="EXPORT_CAPACITY_LIMIT")
     assert rig.recorded(rig.event(6, 3000), other) == [(6, 7, 3000)]

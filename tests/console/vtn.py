@@ -46,7 +46,7 @@ class _Handler(BaseHTTPRequestHandler):
             return self._answer(self.server.expired, {})
         if url.path == "/v3/programs" and self.server.program is None:
             return self._answer(403, {})
-        own = [event for event in self.server.events if event["programID"] == query.get("programID")]
+        own = [event for event in self.server.events if query.get("programID") in (None, event["programID"])]
         listed = {"/v3/events": own, "/v3/programs": [self.server.program]}[url.path]
         page = listed[int(query["skip"]) :][: min(self.server.page, int(query["limit"]))]
         self._answer(self.server.status, page)

@@ -9,10 +9,13 @@ from contextlib import closing
 
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from hushgrid.cli.main import main
 from hushgrid.ledger import backup
+from hushgrid.ledger.export import csv_lines, write_parquet
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_ledger
+from hushgrid.protocol.record import LateAct
 from hushgrid.system.config import load_table, write_table
 from hushgrid_etcd.config import MemberConfig
 from tests.ledger.support import chain, contents, eventually, fill
@@ -45,6 +48,7 @@ def test_every_format_holds_every_field(run, tmp_path):
     rows = [record.to_json() for record in RECORDS]
     lines = [json.loads(line) for line in (tmp_path / "out.jsonl").read_text().splitlines()]
     assert lines == json.loads(json.dumps(rows))
+    rows = [row | {"late_acts": []} for row in rows]
     table = pq.read_table(tmp_path / "out.parquet").to_pylist()
     assert [
         row | {name: dict(row[name]) for name in ("generators", "offers", "steps")} for row in table
@@ -52,6 +56,15 @@ def test_every_format_holds_every_field(run, tmp_path):
     cells = list(csv.DictReader((tmp_path / "out.csv").read_text().splitlines()))[3]
     assert cells.keys() == rows[3].keys()
     assert (float(cells["price"]), json.loads(cells["left_out"])) == (RECORDS[3].price, [0, 37, 74])
+
+
+def test_a_table_has_the_late_receipts_that_members_are_paid_by(tmp_path):
+    record = replace(RECORDS[3], late_acts=(LateAct(RECORDS[0].hash, (4, 6)),))
+    write_parquet([record], tmp_path / "out.parquet")
+    [cells] = csv.DictReader(line.decode() for line in csv_lines([record]))
+    [row] = pq.read_table(tmp_path / "out.parquet").to_pylist()
+    assert json.loads(cells["late_acts"]) == row["late_acts"]
+    assert row["late_acts"] == [{"record_hash": RECORDS[0].hash, "bounds": [4, 6]}]
 
 
 @pytest.mark.parametrize(

@@ -203,7 +203,8 @@ def merged(own_row: bytes, before_row: bytes | None, after_row: bytes, may_be_ol
         figures = own.enrolled_kw + tuple(each for each in figures[1:] if each not in own.enrolled_kw)
     untouched = (name for name in Account.__struct_fields__ if getattr(before, name) == getattr(after, name))
     fields = {} if may_be_older else {name: getattr(own, name) for name in untouched}
-    fields |= {"enrolled_kw": figures, "agents": tuple(dict.fromkeys(own.agents + after.agents))}
+    kept = tuple(each for each in own.agents if each in after.agents or each not in before.agents)
+    fields |= {"enrolled_kw": figures, "agents": tuple(dict.fromkeys(kept + after.agents))}
     return msgspec.msgpack.encode(replace(after, **fields))
 
 

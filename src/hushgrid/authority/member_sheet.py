@@ -1,9 +1,9 @@
 """Reads the board's spreadsheet of members, and brings the accounts into line with it."""
 
-import functools
 import math
 import re
 import time
+from collections.abc import Container
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +20,8 @@ from hushgrid.system.unit_columns import refuse_other_powers
 
 MOST_ROWS = 1_000_000
 _MOST_CHARACTERS = 200
+_IF_MISTYPED = "If an earlier sheet named the wrong agent, take that back with `member --not-agent`"
+_IF_A_MEMBER = "If it is a member, first give it in a sheet of its own"
 _ROUNDED = re.compile(r"\d([.,]\d+E\+?|E\+)\d+", re.IGNORECASE)
 _FORMULAS_ERROR = re.compile(r"#\D+|#\w+/0!|Err:\d+")
 _TOTAL = re.compile(
@@ -63,13 +65,7 @@ def read_sheet(path: Path) -> Sheet:
             table.refuse(row, f"enrolled_kw is {kw:g}, not from 0 to {MAX_AGENT_KW:.0f}")
     agents = [_agent(table, row, cell) for row, cell in enumerate(table.cells.get("agent", not_given))]
     names, buses = table.cells.get("name", not_given), table.cells.get("bus", not_given)
-    rows = [*map(Row, accounts, powers, names, buses, agents)]
-    for place in (0, len(rows) - 1):
-        if _is_total_of(rows[place], rows[:place] + rows[place + 1 :]):
-            table.refuse(
-                place, "this is a row of totals: delete it. If it is a member, put it between two others"
-            )
-    return Sheet(table, rows)
+    return Sheet(table, [*map(Row, accounts, powers, names, buses, agents)])
 
 
 def read_accounts(path: Path) -> list[str]:
@@ -85,6 +81,7 @@ def enter(register: Register, sheet: Sheet, month: str | None) -> Entered:
     accounts, calendar, now = Accounts(register), register.servers.charter.calendar, time.time()
     start = Figure(month, 0.0) if month else Figure(calendar.month_of(now), 0.0, now)
     known = accounts.known(row.account for row in sheet.rows)
+    refuse_totals(sheet, known)
     before = [known.get(row.account) or _opened(row, month) for row in sheet.rows]
     whole = register.accounts.known_whole()
     entered = [_updated(*pair, start, calendar, whole) for pair in zip(before, sheet.rows, strict=True)]
@@ -149,11 +146,14 @@ def _with_named_homes(register: Register, sheet: Sheet, of_rows: list[Account]) 
             entered.append(member.account)
             continue
         if agent in owners:
-            sheet.table.refuse(place, f"agent {agent} belongs to account {owners[agent].account.account!r}")
+            owner = owners[agent].account.account
+            sheet.table.refuse(place, f"agent {agent} belongs to account {owner!r}. {_IF_MISTYPED}")
         if agent not in is_active:
             sheet.table.refuse(place, f"agent {agent} is not an enrolled home")
         if is_active[agent] and (member.home or member.is_invited):
-            sheet.table.refuse(place, "this account has another home, or an invitation: move it out first")
+            sheet.table.refuse(
+                place, f"this account has another home, or an invitation: move it out first. {_IF_MISTYPED}"
+            )
         owners[agent] = member
         entered.append(msgspec.structs.replace(member.account, agents=(*member.account.agents, agent)))
     return entered
@@ -167,11 +167,6 @@ def _accounts_in(table: CsvTable) -> list[str]:
         for row, cell in enumerate(cells):
             if len(cell) > _MOST_CHARACTERS:
                 table.refuse(row, f"{name} has over {_MOST_CHARACTERS} characters")
-    shapes = functools.cache(lambda: {_shape(each) for each in accounts if not _TOTAL.search(each)})
-
-    def looks_like_an_account(label: str) -> bool:
-        return not shapes() or _shape(label) in shapes()
-
     for row, account in enumerate(accounts):
         if not (key := key_of(plain(account))) or not key.isprintable():
             table.refuse(row, "account is empty, or has a character that does not show")
@@ -179,11 +174,23 @@ def _accounts_in(table: CsvTable) -> list[str]:
             table.refuse(row, f"account is {account}, which a spreadsheet has rounded: format it as text")
         if _FORMULAS_ERROR.fullmatch(account):
             table.refuse(row, f"account is {account}, which is a formula's error")
-        if _TOTAL.fullmatch(account) or (_TOTAL.search(account) and not looks_like_an_account(account)):
-            table.refuse(row, "this is a row of totals: delete it")
         if (first := first_rows.setdefault(key, row)) != row:
             table.refuse(row, f"account {account!r} is on line {table.lines[first]} too")
     return accounts
+
+
+def refuse_totals(sheet: Sheet, known: Container[str] = ()) -> None:
+    """Refuses a sheet that has a row of totals. An account that is `known` is none, whatever its words."""
+    rows = sheet.rows
+    labelled = {place for place, row in enumerate(rows) if row.agent is None and _TOTAL.search(row.account)}
+    shapes = {_shape(row.account) for place, row in enumerate(rows) if labelled and place not in labelled}
+    for place in sorted(labelled):
+        label = rows[place].account
+        if label not in known and (_TOTAL.fullmatch(label) or (shapes and _shape(label) not in shapes)):
+            sheet.table.refuse(place, f"this is a row of totals: delete it. {_IF_A_MEMBER}")
+    for place in 0, len(rows) - 1:
+        if rows[place].account not in known and _is_total_of(rows[place], rows[:place] + rows[place + 1 :]):
+            sheet.table.refuse(place, f"this is a row of totals: delete it. {_IF_A_MEMBER}")
 
 
 def _is_total_of(row: Row, others: list[Row]) -> bool:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.authority.accounts import Accounts, Member
 from hushgrid.authority.deployment import Deployment
@@ -62,6 +63,15 @@ def move_out(deployment: Deployment, members: Sequence[Member]) -> int:
         [one for host in emptied for one in register.certificates(Peer("host", host))], NO_INTERVAL
     )
     return sum(each.is_invited or each.home is not None for each in members)
+
+
+def take_back(deployment: Deployment, members: Sequence[Member], agent: int) -> None:
+    """Afterwards that home was never theirs, so it earns them nothing, even in earlier months."""
+    for member in members:
+        if agent not in member.account.agents:
+            raise BadInput(f"no sheet has given agent {agent} to {_named(member)}")
+        others = tuple(each for each in member.account.agents if each != agent)
+        Accounts(deployment.register).put([replace(member.account, agents=others)])
 
 
 def what_accounts_lack(deployment: Deployment) -> str | None:

@@ -67,6 +67,7 @@ _COLUMNS = {
     "leaves": "leaves",
     "offers": "map",
     "steps": "map",
+    "late_acts": "acts",
 }
 _OUTLOOK_FIELDS = {
     "first_interval": "int64",
@@ -74,7 +75,7 @@ _OUTLOOK_FIELDS = {
     "spread": "double",
     "signature": "string",
 }
-_NESTED_KINDS = ("map", "list", "runs", "leaves", "numbers", "outlooks", "terms", "controls")
+_NESTED_KINDS = ("map", "list", "runs", "leaves", "numbers", "outlooks", "terms", "controls", "acts")
 _NESTED = [name for name, kind in _COLUMNS.items() if kind in _NESTED_KINDS]
 _PACKED = ("packed_left_out", "packed_not_acted")
 _ROW_GROUP_RECORDS = 96
@@ -103,7 +104,7 @@ def jsonl_lines(records: Iterable[Record]) -> Iterator[bytes]:
 def csv_lines(records: Iterable[Record]) -> Iterator[bytes]:
     yield _csv_line(_COLUMNS)
     for record in records:
-        row = record.to_json()
+        row = _row(record)
         nested = {name: msgspec.json.encode(row[name]).decode() for name in _NESTED}
         yield _csv_line(nested.get(name, row[name]) for name in _COLUMNS)
 
@@ -124,11 +125,12 @@ def write_parquet(records: Iterable[Record], out: Path | BinaryIO) -> None:
         "list": pa.list_(pa.int32()),
         "runs": pa.list_(pa.list_(pa.int32())),
         "leaves": pa.list_(pa.list_(pa.list_(pa.int32()))),
+        "acts": pa.list_(pa.struct({"record_hash": pa.string(), "bounds": pa.list_(pa.int32())})),
         "numbers": pa.list_(pa.int64()),
         "outlooks": pa.list_(pa.struct([*_OUTLOOK_FIELDS.items(), ("forecast", pa.list_(pa.int32()))])),
     }
     schema = pa.schema([(name, nested.get(kind, kind)) for name, kind in _COLUMNS.items()])
-    rows = (record.to_json() | {"outlooks": record.outlooks} for record in records)
+    rows = (_row(record) | {"outlooks": record.outlooks} for record in records)
     with pq.ParquetWriter(out, schema, compression="zstd") as writer:
         while group := list(itertools.islice(rows, _ROW_GROUP_RECORDS)):
             writer.write_table(pa.Table.from_pylist(group, schema))
@@ -147,6 +149,11 @@ def from_jsonl(lines: Iterable[bytes]) -> Iterator[Record]:
         if record != claimed or msgspec.convert(record.to_json(), _Derived) != derived:
             raise BrokenChain(f"line {number}: record {record.interval} does not match its hash")
         yield record
+
+
+def _row(record: Record) -> dict[str, object]:
+    """A table has a column for late receipts, which a JSON line keeps among its `later_fields`."""
+    return record.to_json() | {"late_acts": [*map(msgspec.structs.asdict, record.late_acts)]}
 
 
 def _claimed(fields: dict[str, Any], derived: _Derived) -> Record:

@@ -34,6 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     step("--replace-box", action="store_true", help="print an invitation for a new box in the same home")
     step("--move-out", action="store_true", help="retire the home, and cut off its box")
     step("--move-in", action="store_true", help="print an invitation for a new home, after a move")
+    step("--not-agent", type=int, metavar="N", help="take back an agent that a sheet named by mistake")
     add_invitation_arguments(parser)
 
 
@@ -88,6 +89,9 @@ def show_or_invite(arguments: argparse.Namespace) -> None:
     if arguments.replace_box or arguments.move_in:
         return _invite(arguments)
     with opened(arguments.folder) as deployment:
+        if arguments.not_agent is not None:
+            membership.take_back(deployment, _named(deployment.register, arguments), arguments.not_agent)
+            _save(deployment)
         if arguments.accounts or arguments.sheet:
             shown = [_shown(deployment, each) for each in _named(deployment.register, arguments)]
         else:

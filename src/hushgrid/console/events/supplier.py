@@ -28,6 +28,8 @@ class Supplier:
         self._client = httpx.Client(base_url=config.url, verify=trusted, timeout=_PATIENCE_S)
         self._token: str | None = None
         self._program: Object = {}
+        self.other_programs: list[str] = []
+        """The ids of those that it lists, if the config's has never been among them."""
 
     def events(self) -> list[Object]:
         """Returns all of the program's, or raises `httpx.HTTPError` or `ValueError`.
@@ -51,7 +53,11 @@ class Supplier:
             return self._program
         own = (each for each in programs if each.get("id") == self._config.program_id)
         self._program = next(own, self._program)
+        self.other_programs = [] if self._program else [str(each.get("id")) for each in programs]
         return self._program
+
+    def events_of_any_program(self) -> list[Object]:
+        return self._all("events", {})
 
     def _all(self, path: str, query: Object) -> list[Object]:
         """A server may give fewer than it is asked for, so only an empty page is the last."""

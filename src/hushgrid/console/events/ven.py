@@ -65,6 +65,8 @@ class _Reading(NamedTuple):
     limit_kw: float
     configured_kw: float
     """The limit in force, and the config's."""
+    elsewhere: frozenset[str]
+    """The sources that have been followed, and are listed under a program other than the config's."""
     refused: frozenset[str] = frozenset()
     """The sources whose earlier versions stand."""
 
@@ -109,7 +111,8 @@ class Ven:
         limit_kw = terms_in_force(board.grid.terms, controls).limit_kw if board.grid else 0.0
         calls = [order for order in seen if order not in board.orders.lost and not gate.base.followed]
         inherited = _inherited(calls, gate.base.events).since(gate.interval)
-        reading = _Reading(units, gate, limit_kw, board.grid.limit_kw if board.grid else 0.0)
+        elsewhere = frozenset() if listed else self._listed_elsewhere(gate.base.followed or Followed())
+        reading = _Reading(units, gate, limit_kw, board.grid.limit_kw if board.grid else 0.0, elsewhere)
         listing, names, failures = self._read(listed, reading)
         step = follow(replace(listing, inherited=inherited), gate)
         if step.refusals:
@@ -125,6 +128,13 @@ class Ven:
                 Order(BY, board.records.clock.now(), listing=replace(listing, inherited=inherited)), seen
             )
         return [*dict.fromkeys(_refused(each, names) for each in step.refusals), *failures]
+
+    def _listed_elsewhere(self, followed: Followed) -> frozenset[str]:
+        """A mistyped `program_id` empties the list, though the supplier has withdrawn nothing."""
+        if not (self._supplier.other_programs and followed.requests):
+            return frozenset()
+        listed = {_source(str(event.get("id"))) for event in self._supplier.events_of_any_program()}
+        return frozenset(listed.intersection(each.source for each in followed.requests))
 
     def _would_be_skipped(self, own: list[Order], head: Record | None) -> bool:
         """A leader of release 0.3.0 skips lists, and many would push its own calls out of the newest orders.
@@ -149,7 +159,9 @@ class Ven:
         rules, interval = reading.gate.rules, reading.gate.interval
         window = rules.time_of(interval - 1), rules.time_of(interval + MOST_DAYS_AHEAD * DAY)
         requests: list[Request] = []
-        names, unread, failures = {}, set(), []
+        names, unread, failures = {}, set(reading.elsewhere), []
+        if not listed and (others := ", ".join(self._supplier.other_programs)[:_LONGEST_REASON]):
+            failures.append(f"it lists no program {self._config.program_id}, but only {others}")
         for event in listed:
             source = _source(str(event.get("id")))
             names[source] = name = str(event.get("id"))[:64]
