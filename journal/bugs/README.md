@@ -574,6 +574,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N958](N958-the-end-of-a-chain-that-never-ran.md) | `chain-end` named a chain that had never run | fixed |
 | [N959](N959-restored-releases-signed-with-ended-keys.md) | a restored folder of releases signed with ended keys | fixed |
 | [N995](N995-an-offer-adopted-in-mid-call.md) | the authority missed a directory that the auditor adopted during its call | fixed |
+| [N940](N940-a-mistyped-program-cancelled-an-event.md) | a mistyped `program_id` cancelled a running event | fixed |
+| [N960](N960-a-mistyped-agent-could-not-be-taken-back.md) | a mistyped agent could not be taken back | fixed |
+| [N961](N961-a-member-was-taken-for-a-total.md) | a member was taken for a row of totals | fixed |
+| [N996](N996-tables-lacked-late-receipts.md) | CSV and Parquet exports lacked late receipts | fixed |
 
 ## Suspected, and tried without harm
 
