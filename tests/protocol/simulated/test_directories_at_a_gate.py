@@ -56,11 +56,11 @@ def test_a_pass_that_only_runs_out_of_time_is_not_said_to_lack_homes():
     assert street.record.reason == "deadline" and street.struck
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no wait covers the saving of a directory")
-def test_a_host_with_a_slow_disk_has_the_time_to_adopt_one_that_comes_just_before_the_gate(monkeypatch):
+@pytest.mark.parametrize("at_s", [62.0, 62.5, 62.8])
+def test_a_host_with_a_slow_disk_has_the_time_to_adopt_one_that_comes_just_before_the_gate(monkeypatch, at_s):
     """A pause stands for two syncs of 1.5 s."""
     cluster, publish = market(monkeypatch)
-    cluster.network.after(62.5, publish)
-    cluster.network.after(62.5, lambda: cluster.network.processes[cluster.hosts[-1]].pause(3.0))
+    cluster.network.after(at_s, publish)
+    cluster.network.after(at_s, lambda: cluster.network.processes[cluster.hosts[-1]].pause(3.0))
     cluster.run()
     assert outcomes(cluster) == [("fresh", set())] * 2

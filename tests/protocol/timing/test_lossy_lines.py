@@ -18,6 +18,7 @@ from tests.protocol.support import clearing_s, outcomes, steady
 LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
 GATE_S = 3.0
 LEGS = 2  # to the broker, and from it
+LOOKS_DEAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead host may cost only 2 s")
 
 
 def played(stall_s, intervals):
@@ -115,6 +116,17 @@ def test_the_one_home_on_a_lossy_line_is_not_left_out_again(first_losses):
 
     street.delay(A_HOME, stall_s, m.HandIn, queued=True)
     assert street.outcomes[1:] == [ALL_IN] * 3
+
+
+@pytest.mark.parametrize("form", ["tree", "cells"])
+@pytest.mark.parametrize("losses", [2, 3, pytest.param(4, marks=LOOKS_DEAD)])
+def test_nor_is_a_home_left_out_for_its_first_stall(losses, form):
+    street = Street(form)
+    street.delay(
+        A_HOME,
+        lambda _: max(0.0, resending_s(losses) + GATE_S - street.cluster.network.now) * bool(street.begun),
+    )
+    assert street.outcomes == [ALL_IN] and street.struck
 
 
 def test_a_dead_host_is_waited_for_little_longer_than_three_lost_packets_would_hold_up_a_live_one():

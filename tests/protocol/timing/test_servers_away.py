@@ -122,13 +122,33 @@ def test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leade
         assert street.outcomes[-1] == ALL_IN
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe sees that outage")
-def test_so_does_a_generator_after_the_lines_of_all_hosts_have_failed_unseen():
-    street = Street(homes=HOMES, deadline_s=DEADLINE_S, first_gate_s=20.0)
+@pytest.mark.parametrize("away_s", [17.0, 24.0, 64.0, 100.0])
+@pytest.mark.parametrize("late", [GENERATOR, Peer("host", A_HOME)], ids=["a generator", "a home"])
+@pytest.mark.parametrize("form", ["tree", "cells"])
+def test_so_they_do_after_the_lines_of_all_hosts_have_failed_unseen(form, late, away_s):
+    street = Street(form, homes=HOMES, deadline_s=DEADLINE_S, first_gate_s=20.0)
     play_until(street.cluster, 4.0)
     for host in street.cluster.hosts:
-        cut_off(street.cluster, host, 64.0 + 8.0 * (host == GENERATOR))
+        cut_off(street.cluster, host, away_s + 8.0 * (host == late))
     assert_as_without_the_fault(street)
+
+
+@pytest.mark.parametrize("form", ["tree", "cells"])
+def test_or_after_those_of_most_hosts_have_until_just_before_the_next_gate(form):
+    street = Street(form, homes=HOMES, first_gate_s=20.0, intervals=2)
+    play_until(street.cluster, 4.0)
+    for host in street.cluster.hosts[:-4]:
+        cut_off(street.cluster, host, 72.0 + 6.0 * (host == GENERATOR))
+    assert street.outcomes[0][0] == "too_few_homes" and street.outcomes[1] == ALL_IN
+
+
+def test_a_home_that_is_not_back_after_such_an_outage_holds_up_one_clearing():
+    street = Street(homes=HOMES, first_gate_s=20.0, intervals=2)
+    play_until(street.cluster, 4.0)
+    for host in street.cluster.hosts:
+        cut_off(street.cluster, host, 1e6 if host.number == A_HOME else 36.0)
+    assert street.outcomes == [("fresh", {A_HOME})] * 2
+    assert street.clearing_s[0] < 20 + timeouts.REDIAL_S + 5 and street.clearing_s[1] < 1
 
 
 def test_a_concentrator_that_loses_its_brokers_hands_its_cell_on_within_the_interval():

@@ -59,6 +59,8 @@ def outcomes(played):
         *((seed, "--cells") for seed in (62000003, 62000163, 62000219, 62000481, 62000514, 62000528)),
         (63000078, "--grid"),
         (7200107, "--grid"),
+        (72000028, "--cells"),
+        (8500004, ""),
     ],
 )
 def test_every_promise_is_kept(seed, flags):
@@ -90,7 +92,6 @@ def known_issue(seed, flags, symptom):
     [
         known_issue(300684, "", "a generator that has lost its bid holds up to a watt from its line"),
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
-        known_issue(72000028, "--cells", "a home whose every answer is lost for a second is left out"),
     ],
 )
 def test_stories_that_still_fail(seed, flags):

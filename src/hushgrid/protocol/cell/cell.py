@@ -242,6 +242,7 @@ class Cell:
         self.delivery.forget(host)
         self._complaints.pop(host, None)
         if not self._attendance.connected:
+            self._attendance.expect_an_answer()
             log.warning("no host is connected", extra={"fields": {"cell": self._number}})
         self._forget(host)
 
@@ -312,6 +313,7 @@ class Cell:
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
             self._attendance.history.note_act(host)
+            self._attendance.history.note_directory_held(host, acted.version, self._context.now())
             self._keep_its_copy(host, acted)
         elif not self._attendance.awaits(host):
             self.connected(host)
@@ -346,7 +348,11 @@ class Cell:
         request = self._request
         is_older = isinstance(request, m.Sum) and request.version < self._fleets[-1].version
         if not (is_older and self._work):
-            self.delivery.spread_directory()
+            self._send_directory()
+
+    def _send_directory(self) -> None:
+        lacking = self.delivery.spread_directory()
+        self._attendance.history.note_directory_sent(lacking, self._fleets[-1].version, self._context.now())
 
     def _heard_enough(self) -> bool:
         if self._has_heard_enough:
@@ -453,16 +459,15 @@ class Cell:
             number = cell.host_numbers[host]
             return self.delivery.is_up_to_date(number, interval, cell.version) and not self._is_stuck(number)
 
-        if not (self._summing and self._summing.interval == interval and self._summing.fleet is cell):
-            self._summing = CellSumming(
-                self._context,
-                self._membership,
-                cell,
-                interval,
-                self._settings,
-                self._attendance,
-                is_up_to_date,
-            )
+        earlier = self._summing if self._summing and self._summing.interval == interval else None
+        if earlier and earlier.fleet is cell:
+            return earlier
+        self._summing = CellSumming(
+            self._context, self._membership, cell, interval, self._settings, self._attendance, is_up_to_date
+        )
+        if earlier:
+            silent = self._numbers(earlier.fleet, earlier.planner.still_silent()) & cell.own_host.keys()
+            self._summing.planner.do_without({cell.own_host[host] for host in silent})
         return self._summing
 
     def _sum(self, request: m.Sum) -> Work[m.Summed]:
@@ -476,8 +481,8 @@ class Cell:
             yield from self._await_hosts(inherited=False)
         returning = Waiting(lambda: self._carrying - self.delivery.hosts.keys(), self._is_expected_back)
         yield from until(lambda: not self._is_settling() and returning.is_over())
+        self._spread_directory()  # only a host that has been sent it can be invited
         summing = self._summing_of(request.announce.interval, cell)
-        self._attendance.expect_an_answer()
         return (yield from summing.sum(request, self.delivery.orders.offset_s))
 
     def _is_expected_back(self, host: int) -> bool:
@@ -501,7 +506,7 @@ class Cell:
             ):
                 if (acted := self.delivery.hosts[host].acted) < summing.interval:
                     self._stuck_at[host] = acted
-        self.delivery.spread_directory()  # it may name the key that has signed
+        self._send_directory()  # it may name the key that has signed
         audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request)}
         give_up_at = self._context.now() + request.wait_s
         return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))

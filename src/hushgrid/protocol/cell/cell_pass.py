@@ -23,6 +23,7 @@ from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd, share_of_supply
+from hushgrid.protocol.cell.echo_clock import FEW_HOSTS
 from hushgrid.protocol.cell.far_watch import FarWatch
 from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.history import History
@@ -156,7 +157,7 @@ class CellPass:
             due_in_s = self._due_at - self._context.now() if hold_up_the_rest else math.inf
             to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
             silent += owing & self.setting.far_watch.dead(self.book.context.probes)
-            silent = self._without_grace(silent)
+            silent = self._without_lone_stalls(self._without_grace(silent))
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
                 silent = []
             self._remember(silent)
@@ -178,6 +179,12 @@ class CellPass:
         covered = self._grace.covers(silent_since)
         self._is_away = {host: True for host in covered if silent_since[host] is not None} | self._is_away
         return [host for host in absent if host not in covered]
+
+    def _without_lone_stalls(self, absent: list[int]) -> list[int]:
+        """A home's patience is short so that the many dead of a large cell cost little. A few get longer."""
+        if len(self.lost.union(absent)) > FEW_HOSTS:
+            return absent
+        return [h for h in absent if not (self._grace.is_left_for(h) and self._debtors.may_be_stalling(h))]
 
     def _remember(self, absent: list[int]) -> None:
         numbers, trips_s = self._fleet.host_numbers, self.setting.extra_trips_s

@@ -48,6 +48,7 @@ class CellSumming:
         self._context = context
         self._membership = membership
         self._settings = settings
+        self._attendance = attendance
         self._history = attendance.history
         self._history.begin(interval)
         self._grace = Grace(context, fleet, attendance)
@@ -88,6 +89,8 @@ class CellSumming:
         """`offset_s` is that of the market's time, in which the request is dated."""
         began_at, hurry_at = self._context.now(), request.hurry_at - offset_s
         self.roster.obey(request)
+        if not self.planner.ready():
+            self._attendance.expect_an_answer()
         yield from self.planner.prepare()
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
@@ -148,6 +151,7 @@ class CellSumming:
             self.current = played = CellPass(
                 self._context, self._membership, self.roster, setting, self._grace, self._history
             )
+            self._attendance.expect_an_answer()
             self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
             if isinstance(self._result, m.CellTotal) and not (
                 self._best and self._best[1].agents > self._result.agents

@@ -293,7 +293,8 @@ class Delivery:
             holding={host: said.contradiction for host, said in recent.items() if said.contradiction},
         )
 
-    def spread_directory(self) -> None:
+    def spread_directory(self) -> set[int]:
+        """Returns the hosts that have yet to say that they hold it."""
         version, now = self.cell.version, self._context.now()
         candidates = self._may_lack_directory if version == self._version else self.hosts.keys()
         lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.said.version < version}
@@ -309,6 +310,7 @@ class Delivery:
             self._context.send(
                 peers, m.NewDirectory(self._membership.signed_for(self.cell.cell_number, held))
             )
+        return self._may_lack_directory
 
     def broadcast(self, deliver: m.Deliver) -> list[int]:
         """A new record. Returns the hosts that it has gone to."""

@@ -2,6 +2,7 @@
 
 - Any host is waited for until the `Route` shows that the brokers were sound while it was silent, or that
   their hosts have had the time to move.
+- So is one that may be saving a directory, until it has had the time that a slow disk needs.
 - A generator moves the price, and its own way to a broker may fail unseen. So it is waited for until it can
   have found another. That is once: it gets no more grace until it has taken part, or has connected anew.
 
@@ -41,12 +42,16 @@ class Grace:
     def begin_a_pass(self, deadline_at: float) -> None:
         now = self._context.now()
         self._deadline_at = deadline_at
-        left_s = deadline_at - now
-        self._ends_at = now + min(timeouts.GRACE_SHARE * left_s, left_s - timeouts.A_HOMES_WORK_S)
+        self._ends_at = now + timeouts.longest_grace_s(deadline_at - now)
 
     @property
     def is_being_given(self) -> bool:
         return self._context.now() < self._waited_at + timeouts.LONGEST_TICK_S
+
+    def is_left_for(self, host: int) -> bool:
+        """Returns whether the deadline leaves time to wait, and that host has not had it in vain before."""
+        has_had_it = self._fleet.host_numbers[host] in self._attendance.history.given_up
+        return self._context.now() < self._ends_at and not has_had_it
 
     def await_the_missing(self, hosts: Callable[[], set[int]], ready: Callable[[], set[int]]) -> Work[None]:
         """Before a plan, waits for those of the hosts that are not ready which may be on their way."""
@@ -90,8 +95,9 @@ class Grace:
         if route.sound_at < self._missed_at[host] - timeouts.PROBE_LAG_S:
             return True
         fleet = self._fleet
+        if self._attendance.history.may_be_adopting(fleet.host_numbers[host], self._context.now()):
+            return True
         if fleet.host_sizes[host] == fleet.host_homes[host]:
             return False
         back_by = self._silent_since.get(host, -math.inf) + route.way_back_s
-        has_had_its_grace = fleet.host_numbers[host] in self._attendance.history.given_up
-        return self._context.now() < back_by and not has_had_its_grace
+        return self._context.now() < back_by and self.is_left_for(host)

@@ -39,6 +39,8 @@ class History:
         """Those whose last silence in an earlier interval was a stall."""
         self._overruns: dict[int, _Overrun] = {}
         self._bid_took_s: dict[int, float] = {}
+        self._adopting: dict[int, tuple[int, float]] = {}
+        """By host: the newest version of the directory that it was sent, and until when that excuses it."""
 
     def begin(self, interval: int) -> None:
         self._interval = interval
@@ -49,6 +51,21 @@ class History:
     def note_hello(self, host: int) -> None:
         self.given_up.discard(host)
         self._overruns.pop(host, None)
+
+    def note_directory_sent(self, hosts: Iterable[int], version: int, now: float) -> None:
+        """Each version excuses a host once, however often it says that it lacks it."""
+        for host in hosts:
+            if host not in self._adopting or self._adopting[host][0] < version:
+                self._adopting[host] = version, now + timeouts.ADOPTING_S + timeouts.SILENCE_S
+
+    def note_directory_held(self, host: int, version: int, now: float) -> None:
+        """Its answers to whatever it was asked meanwhile come a moment later."""
+        if host in self._adopting and version >= self._adopting[host][0]:
+            sent, until = self._adopting[host]
+            self._adopting[host] = sent, min(until, now + timeouts.SILENCE_S)
+
+    def may_be_adopting(self, host: int, now: float) -> bool:
+        return host in self._adopting and now < self._adopting[host][1]
 
     def note_silence(self, hosts: Iterable[int], plan: int, now: float) -> None:
         for host in hosts:

@@ -1,7 +1,7 @@
 """Which of a cell's hosts are ready, and the plan that they allow.
 
 If a home would have no cover, all prepare again, with backup neighbours for the hosts that are absent or cut
-off from their neighbours.
+off from their neighbours, and new seeds for those that have restarted.
 """
 
 import math
@@ -71,6 +71,15 @@ class Planner:
     def ready(self) -> set[int]:
         return {*filter(self._is_up_to_date, self.preparation.ready.keys() & self._roster.hosts())}
 
+    def still_silent(self) -> set[int]:
+        return self.were_silent - self.preparation.ready.keys()
+
+    def do_without(self, hosts: set[int]) -> None:
+        """They were waited for in vain under an earlier directory. They are invited, but not awaited."""
+        self.tick(at_once=True)
+        for host in hosts:
+            self.preparation.doubt(host)
+
     def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
         """Returns once each of these hosts that is here now is ready or absent. By default that is all."""
         self.tick(at_once=True)
@@ -92,10 +101,8 @@ class Planner:
             is_cut_off |= cut_off(self.preparation.edges, edges, present)
             self.without_cover = _among(is_bare & ~is_cut_off)
             stepped_over = sorted(fleet.carrying - _among(present & ~is_cut_off))
-            if (
-                not (preparations_left and self.without_cover)
-                or stepped_over == self.preparation.stepped_over
-            ):
+            may_differ = stepped_over != self.preparation.stepped_over or self.preparation.has_seen_a_restart
+            if not (preparations_left and self.without_cover and may_differ):
                 break
             yield from self._prepare_again(stepped_over)
         self.faltered |= _among(is_bare & is_cut_off)

@@ -33,6 +33,10 @@ class Preparation:
         self.ready: dict[int, m.Ready] = {}
         self.changed_at = context.now()
         """When a host last became ready."""
+        self.has_seen_a_restart = False
+        """A host has lost its seeds since it was ready. Only a new preparation mends its edges."""
+        self._exchanges: dict[int, int] = {}
+        """By host: the first that it named."""
         self._context = context
         self._fleet = fleet
         self._pace = pace
@@ -99,6 +103,7 @@ class Preparation:
         elif len(message.heard) < len(self.ready[host].heard):
             return  # a later one has overtaken it
         self.ready[host] = message
+        self.has_seen_a_restart |= self._exchanges.setdefault(host, message.exchange) != message.exchange
         self._review_edges(host)
         self.awaited.discard(host)
         self._absent.discard(host)

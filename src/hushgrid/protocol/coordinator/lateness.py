@@ -2,6 +2,9 @@
 
 So a cell's time starts again whenever the auditor is back, the leader wakes, a cell moves, or a cell says
 that it is held up. The last two rest on a concentrator's word, and count only for as long as a cell's grace.
+
+Nor does time count in which too few homes were in reach. When such an *outage* ends, the hosts that are still
+missing get as long as any host needs to find its way back.
 """
 
 import math
@@ -37,6 +40,12 @@ class Lateness:
         if self._now() < self._grace_ends_at and (held_up := self._cells.held_up()):
             self.start_again()
             self._cells.pass_on_the_unheard(held_up)
+
+    def back_by(self) -> float:
+        """Returns until when the hosts that an outage took are waited for."""
+        outage_at = self._cells.outage_at
+        way_back_s = self._resources.concentrator.route_to(0).way_back_s
+        return outage_at + min(way_back_s, timeouts.longest_grace_s(self._deadline_at - outage_at))
 
     def late_at(self) -> float:
         resources, share = self._resources, timeouts.LATE_CELL_SHARE

@@ -6,6 +6,7 @@ A late cell is left out, unless the fleet needs its homes or it has a generator:
 """
 
 import logging
+import math
 from typing import Literal
 
 import numpy as np
@@ -64,6 +65,7 @@ class Summing:
         self._lateness = Lateness(resources, cells, gate)
         self._own_passes = 0
         self._has_held = False
+        self._lacked_homes = False
         self._too_late: dict[int, Flags] = {}
         """By cell: the homes that the auditor would refuse, since sets only shrink."""
         self._new_homes: dict[int, Flags] = {}
@@ -89,7 +91,8 @@ class Summing:
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
         yield from self._await_cells(began_at)
         while not self._is_given_up():
-            if not self._shortfall():
+            self._mind_an_outage(began_at)
+            if not (self._shortfall() or self._awaits_the_rest()):
                 proved = yield from self._borne_out(announce)
                 is_whole = len(proved) == len(self.totals)
                 if were_all_proved and not is_whole:  # so a cell has time to send its proofs again
@@ -103,6 +106,7 @@ class Summing:
                     self._lateness.start_again()  # or a cell that tries to do better would be lost whole
                 elif is_good:
                     self.reason = "deadline"
+                    self._cells.outage_at = -math.inf
                     return SealedTotals.of(self._fleet, announce, self._search.window, proved)
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
@@ -294,6 +298,20 @@ class Summing:
         )
         return "no_certificate" if is_false else "too_few_homes"
 
+    def _mind_an_outage(self, began_at: float) -> None:
+        """An outage lasts until the answers that end it. A cell that is still at work shows none."""
+        lacking = sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in self._summed)
+        self._lacked_homes |= self._fleet.home_count - lacking < self._fewest_homes()
+        if self._lacked_homes and self._context.now() > began_at + timeouts.PAUSE_S:
+            self._cells.outage_at = self._context.now()
+        self._lacked_homes &= self._shortfall() is not None
+
+    def _awaits_the_rest(self) -> bool:
+        return self._context.now() < self._lateness.back_by() and self._may_grow()
+
+    def _may_grow(self) -> bool:
+        return any(each.homes_at_most is not None for each in self._summed.values())
+
     def _is_given_up(self) -> bool:
         """Returns whether asking again can't help, and sets the `reason` if so.
 
@@ -307,8 +325,7 @@ class Summing:
         most = [
             self._homes(c) if it.homes_at_most is None else it.homes_at_most for c, it in self._summed.items()
         ]
-        may_grow = any(each.homes_at_most is not None for each in self._summed.values())
-        has_hope = self._unheard() or (may_grow and sum(most) >= self._fewest_homes())
+        has_hope = self._unheard() or (self._may_grow() and sum(most) >= self._fewest_homes())
         if not has_hope and (shortfall := self._shortfall()):
             self.reason = shortfall
             return True
