@@ -10,7 +10,12 @@ Status: partly fixed
 
 **Fix.** [A cell remembers stalls](../design/a-hosts-history.md). A host that has come back from one gets 3.4 s, and so do all once a third have.
 
-**Left.** A host's first long stall still looks like its death. So does a second in which all its answers are lost: seed 72000028 with `--cells`.
-Asking it again after each echo that it returned did not mend that seed, and was not kept.
+A home's first stall gets 1.5 s, which covers three losses running, while at most two hosts of its cell are missing. That mends seed 72000028 with `--cells`.
+A lone death costs its clearing up to 1.1 s more. A cell that loses many homes in each interval pays nothing.
 
-**Test.** `tests/protocol/timing/test_lossy_lines.py`. The seed is expected to fail, in `test_stories_that_still_fail`.
+**What failed.** Asking again after each echo did not mend that seed. Giving every home a patience of 1.5 s did, but a home whose disk hangs then cost
+4.6 s or more where 3.6 are allowed, a chain of dead neighbours broke its limit, and gossip under churn no longer converged.
+
+**Left.** A first stall of four losses, 3 s, looks like a death, which may cost only 2 s. Beside three or more dead hosts a home still has 0.4 s.
+
+**Test.** `tests/protocol/timing/test_lossy_lines.py`. The first stall of 3 s is expected to fail.

@@ -13,5 +13,7 @@ Status: partly fixed
 
 **Left.** A generator's host is never hurried, since leaving it out changes the price. A host of several homes that stalls for 2 s before
 each message looks like one on a slow line, which must take part, so it is waited for too.
+No rule can part them: both send the same messages at the same times, and `test_a_host_on_a_slow_line_is_never_left_out` keeps one in that is 5 s late.
+[A shorter wait in the preparation](../design/a-hosts-history.md) was tried, and made intervals queue for up to 9 s.
 
 **Test.** `tests/protocol/timing/test_silent_homes.py`. What is left is expected to fail in `test_clearing.py` and `test_slow_hosts.py`.

@@ -1,6 +1,6 @@
 # N921: a generator's grace ran out while every host's line was cut
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of [N813](N813-grace-ran-out-with-no-broker.md)'s fix, on real processes. 0.3.0 has it too.
 
@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** Only the brokers' probes could show an outage, and they saw none.
 
-**Tried.** Grace began anew when the first host was back in a cell that had none. That passed in the simulator, but the run on real processes
-still said `shortage` at 48.6 s. Why was not traced, and the change was not kept.
+**Fix.** [The leader notes when too few homes were last in reach](../design/after-an-outage.md), and waits for the rest from then.
+The tester's runs now give 204.08, and 164.44 with a grid, at 54 s and with nobody left out. So does one with concentrators and both generators late.
 
-**Test.** `test_so_does_a_generator_after_the_lines_of_all_hosts_have_failed_unseen` is expected to fail.
+**Found on the way.** A cell that was asked again, and had nothing to ask its hosts, reported them as unheard. The leader then passed a healthy cell on.
+It now expects an answer only when it begins a plan, or has no host.
+
+**Test.** `test_so_they_do_after_the_lines_of_all_hosts_have_failed_unseen`, and the two after it.

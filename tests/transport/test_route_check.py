@@ -3,10 +3,12 @@
 import math
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from hushgrid.transport.route_check import WAY_BACK_S, Returns
+from hushgrid.transport.beacon import BrokerTrial
+from hushgrid.transport.route_check import MOST_REDIAL_S, WAY_BACK_S, Returns
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.scenario.scenario import load_scenario
@@ -77,3 +79,14 @@ def test_a_frozen_broker_costs_no_host_its_place(tmp_path: Path, broker: str) ->
         record = launcher.wait_for(math.ceil((time.time() - launcher.first_gate_at) / PERIOD_S))
     assert (record.status, record.left_out.tolist()) == ("fresh", [])
     assert record.price == pytest.approx(PRICE, rel=0.005)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cell's homes spread their moves")
+def test_the_last_home_dials_the_other_broker_within_20_seconds_of_the_last_beacon(monkeypatch):
+    monkeypatch.setattr("random.uniform", max)
+    client = Mock()
+    client.clock.now.return_value = 0.0
+    trial = BrokerTrial(client)
+    while not client.try_another.called:
+        client.clock.now.return_value += max(0.01, trial.tick(leads=False))
+    assert client.clock.now() + MOST_REDIAL_S <= 20

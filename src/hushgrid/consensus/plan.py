@@ -95,6 +95,7 @@ def cut_off(drawn: Edges, agreed: Edges, present: Flags) -> Flags:
     """Returns the hosts that are to blame for the failure of over half of their drawn edges.
 
     An edge between present hosts has failed if they don't agree on it. The end with more failures is blamed.
+    If they have as many, it is the end with fewer edges, since a larger share of them has failed.
     """
     hosts = len(present)
     numbers = (each.src.astype(np.int64) * hosts + each.dst for each in (drawn, agreed))
@@ -103,6 +104,7 @@ def cut_off(drawn: Edges, agreed: Edges, present: Flags) -> Flags:
         np.bincount(np.append(each.src, each.dst), minlength=hosts) for each in (failed, drawn)
     )
     more = failures[failed.src] - failures[failed.dst]
+    more = np.where(more == 0, edges[failed.dst] - edges[failed.src], more)
     return 2 * np.bincount(np.append(failed.src[more > 0], failed.dst[more < 0]), minlength=hosts) > edges
 
 

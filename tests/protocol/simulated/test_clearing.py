@@ -113,9 +113,12 @@ def with_a_host_that_stalls_for_three_intervals(delay_ms, has_a_generator=False)
     return cluster
 
 
+@pytest.mark.parametrize("has_a_generator", [False, pytest.param(True, marks=known_stall)])
 @pytest.mark.parametrize("delay_ms", [2000, 2500])
-def test_a_host_that_stalls_through_the_preparation_is_not_waited_for_and_is_back_when_it_recovers(delay_ms):
-    cluster = with_a_host_that_stalls_for_three_intervals(delay_ms)
+def test_a_host_that_stalls_through_the_preparation_is_not_waited_for_and_is_back_when_it_recovers(
+    delay_ms, has_a_generator
+):
+    cluster = with_a_host_that_stalls_for_three_intervals(delay_ms, has_a_generator)
     assert audit(cluster) == []
     assert [len(record.left_out) > 0 for record in cluster.ledger.records] == [True, True, True, False]
     assert max(times_s(cluster)) < 0.5
@@ -192,7 +195,9 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     ("period_s", "limit_s", "has_a_generator"),
     [
         (4.0, STALLED_HOST_S, False),
+        pytest.param(4.0, 2.0, False, marks=known_stall),
         pytest.param(2.5, 0.5, False, marks=known_stall),
+        pytest.param(2.5, 0.5, True, marks=known_stall),
         pytest.param(4.0, 3.2, True, marks=known_stall),
     ],
 )

@@ -108,14 +108,14 @@ def test_generators_that_stall_once_cause_no_shortage(moment):
     assert outcomes(cluster) == [ALL_IN] * INTERVALS
 
 
-def with_a_generator_that_always_stalls(delay_ms):
+def with_a_generator_that_always_stalls(delay_ms, seed=0):
     market = steady(200, INTERVALS)
     generators = np.array(market.roles) == "generator"
-    cluster = cluster_for(market, 8, faults=Faults(slow_hosts=1, slow_delay_ms=delay_ms))
+    cluster = cluster_for(market, 8, seed, faults=Faults(seed, slow_hosts=1, slow_delay_ms=delay_ms))
     stalled = cluster.setup.faults.slow(cluster.setup.fleet)[0]
     host = cluster.setup.fleet.host.copy()
     host[generators.argmax()] = stalled
-    cluster = cluster_for(market, 8, faults=cluster.setup.faults, host=host)
+    cluster = cluster_for(market, 8, seed, faults=cluster.setup.faults, host=host)
     cluster.run()
     return cluster, stalled
 
@@ -125,11 +125,12 @@ def test_a_host_with_a_generator_that_always_stalls_for_long_costs_no_more_than_
     assert max(clearing_s(with_a_generator_that_always_stalls(8000)[0])[1:]) < 3.2
 
 
+@pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize(("delay_ms", "is_waited_for"), [(2000, True), (8000, False)])
 def test_a_host_with_a_generator_that_always_stalls_has_its_grace_once_and_then_five_seconds(
-    delay_ms, is_waited_for
+    delay_ms, is_waited_for, seed
 ):
-    cluster, stalled = with_a_generator_that_always_stalls(delay_ms)
+    cluster, stalled = with_a_generator_that_always_stalls(delay_ms, seed)
     assert [out for _, out in outcomes(cluster)] == [set() if is_waited_for else {stalled}] * INTERVALS
     first_s, *later_s = clearing_s(cluster)
     assert first_s < (2.5 * SILENCE_S if is_waited_for else REDIAL_S + 0.5)

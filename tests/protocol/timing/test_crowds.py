@@ -45,3 +45,10 @@ def test_hosts_that_stay_stalled_are_given_up_on_only_once_a_fresh_record_would_
     record = stalled_for(300)
     assert record.reason == "too_few_homes"
     assert record.committed_at - record.gate_closed_at < last_s + 2 * timeouts.LEADER_TICK_S
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like hosts that are back at 180 s")
+def test_hosts_that_stay_stalled_give_a_stale_record_within_90_seconds():
+    record = stalled_for(300)
+    assert record.committed_at - record.gate_closed_at < 90

@@ -99,6 +99,13 @@ def test_two_hosts_that_stall_win_a_third_no_time():
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that has stalled")
+@pytest.mark.parametrize(("stalled", "limit_s"), [((5, 6, 5, 6), 1.5), ((4, 5, 6), 2.0)])
+def test_hosts_that_have_stalled_win_a_dead_one_no_time(stalled, limit_s):
+    assert clearing_s(stalling(*({host: resending_s(2)} for host in stalled), {7: 30.0}))[-1] < limit_s
+
+
+@pytest.mark.slow
 def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2

@@ -107,6 +107,12 @@ def test_a_dead_generator_costs_no_interval_and_is_waited_for_once(fault, deadli
     assert first_s < min(timeouts.REDIAL_S, deadline_s / 2) + 1 and max(later_s) < 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that is on its way back")
+def test_a_generator_that_dies_holds_up_its_clearing_for_only_its_patience():
+    street = struck_at("Begin", lambda cluster: cluster.kill(GENERATOR, 1e6), "tree", **SPARE_SUPPLY)
+    assert street.clearing_s[0] < timeouts.A_GENERATORS_SILENCE * timeouts.SILENCE_S + 1
+
+
 @pytest.mark.parametrize("away_s", [25.0, 57.0, 80.0, 122.0])
 @pytest.mark.parametrize("late", [GENERATOR, Peer("host", A_HOME)], ids=["a generator", "a home"])
 def test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leader(late, away_s):
@@ -153,6 +159,35 @@ def test_a_home_that_is_not_back_after_such_an_outage_holds_up_one_clearing():
 
 def test_a_concentrator_that_loses_its_brokers_hands_its_cell_on_within_the_interval():
     street = struck_at("Begin", lambda cluster: Nemesis(cluster).cut_from_brokers(CONCENTRATOR, 1000))
+    assert_as_without_the_fault(street)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_mended", [True, False])
+def test_it_gets_its_cell_back_once_it_is_mended_and_trying_that_costs_no_clearing_any_time(is_mended):
+    street = Street("cells", homes=6, intervals=13)
+    cluster, has_its_cell = street.cluster, []
+    away_s = 100.0 if is_mended else 1e6
+    once_at(cluster, "sending Begin", 0, lambda: Nemesis(cluster).cut_from_brokers(CONCENTRATOR, away_s))
+    for at_s in 2.9, 600.0, 670.0, 720.0:
+        play_until(cluster, at_s)
+        has_its_cell.append(bool(cluster.network._served[CONCENTRATOR]))
+    assert has_its_cell == [True, False, True, is_mended]
+    assert street.outcomes == [ALL_IN] * 13 and max(street.clearing_s[1:]) < 1
+    assert not any(len(record.not_acted) for record in cluster.ledger.records)
+
+
+@pytest.mark.parametrize("away_s", [25.0, 57.0, 80.0])
+def test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_their_concentrator(away_s):
+    street = Street("cells", homes=HOMES, deadline_s=DEADLINE_S)
+    cluster = street.cluster
+    play_until(cluster, 1.0)
+    for host in cluster.hosts:
+        cut_off(cluster, host, away_s - 1 + 8.0 * (host.number == A_HOME))
+    for runner in LEADER, *cluster.concentrators:
+        cluster.network.rerouted_at[runner] = away_s + timeouts.REDIAL_S
+    for concentrator in cluster.concentrators:
+        cluster.kill(concentrator, 0.5)
     assert_as_without_the_fault(street)
 
 

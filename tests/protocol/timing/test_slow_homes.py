@@ -24,6 +24,7 @@ from tests.protocol.street import (
 ROUND_TRIP_S = 0.6
 AHEAD = {"first_gate_s": 20.0}
 """There is time to prepare, as before any later gate."""
+WAITS_ADD_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its proof may be on its way")
 
 
 def sending_s(kbit_s: float):
@@ -118,3 +119,17 @@ def test_gossip_that_far_homes_have_held_up_is_tried_again_in_the_next_interval(
     street = Street("gossip", homes=12, intervals=2)
     street.delay({*range(A_HOME, A_HOME + 6)}, lambda _: 20.0 * (street.cluster.interval == 0), m.Share)
     assert [record.consensus for record in street.play().cluster.ledger.records] == ["sum", "gossip"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("dies", [False, pytest.param(True, marks=WAITS_ADD_UP)])
+def test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_longest_ladder(dies):
+    street = Street(homes=8, limits=(-1e6, 1e6), fleet={"rating_kw": np.full(GENERATORS + 8, 200.0)}, **AHEAD)
+    street.delay(A_HOME, sending_s(500), queued=True)
+    street.delay(A_HOME, 2.0)
+    street.delay({2, 3}, ROUND_TRIP_S)
+    if dies:
+        street.silence_at_the_gate(A_HOME)
+    if street.outcomes != [("fresh", {A_HOME} if dies else set())]:
+        raise RuntimeError("other hosts took part than were alive")
+    assert street.clearing_s[0] < 7.0

@@ -61,6 +61,7 @@ def outcomes(played):
         (7200107, "--grid"),
         (72000028, "--cells"),
         (8500004, ""),
+        (93000092, ""),
     ],
 )
 def test_every_promise_is_kept(seed, flags):

@@ -4,7 +4,7 @@ The index names a cell's concentrator and its standby. If neither is live, the c
 the fewest. No concentrator gets more than its most, so a cell sits out rather than swamp the survivors.
 
 One that answers may yet be cut off from its brokers, or lie. So a cell can be *passed on* to the next in its
-line, and stays there. The concentrators tell each new leader of such moves.
+line, and stays there until it is *brought back*. The concentrators tell each new leader of such moves.
 """
 
 import math
@@ -55,6 +55,17 @@ class Assignment:
                 passed.append(cell)
         self._passed.update(passed)
         return passed
+
+    def bring_back(self, trusted: Collection[int]) -> list[int]:
+        """Moves each cell that was passed on to the head of its line, if that is trusted. Returns them."""
+        brought = []
+        for cell in sorted(self.moves):
+            further = -self.moves[cell] % max(1, len(self._membership.concentrators))
+            if further and self._usual(cell, further) in trusted:
+                self._move(cell, further)
+                brought.append(cell)
+        self._passed.update(brought)
+        return brought
 
     def update(self, live: Sequence[int], going_back: Collection[int]) -> list[int]:
         """Returns the cells that have changed hands. One leaves a live concentrator only by `going_back`."""
