@@ -156,8 +156,9 @@ class CellPass:
             hold_up_the_rest = len(owing) < len(self.present) or owing <= self.setting.were_silent
             due_in_s = self._due_at - self._context.now() if hold_up_the_rest else math.inf
             to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
+            silent = self._without_lone_stalls(silent)
             silent += owing & self.setting.far_watch.dead(self.book.context.probes)
-            silent = self._without_lone_stalls(self._without_grace(silent))
+            silent = self._without_grace(silent)
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
                 silent = []
             self._remember(silent)
@@ -181,10 +182,14 @@ class CellPass:
         return [host for host in absent if host not in covered]
 
     def _without_lone_stalls(self, absent: list[int]) -> list[int]:
-        """A home's patience is short so that the many dead of a large cell cost little. A few get longer."""
-        if len(self.lost.union(absent)) > FEW_HOSTS:
-            return absent
-        return [h for h in absent if not (self._grace.is_left_for(h) and self._debtors.may_be_stalling(h))]
+        """A home's patience is short so that the many dead of a large cell cost little.
+
+        While only a few are missing, none is lost before a plan is as old as a large host's patience.
+        """
+        is_young = self._debtors.clock.shows <= timeouts.A_LARGE_HOSTS_SILENCE * self.setting.pace.silence_s
+        if is_young and len(self.lost.union(absent)) <= FEW_HOSTS:
+            return [host for host in absent if not self._grace.is_left_for(host)]
+        return absent
 
     def _remember(self, absent: list[int]) -> None:
         numbers, trips_s = self._fleet.host_numbers, self.setting.extra_trips_s

@@ -170,11 +170,6 @@ class Debtors:
         silent_s = self.clock.now - self._debts[host].heard_at
         return now - silent_s if silent_s > self._silence_s else None
 
-    def may_be_stalling(self, host: int) -> bool:
-        """Returns whether a packet that was lost three times running would explain a debtor's silence."""
-        silent_s = self.clock.shows - self._debts[host].heard_at
-        return silent_s <= timeouts.A_LARGE_HOSTS_SILENCE * self._silence_s and not self.has_overrun(host)
-
     def stalling(self) -> list[int]:
         """Returns the debtors that have been silent for longer than one lost packet explains."""
         since = self.clock.shows - timeouts.STALL_S
