@@ -15,7 +15,7 @@ Three more causes were traced later:
 |---|---|---|
 | 8500004 | Neighbours keep a host's first seeds, so a restart ended its edges for the whole preparation | If a home then lacks cover, all prepare again |
 | 93000092 | A home cut itself off from its only neighbour. Each end had as many failed edges, so neither was blamed | The end with fewer edges is |
-| 62000163, in a later story | Under a new directory, a cell of five waited 8 s again for the same three dead hosts | They are invited, and not awaited |
+| 62000163, in a later story | Under a new directory, a cell of five waited 8 s again for the same three dead hosts, and then for a restarted home's cover | It keeps what it had learnt of both |
 
 **Left.** If no other home of its cell is up, one home still makes a fleet of under 200 stale, since it is over 0.5% of it. That test is expected to fail.
 No rule of the leader mends that: as in [K69](K69-many-homes-lose-their-cover.md), promise 5 forbids both a stale record and one without that home.

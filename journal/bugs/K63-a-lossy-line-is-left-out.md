@@ -10,11 +10,14 @@ Status: partly fixed
 
 **Fix.** [A cell remembers stalls](../design/a-hosts-history.md). A host that has come back from one gets 3.4 s, and so do all once a third have.
 
-A home's first stall gets 1.5 s, which covers three losses running, while at most two hosts of its cell are missing. That mends seed 72000028 with `--cells`.
+While at most two hosts of a cell are missing, none is lost in a plan's first 1.5 s, which covers three losses running. That is 0.7 s if others still owe.
 A lone death costs its clearing up to 1.1 s more. A cell that loses many homes in each interval pays nothing.
 
-**What failed.** Asking again after each echo did not mend that seed. Giving every home a patience of 1.5 s did, but a home whose disk hangs then cost
+In seed 72000028 with `--cells`, a home's third ask fell while a crowd owed, so its five copies were never sent. They now go with the next ask.
+
+**What failed.** Asking again after each echo did not mend that seed. Giving every home a patience of 1.5 s passed it, but a home whose disk hangs then cost
 4.6 s or more where 3.6 are allowed, a chain of dead neighbours broke its limit, and gossip under churn no longer converged.
+Giving a lone home 1.5 s for each debt broke five such limits. Giving it that once, even while others owe, broke one: 5.7 s for 5.5.
 
 **Left.** A first stall of four losses, 3 s, looks like a death, which may cost only 2 s. Beside three or more dead hosts a home still has 0.4 s.
 

@@ -26,3 +26,4 @@
 | `test_setpoints_that_were_fresh_stay_stale_although_the_clock_is_set_right…` | The same assertions, with the auditor away. The restart comes 6 s later |
 | Seed 7200107, as an xfail | It passes, and must |
 | The judge's rule for a generator that hears late that it was taken out. It was wrong: seed 63000078 | Beside its last setpoint and zero, it may hold exactly the cut that its own bid made. `tests/testbed/check/test_memory.py` has controls |
+| Seed 300684, as an xfail. It now tells another story, which must pass | `tests/protocol/device/test_generator_lines.py` has its generator of 1.6 W, as a strict xfail |

@@ -60,6 +60,7 @@ def outcomes(played):
         (63000078, "--grid"),
         (7200107, "--grid"),
         (72000028, "--cells"),
+        (300684, ""),
         (8500004, ""),
         (93000092, ""),
     ],
@@ -91,7 +92,6 @@ def known_issue(seed, flags, symptom):
 @pytest.mark.parametrize(
     ("seed", "flags"),
     [
-        known_issue(300684, "", "a generator that has lost its bid holds up to a watt from its line"),
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
     ],
 )

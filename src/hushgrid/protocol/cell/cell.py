@@ -466,8 +466,7 @@ class Cell:
             self._context, self._membership, cell, interval, self._settings, self._attendance, is_up_to_date
         )
         if earlier:
-            silent = self._numbers(earlier.fleet, earlier.planner.still_silent()) & cell.own_host.keys()
-            self._summing.planner.do_without({cell.own_host[host] for host in silent})
+            self._summing.planner.take_over(earlier.planner)
         return self._summing
 
     def _sum(self, request: m.Sum) -> Work[m.Summed]:

@@ -156,7 +156,7 @@ class CellPass:
             hold_up_the_rest = len(owing) < len(self.present) or owing <= self.setting.were_silent
             due_in_s = self._due_at - self._context.now() if hold_up_the_rest else math.inf
             to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
-            silent = self._without_lone_stalls(silent)
+            silent = self._without_lone_stalls(silent, owing)
             silent += owing & self.setting.far_watch.dead(self.book.context.probes)
             silent = self._without_grace(silent)
             if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
@@ -181,12 +181,14 @@ class CellPass:
         self._is_away = {host: True for host in covered if silent_since[host] is not None} | self._is_away
         return [host for host in absent if host not in covered]
 
-    def _without_lone_stalls(self, absent: list[int]) -> list[int]:
+    def _without_lone_stalls(self, absent: list[int], owing: set[int]) -> list[int]:
         """A home's patience is short so that the many dead of a large cell cost little.
 
-        While only a few are missing, none is lost before a plan is as old as a large host's patience.
+        While only a few are missing, a plan gives them the time for two lost packets. If it waits for nobody
+        else, it has the time for three.
         """
-        is_young = self._debtors.clock.shows <= timeouts.A_LARGE_HOSTS_SILENCE * self.setting.pace.silence_s
+        silences = timeouts.A_LONE_SILENCE if owing.difference(absent) else timeouts.A_LARGE_HOSTS_SILENCE
+        is_young = self._debtors.clock.shows <= silences * self.setting.pace.silence_s
         if is_young and len(self.lost.union(absent)) <= FEW_HOSTS:
             return [host for host in absent if not self._grace.is_left_for(host)]
         return absent

@@ -24,7 +24,10 @@ from hushgrid.protocol.step import Context
 
 _ASKS = 3
 _COPIES = 5
-"""The third ask is sent so many times, so that a lossy line does not pass for a dead one."""
+"""The third ask is sent so many times, so that a lossy line does not pass for a dead one.
+
+While a crowd owes, that is put off to a later ask.
+"""
 _SUSPECT_AFTER = 0.4  # of its patience
 _ROUND_TRIPS = 4
 _ASKED_AT_WORK = 32
@@ -90,6 +93,7 @@ class Debt:
     asked_at: float
     asks: int = 0
     """Since it was last heard."""
+    has_had_copies: bool = False
     repeated_at: float = 0.0
     held_back_s: float = 0.0
     """By how much its first three asks were later than usual. Its silence counts from so much later."""
@@ -228,7 +232,9 @@ class Debtors:
                 continue
             if now >= debt.asked_at + self._pause_s(debt):
                 debt.note_an_ask(now, self._ask_every_s)
-                to_ask += [host] * (_COPIES if debt.asks == _ASKS and not a_crowd_owes else 1)
+                gets_copies = debt.asks >= _ASKS and not (a_crowd_owes or debt.has_had_copies)
+                debt.has_had_copies |= gets_copies
+                to_ask += [host] * (_COPIES if gets_copies else 1)
             elif self._may_have_been_lost(debt):
                 debt.repeated_at = now
                 to_ask.append(host)
