@@ -88,6 +88,10 @@ They also list some faults that have no file here.
 | [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate leaves out a host with a slow disk | open |
 | [K40](K40-a-revoked-coordinator-gets-into-etcd.md) | a revoked coordinator could still get into etcd | partly fixed |
 | [K42](K42-a-token-closes-the-route.md) | a server's token closed the route between two brokers | partly fixed |
+| [K48](K48-a-flat-market-within-rounding.md) | a flat market is stale if its margin is within rounding | open |
+| [K69](K69-many-homes-lose-their-cover.md) | a fresh interval can lack over 0.5% of the healthy homes | open |
+| [K76](K76-offenders-that-are-not-named.md) | a home that holds up only its neighbours is not named | open |
+| [N975](N975-a-far-homes-waits-add-up.md) | a dead home that was two seconds away holds up a clearing for 7.2 s | open |
 
 ## Closed
 
@@ -578,6 +582,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N960](N960-a-mistyped-agent-could-not-be-taken-back.md) | a mistyped agent could not be taken back | fixed |
 | [N961](N961-a-member-was-taken-for-a-total.md) | a member was taken for a row of totals | fixed |
 | [N996](N996-tables-lacked-late-receipts.md) | CSV and Parquet exports lacked late receipts | fixed |
+| [K53](K53-a-cut-off-concentrator.md) | a concentrator that was cut off cost its cells an interval, and never got them back | fixed |
 
 ## Suspected, and tried without harm
 

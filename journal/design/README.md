@@ -156,6 +156,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | | |
 | [A review of eight claims that no fix is possible](review-of-what-has-no-fix.md) | | |
 | [What the fixes since ead538d1 cost](what-the-fixes-cost.md) | | |
+| [After an outage, the leader waits for the rest](after-an-outage.md) | | |
 
 ## The pages
 
