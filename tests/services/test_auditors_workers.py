@@ -11,6 +11,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -23,14 +24,16 @@ from hushgrid.market.price_grid import price_grid
 from hushgrid.market.timetable import Timetable
 from hushgrid.proof import Commitment, Row
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.auditor.workers import owner_of
+from hushgrid.protocol.auditor.workers import Alive, owner_of
 from hushgrid.protocol.opened import digest_of_inputs, to_kw
 from hushgrid.protocol.record import pack_flags
 from hushgrid.protocol.step import Context
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.pool import addresses_of_workers
+from hushgrid.services.auditor.worker_keys import KNOWN_FILE, introduction, workers_key
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
+from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 from hushgrid.transport import worker_links
 from hushgrid.transport.config import load_config
@@ -108,8 +111,7 @@ class Deployed:
         broker = Server.at(f"127.0.0.1:{ports.reserve_in_a_row(2)}")
         self.made = provision(folder, fleet, nodes, [broker], cell_hosts=15)
         self.fleet = self.made.published.fleet
-        for port in self._workers_ports:
-            self.start("--worker", f"127.0.0.1:{port}")
+        self.remote = [self.start("--worker", f"127.0.0.1:{port}") for port in self._workers_ports]
         self.replica = self.start()
 
     def start(self, *options: str) -> psutil.Popen:
@@ -197,14 +199,33 @@ def test_a_worker_answers_no_coordinator_and_no_revoked_concentrator(deployed):
         deployed.call(CONCENTRATOR, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker shows its replica's certificate")
 @pytest.mark.processes
 def test_the_replicas_key_does_not_pass_for_a_remote_workers(tmp_path):
+    """The test stands at a dead worker's address, with the replica's key and certificate."""
     with ExitStack() as stack:
         deployed = Deployed(tmp_path, stack, is_remote=True)
-        callers = [patiently(partial(deployed.call, CONCENTRATOR, worker)) for worker in (None, 0)]
-        replicas, workers = (each.certificate for each in callers)
-    assert replicas != workers
+        config = load_config(deployed.made.config_path(AUDITOR), AuditorConfig)
+        patiently(lambda: config.workers[0] in (config.data_dir / KNOWN_FILE).read_text())
+        deployed.remote[0].kill()
+        deployed.remote[0].wait()
+        server = stack.enter_context(socket.create_server(parse_address(config.workers[0])))
+        server.settimeout(PATIENCE_S)
+
+        def is_sent_the_secret(first_words) -> bool:
+            connection = server.accept()[0]
+            connection.settimeout(PATIENCE_S)
+            with deployed.identity(AUDITOR).answering.wrap_socket(connection, server_side=True) as link:
+                frame = msgspec.msgpack.encode(first_words(link.get_channel_binding()))
+                link.sendall(bytes(4) + len(frame).to_bytes(4) + frame)
+                with suppress(ConnectionError):
+                    return bool(link.recv(1))
+            return False
+
+        true_key = workers_key(config.data_dir)
+        assert not is_sent_the_secret(lambda _: Alive(True))
+        assert not is_sent_the_secret(partial(introduction, workers_key(tmp_path / "another")))
+        assert not is_sent_the_secret(lambda _: introduction(true_key, b"another link's"))
+        assert is_sent_the_secret(partial(introduction, true_key))
 
 
 def ask_as_a_cell(deployed, can_reach_workers: bool) -> dict[str, int]:

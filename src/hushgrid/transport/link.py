@@ -96,6 +96,13 @@ class Link:
         silent_s = silent_for_s(self._tcp) if self._tcp and self._has_had_a_frame else None
         return silent_s is not None and silent_s < seconds
 
+    @property
+    def binding(self) -> bytes:
+        """Returns a value that its two ends share, and no other link has."""
+        binding = self._tls.get_channel_binding()
+        assert binding
+        return binding
+
     def start(self, tcp: socket.socket) -> None:
         self._tcp, self.started_at = tcp, time.monotonic()
         self._owner.loop.add_reader(tcp.fileno(), self._readable)

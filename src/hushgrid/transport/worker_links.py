@@ -74,6 +74,10 @@ class LinkToAWorker(BetweenServers):
         """Whether what is sent now is dropped. While it is being dialled, that waits."""
         return self._link.closed
 
+    @property
+    def binding(self) -> bytes:
+        return self._link.binding
+
     def send(self, frame: bytes) -> None:
         self._unanswered_since = min(self._unanswered_since, time.monotonic())
         self._link.send(frame, PROOFS_QUEUE_BYTES)

@@ -59,6 +59,13 @@ class CheckReceipts(_Said, frozen=True):
     request: m.CheckReceipts
 
 
+class Introduction(_Said, frozen=True):
+    """A worker on another machine signs its link with a key of its own."""
+
+    key: bytes
+    signature: bytes
+
+
 class Alive(_Said, frozen=True):
     is_ready: bool
     """It has had time to work out the keys of the cells that it was first given."""
@@ -90,4 +97,4 @@ class ReceiptsChecked(_Said, frozen=True):
 
 
 ToAWorker = TakeCells | AddUpSeals | CheckReceipts
-FromAWorker = Alive | LacksCells | Proved | SealsAddedUp | ReceiptsChecked
+FromAWorker = Introduction | Alive | LacksCells | Proved | SealsAddedUp | ReceiptsChecked

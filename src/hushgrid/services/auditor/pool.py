@@ -29,6 +29,7 @@ from hushgrid.protocol.auditor.auditor import newest_few
 from hushgrid.protocol.auditor.proofs import Proofs, SetOfACell
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.kept_posts import KeptPosts
+from hushgrid.services.auditor.worker_keys import check_introduction
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.broker_links import BrokerLinks
@@ -70,6 +71,8 @@ class _Worker:
     silent_s: float
     """It is counted in ticks, so that a pause of the replica's own is held against nobody."""
     is_up: bool = True
+    is_introduced: bool = False
+    """One on another machine has shown its own key on its present link."""
     holds: dict[int, dict[int, bytes]] = field(default_factory=dict)
     """By version and cell: the digest of what it has been sent on its present link."""
     owes: set[SetOfACell] = field(default_factory=set)
@@ -188,7 +191,8 @@ class ReplicaRuntime(Runtime):
     def _give_cells(self, number: int, version: int) -> None:
         """They are those that it has, or will have once it is up."""
         worker, are_up = self._pool[number], self._are_up()
-        if worker.link.is_lost or (kept := self._keys.for_workers(version)) is None:
+        is_a_stranger = worker.address and not worker.is_introduced
+        if worker.link.is_lost or is_a_stranger or (kept := self._keys.for_workers(version)) is None:
             return
         (directory, secret), are_up[number] = kept, True
         held = {digest for digests in worker.holds.values() for digest in digests.values()}
@@ -210,6 +214,8 @@ class ReplicaRuntime(Runtime):
             self._take(number, _decoder.decode(frame))
         except msgspec.DecodeError as error:
             raise Rejected("it runs another release") from error
+        except Rejected:
+            raise
         except Exception as error:
             self.drop("error", None, error)
             raise Rejected("error") from error
@@ -218,6 +224,12 @@ class ReplicaRuntime(Runtime):
         worker = self._pool[number]
         worker.silent_s = 0.0
         match said:
+            case w.Introduction():
+                check_introduction(said, worker.link.binding, worker.address, self._config.data_dir)
+                worker.is_introduced = True
+                self._give_cells(number, self.membership.fleet.version)
+            case _ if worker.address and not worker.is_introduced:
+                raise Rejected("it shows no key of its own; upgrade it")
             case w.Alive() if not worker.holds:
                 self._give_cells(number, self.membership.fleet.version)
             case w.Alive(is_ready=True) if not worker.is_up:
@@ -236,6 +248,7 @@ class ReplicaRuntime(Runtime):
     def _lose(self, number: int, reason: str | None) -> None:
         worker = self._pool[number]
         worker.holds, worker.owes, worker.silent_s = {}, set(), 0.0
+        worker.is_introduced = False
         self._end_process(number)
         self._set_down(number, reason)
 
