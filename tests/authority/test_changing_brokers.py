@@ -1,6 +1,7 @@
 """A new broker joins the one that stays, which is not restarted."""
 
 import asyncio
+import json
 import socket
 from types import SimpleNamespace
 
@@ -59,6 +60,24 @@ def test_the_two_become_a_pair(tmp_path, is_alone):
         board.enroll(f"brokers --pair 0 {kept} {(new := free_broker())}")
         started(board, "broker-1", "broker-new")
         await_a_message(board, said_at=new, heard_at=kept)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has no port for a partner until it restarts"
+)
+def test_so_does_a_lone_one_of_the_last_release(tmp_path):
+    with Board(tmp_path, 1, broker=True) as board:
+        (kept,), config = board.register.directory.brokers[0], board.grid / "nodes/broker-0/nats.conf"
+        config.write_text(
+            json.dumps({k: v for k, v in json.loads(config.read_text()).items() if k != "cluster"})
+        )
+        config.parent.rename(board.machine("broker-kept"))
+        board.start("broker-kept")
+        eventually(lambda: "Server is ready" in (board.machine("broker-kept") / "log").read_text())
+        board.enroll(f"brokers --pair 0 {kept} {free_broker()}")
+        started(board, "broker-1", "broker-new")
+        with socket.socket() as partner:
+            assert partner.connect_ex(parse_address(Server.at(kept).cluster_address)) == 0
 
 
 def test_a_lone_one_starts_though_the_next_port_is_taken(tmp_path):

@@ -1,5 +1,6 @@
 """A home that floods or sends rubbish is named and left out, and the interval is fresh."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -73,7 +74,6 @@ def test_only_the_flooder_is_left_out_and_it_is_named(
     assert all(f'"{NAME}"' in line for node in HONEST for line in cuts(launcher, node))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts tell no server whom they have cut off")
 @pytest.mark.processes
 def test_one_that_floods_only_hosts_is_named_too(tmp_path: Path) -> None:
     scenario = with_one_home_on_its_own_host(tmp_path / "scenario")
@@ -84,10 +84,9 @@ def test_one_that_floods_only_hosts_is_named_too(tmp_path: Path) -> None:
         argv = [sys.executable, "-m", "tests.transport.flooder", launcher.run.config(NAME), "tiny", "host"]
         with subprocess.Popen(argv, cwd=ROOT) as flooder:
             try:
-                eventually(lambda: any(cuts(launcher, node) for node in HONEST))
-                launcher.poll()
-                launcher.wait_for(len(launcher.records) + 1)
-                status = hushgrid("status", launcher.run.config("coordinator-0")).stdout
+                named = re.compile(f"host {ITS_HOST} was cut off: flooding, say . hosts")
+                eventually(
+                    lambda: named.search(hushgrid("status", launcher.run.config("coordinator-0")).stdout), 90
+                )
             finally:
                 flooder.kill()
-    assert f"host {ITS_HOST} was cut off" in status

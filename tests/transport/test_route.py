@@ -159,12 +159,22 @@ def test_a_few_small_messages_do_not_make_a_host_subscribe_to_each_neighbour(net
         assert len(victim._links["host"]._client._subscriptions) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wildcard can't leave one sender out")
 def test_nor_does_one_frame_that_is_too_large(net):
     with ExitStack() as stack:
         victim = Host(net, stack)
         victim.drop("oversized", HOST_2)
         assert len(victim._links["host"]._client._subscriptions) == 2
+
+
+def test_but_a_flood_after_it_is_stopped_at_the_broker(net):
+    with ExitStack() as stack:
+        victim, home = Host(net, stack), net.raw(0, HOST_2)
+        victim.drop("oversized", HOST_2)
+        subscriptions, flood = victim._links["host"]._client._subscriptions, bytes(20_000)
+        net.until(lambda: home.nats.publish(b"hushgrid.host-0.host-2", flood) or len(subscriptions) > 2)
+        assert not any(
+            each.startswith((b"hushgrid.host-0.*", b"hushgrid.host-0.host-2")) for each in subscriptions
+        )
 
 
 @pytest.mark.xfail(

@@ -122,6 +122,8 @@ class BrokerLinks:
         self._prepared: set[Peer] = set()
         self._callers: set[Peer] = set()
         self._shut_out: set[Peer] = set()
+        self._too_loud: set[Peer] = set()
+        """Those of them whose messages the broker must not deliver."""
         self._names_senders_until = -math.inf
         """By the monotonic clock."""
         self._may_become_neighbours: set[Peer] | None = None
@@ -205,12 +207,16 @@ class BrokerLinks:
 
     def hang_up(self, peer: Peer) -> None:
         """On a host that is cut off. The broker stops delivering its messages until it no longer is."""
+        self.ignore(peer)
+        self._stop_delivery(peer)
+
+    def ignore(self, peer: Peer) -> None:
+        """Skips the messages of a host that is cut off. That costs the broker nothing, until they flood."""
         if contact := self._contacts.get(peer):
             contact.shut_out()
         if contact or self.me.role == "host":
             self._shut_out.add(peer)
             self._review_at = min(self._review_at, time.time() + REVIEW_EVERY_S)
-            self._subscribe()
 
     def tick(self) -> None:
         """It books its own ticks. Call it too, if the directory or `leads` may have changed."""
@@ -314,7 +320,7 @@ class BrokerLinks:
                 self._count(stranger, payload, SMALL_FIELDS_BYTES)
                 self.membership.note_unlisted(stranger, caller_holds_records(payload))
             return self.events.drop("unknown_peer", None)
-        if not contact.is_shut_out:  # much of its flood may still be on the way, and must cost little to skip
+        if contact.peer not in self._too_loud:  # much of its flood may be on the way, and must cost little
             self._count(contact.peer, payload, contact.limit_bytes)
         if contact.is_shut_out:  # perhaps by that count
             return None
@@ -335,6 +341,12 @@ class BrokerLinks:
             return
         if not self._byte_limit.allows(peer.number, len(packet), frame_limit_bytes, self.now()):
             self.events.drop("too_many_bytes", peer)
+            self._stop_delivery(peer)
+
+    def _stop_delivery(self, peer: Peer) -> None:
+        if peer in self._shut_out and peer not in self._too_loud:
+            self._too_loud.add(peer)
+            self._subscribe()
 
     def _hear_reply_subject(self, subject: bytes | None, size: int) -> None:
         """No node sends one. If it hides its sender, a subscription for each sender shows the next one's.
@@ -418,7 +430,8 @@ class BrokerLinks:
         if self._reviewed is not self.membership.directory:
             self._follow_directory()
         self._shut_out = set(filter(self.events.is_cut_off, self._shut_out))
-        self._review_at = time.time() + REVIEW_EVERY_S if self._names_senders else math.inf
+        self._too_loud &= self._shut_out
+        self._review_at = time.time() + REVIEW_EVERY_S if self._shut_out or self._names_senders else math.inf
         for contact in list(self._contacts.values()):
             contact.is_shut_out = contact.peer in self._shut_out
             for session in contact.sessions:
@@ -479,8 +492,8 @@ class BrokerLinks:
 
     @property
     def _names_senders(self) -> bool:
-        """A wildcard can't leave a sender out, so while one is shut out the others are named one by one."""
-        return bool(self._shut_out) or time.monotonic() < self._names_senders_until
+        """A wildcard can't leave a sender out, so while one is too loud the others are named one by one."""
+        return bool(self._too_loud) or time.monotonic() < self._names_senders_until
 
     def _subscribe(self) -> None:
         senders = self._senders() if self._names_senders else ["*"]

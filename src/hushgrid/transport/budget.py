@@ -12,8 +12,9 @@ The debt is paid off in three ways:
 A host whose debt passes its limit is cut off, and for twice as long each time.
 """
 
+from collections import Counter
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, get_args
 
 from hushgrid.fleet.fleet import Fleet
 
@@ -33,6 +34,7 @@ _FIRST_CUT_S = 30.0
 _FIRST_CUT_FOR_BYTES_S = 600.0  # each return fills the line again, and may cost an interval
 _LONGEST_CUT_S = 3600.0
 _FORGIVEN_AFTER_S = 3600.0
+_ACCUSATION_STANDS_S = 600.0
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,26 @@ class _Account:
     charged_at: float
     sending_s: float
     """The node's total when this host was last charged."""
+
+
+class Accusations:
+    """Whom the hosts say that they have cut off. A server only names those, and acts on nobody's word."""
+
+    def __init__(self) -> None:
+        self._by_accuser: dict[int, tuple[int, str, float]] = {}
+
+    def note(self, accuser: int, host: int, offence: str, now: float) -> bool:
+        """Returns whether it counts. Each host has one at a time."""
+        if offence not in get_args(Offence) or now < self._by_accuser.get(accuser, (0, "", now))[2]:
+            return False
+        self._by_accuser[accuser] = host, offence, now + _ACCUSATION_STANDS_S
+        return True
+
+    def named(self, now: float) -> dict[int, str]:
+        """One accuser is not enough, or any home could have a neighbour named."""
+        standing = [(host, offence) for host, offence, until in self._by_accuser.values() if now < until]
+        accusers = Counter(host for host, _ in standing)
+        return {host: f"{why}, say {accusers[host]} hosts" for host, why in standing if accusers[host] > 1}
 
 
 class Budgets:

@@ -29,6 +29,7 @@ import uvloop
 from hushgrid.fleet.identity import date_problem
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.protocol.messages import (
+    Accusation,
     Begin,
     Gossip,
     Malformed,
@@ -47,7 +48,7 @@ from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import locked, name_thread, take_port, tune_process
 from hushgrid.transport.beacon import BrokerState
 from hushgrid.transport.broker_links import BrokerLinks, Reach
-from hushgrid.transport.budget import RUBBISH_FINE_S, Budgets, CutOff, Offence
+from hushgrid.transport.budget import RUBBISH_FINE_S, Accusations, Budgets, CutOff, Offence
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.directory_gate import DirectoryGate
 from hushgrid.transport.link_clock import TICK_S
@@ -90,6 +91,9 @@ class NodeRuntime(abc.ABC):
         self._me = config.peer
         self._new_client = new_client
         self._budgets = Budgets()
+        self._accusations = Accusations()
+        self._superiors: set[Peer] = set()
+        """The connected nodes to which it reports a cut-off."""
         self._node: Node | None = None
         self._looped_back: deque[bytes] = deque()
         self._timer: asyncio.TimerHandle | None = None
@@ -122,9 +126,10 @@ class NodeRuntime(abc.ABC):
         """The node has failed, so its process must end."""
 
     def cut_off(self) -> dict[int, str]:
-        """The hosts that are cut off now, by this node or at a broker, and what for."""
+        """The hosts that are cut off now, by this node, at a broker or by hosts, and what for."""
         links = self._links["host"]
-        return self._budgets.cut_off(self.now()) | (links.cut_off() if isinstance(links, Pairs) else {})
+        at_brokers = links.cut_off() if isinstance(links, Pairs) else {}
+        return self._accusations.named(self.now()) | self._budgets.cut_off(self.now()) | at_brokers
 
     def brokers(self) -> dict[str, BrokerState]:
         """By address, as a coordinator finds them."""
@@ -195,10 +200,17 @@ class NodeRuntime(abc.ABC):
         if self._node is not None:
             try:
                 message = self._decode(peer, frame)
-                if not self._gate.holds_back(peer, message):
+                if isinstance(message, Accusation):
+                    self._hear_accusation(peer, message)
+                elif not self._gate.holds_back(peer, message):
                     self._deliver(peer, message)
             except Exception as error:
                 self._refuse(peer, error)
+
+    def _hear_accusation(self, peer: Peer, said: Accusation) -> None:
+        accuser = peer.number if peer.role == "host" else said.accuser
+        if self._me.runs_cells and self._accusations.note(accuser, said.host, said.offence, self.now()):
+            self.send([*self._superiors], Accusation(said.host, said.offence, accuser))
 
     def _deliver(self, peer: Peer, message: Message) -> None:
         if self._node is not None:
@@ -212,10 +224,13 @@ class NodeRuntime(abc.ABC):
 
     def connected(self, peer: Peer) -> None:
         self._log_link("connected", peer)
+        if peer.runs_cells and self._me.role in ("host", "concentrator"):
+            self._superiors.add(peer)
         self._tell(peer, lambda node: node.connected(peer))
 
     def disconnected(self, peer: Peer) -> None:
         self._log_link("disconnected", peer)
+        self._superiors.discard(peer)
         self._gate.disconnected(peer)
         self._tell(peer, lambda node: node.disconnected(peer))
 
@@ -279,7 +294,12 @@ class NodeRuntime(abc.ABC):
     def _hang_up(self, peer: Peer, cut: CutOff) -> None:
         fields = {"peer": peer_name(peer), "reason": cut.offence, "for_s": cut.for_s}
         log.warning("cut off a host", extra={"fields": fields})
-        self._links[peer.role].hang_up(peer)
+        links, is_a_flood = self._links[peer.role], cut.offence in ("flooding", "sending too much")
+        if isinstance(links, BrokerLinks) and not is_a_flood:
+            links.ignore(peer)
+        else:
+            links.hang_up(peer)
+        self.send([*self._superiors], Accusation(peer.number, cut.offence))
 
     def _tell(self, peer: Peer, call: Callable[[Node], None]) -> None:
         if self._node is not None:

@@ -133,6 +133,15 @@ class HelloSummary(msgspec.Struct, frozen=True, array_like=True):
     is_head_signed: bool = False
 
 
+class Accusation(BaseMessage, frozen=True, tag="Accusation"):
+    """A host tells its servers that it has cut off another. A concentrator passes that on."""
+
+    host: Count
+    offence: Word
+    accuser: Count = 0
+    """It counts only from a concentrator."""
+
+
 class NewDirectory(BaseMessage, frozen=True, tag="NewDirectory"):
     signed: ByAgent
 
@@ -178,7 +187,7 @@ class SignedHead(BaseMessage, frozen=True, tag="SignedHead"):
     signature: Short = b""
 
 
-OuterFromHosts = Hello | Acted | Ping | NewDirectory | AskHead
+OuterFromHosts = Hello | Acted | Accusation | Ping | NewDirectory | AskHead
 OuterMessage = OuterFromHosts | Summon | Commit | SignedHead
 
 

@@ -23,6 +23,7 @@ T = TypeVar("T")
 NAMES: dict[type, str] = {
     m.Hello: "hello",
     m.Acted: "acted",
+    m.Accusation: "report of a flood",
     m.Ping: "sign of life",
     m.Echo: "sign of life",
     m.NewDirectory: "directory",

@@ -9,6 +9,7 @@ from hushgrid.services.web.document import card, details, paragraph
 MEANINGS = {
     "hello": "Says that your home is online.",
     "acted": "Says that your home got the price, and acted on it.",
+    "report of a flood": "Names a neighbour that sent far too much. It says nothing of your home.",
     "sign of life": "Says that your home is still there.",
     "directory": "The cooperative's own list of members, passed on.",
     "request for the newest record": "Asks for the newest price.",
