@@ -42,7 +42,9 @@ def diagnose(
             problems += schedule.waiting_for_homes(head, waited_s, live, state)
         problems += market.grid_problems(head, live.meter_problem if live else None)
         problems += market.participation_problems(
-            head, report.homes_needed_at(head.interval) if report else None
+            head,
+            report.homes_needed_at(head.interval) if report else None,
+            report.health.new_homes if report else 0,
         )
         problems += market.lowered_share_problems(head, report.lowered_share if report else None)
     if live and state:

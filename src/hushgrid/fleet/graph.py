@@ -6,6 +6,8 @@ hosts need no special case. A later cohort is spliced in, and an agent that has 
 joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the next agents along
 each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts.
 The list is short, or the operator could choose a home's neighbours by shutting out all in between.
+A huge batch of new agents can fill that list before they run. So two earlier agents that both find nobody
+on it fall back on the lists that they had before the batch.
 
 Where the fleet names its own host links, each link gets drawn matchings instead.
 """
@@ -24,6 +26,7 @@ from hushgrid.market.units import Flags, Index, Ints
 
 LAYERS = 6
 BACKUPS = 7
+_HUGE_BATCH = 2  # it has over so many times the agents that came before it
 
 
 @dataclass(frozen=True, eq=False)
@@ -75,9 +78,8 @@ def possible_neighbours(fleet: Fleet, host: int) -> set[int]:
     if fleet.links is not None:
         return set(fleet.links[(fleet.links == host).any(axis=1)].ravel().tolist())
     found: set[int] = set()
-    src = np.flatnonzero(fleet.active)
-    for ring in _rings(fleet) if len(src) else ():
-        ahead = _stepping_over(ring, lambda ahead: ~fleet.active[ahead])
+    for ring, era in itertools.product(_rings(fleet), _eras(fleet)):
+        src, ahead = np.flatnonzero(era), _ring_of(era, ring)
         next_host = _stepping_over(ahead, lambda ahead: fleet.host[ahead] == fleet.host)
         dst = ahead[src]
         for _ in range(1 + BACKUPS):
@@ -88,18 +90,41 @@ def possible_neighbours(fleet: Fleet, host: int) -> set[int]:
 
 
 def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index, int]]:
-    src = np.flatnonzero(taking_part).astype(np.int32)
-    absent = fleet.active & ~taking_part
+    eras = _eras(fleet)
     for layer, ring in enumerate(_rings(fleet)):
-        ahead = _stepping_over(ring, lambda ahead: fleet.active.any() & ~fleet.active[ahead])
-        dst = ahead[src]
-        if absent.any():
-            next_host = _stepping_over(
-                ahead, lambda ahead: absent & absent[ahead] & (fleet.host[ahead] == fleet.host)
-            )
-            for _ in range(BACKUPS):
-                dst = np.where(absent[dst], next_host[dst], dst)
-        yield src[taking_part[dst]], dst[taking_part[dst]], layer
+        sends_to, receives = np.full(fleet.agents, -1, np.int32), np.zeros(fleet.agents, np.bool_)
+        for era in eras:
+            if len(src := np.flatnonzero(era & taking_part & (sends_to < 0))):
+                dst = _past_the_absent(fleet, _ring_of(era, ring), src, era & ~taking_part)
+                is_free = taking_part[dst] & ~receives[dst]
+                sends_to[src[is_free]] = dst[is_free]
+                receives[dst[is_free]] = True
+        senders = np.flatnonzero(sends_to >= 0).astype(np.int32)
+        yield senders, sends_to[senders], layer
+
+
+def _eras(fleet: Fleet) -> list[Flags]:
+    """Returns the active agents, and then those from before each huge batch, the latest first."""
+    starts = np.flatnonzero(np.diff(fleet.cohort)) + 1
+    huge = starts[np.diff(starts, append=fleet.agents) > _HUGE_BATCH * starts]
+    eras = (fleet.active & (np.arange(fleet.agents) < end) for end in (fleet.agents, *huge[::-1]))
+    return [era for era in eras if era.any()]
+
+
+def _ring_of(agents: Flags, ring: Index) -> Index:
+    return _stepping_over(ring, lambda ahead: ~agents[ahead])
+
+
+def _past_the_absent(fleet: Fleet, ahead: Index, src: Ints, absent: Flags) -> Index:
+    """Returns each sender's first neighbour or backup that is not absent, or else its last."""
+    dst = ahead[src]
+    if absent.any():
+        next_host = _stepping_over(
+            ahead, lambda ahead: absent & absent[ahead] & (fleet.host[ahead] == fleet.host)
+        )
+        for _ in range(BACKUPS):
+            dst = np.where(absent[dst], next_host[dst], dst)
+    return dst
 
 
 def _stepping_over(ring: Index, skips: Callable[[Index], Flags]) -> Index:

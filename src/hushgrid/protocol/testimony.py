@@ -127,8 +127,12 @@ def testimony(
     said: m.Witnesses,
     sampled: SampledHellos,
     count_those_ahead: bool = False,
+    new_hosts: Iterable[int] = (),
 ) -> Testimony:
-    """With `count_those_ahead`, a host that holds newer records counts as if it held none."""
+    """With `count_those_ahead`, a host that holds newer records counts as if it held none.
+
+    The sample's `new_hosts` are not missing if they have said nothing.
+    """
     fleet = membership.fleet
     ahead = sampled.hosts(sampled.is_ahead) if count_those_ahead else set()
     holding = sampled.hosts(lambda hello: sampled.vouches(hello) and bool(hello.head_hash)) | ahead
@@ -138,22 +142,30 @@ def testimony(
         answering = holding  # one of the others may hold the true chain, so the empty don't count
     nothing_newer = sampled.at_most(counted, holding)
     answered = sampled.at_most(counted + said.empty, answering)
-    missing = fleet.agent_count + unlisted(fleet, head) - answered
+    unstarted = {*new_hosts} - sampled.genuine.keys()
+    yet_to_run = sampled.at_most(max(0, fleet.agent_count - answered), unstarted) if unstarted else 0
+    missing = fleet.agent_count + unlisted(fleet, head) - answered - yet_to_run
     named = {host for host in said.missing if host < fleet.hosts}
-    largest = _agents_of_the_largest(fleet, (named | fleet.sample.keys()) - answering)
+    largest = _agents_of_the_largest(fleet, (named | fleet.sample.keys()) - answering - unstarted)
     other_missing = max(0, missing - len(largest))
     homes = fleet.home_count - len(np.setdiff1d(largest, fleet.generator_numbers)) - other_missing
+    fewest_homes = fleet.fewest_homes_at(head.interval + 1 if head else 0, yet_to_run)
     return Testimony(
         nothing_newer=nothing_newer,
         empty=answered - nothing_newer,
         missing=missing,
         on_the_largest_missing_host=missing - other_missing,
-        can_clear_without_the_missing=homes >= fleet.fewest_homes_at(head.interval + 1 if head else 0),
+        can_clear_without_the_missing=homes - yet_to_run >= fewest_homes,
     )
 
 
 def is_borne_out(
-    shown: m.Witnessed, challenge: int, head: Record | None, head_is: m.HeadTrust, membership: Membership
+    shown: m.Witnessed,
+    challenge: int,
+    head: Record | None,
+    head_is: m.HeadTrust,
+    membership: Membership,
+    new_hosts: Iterable[int] = (),
 ) -> bool:
     """Whether enough hosts have signed, since that challenge, that they hold nothing newer than `head`."""
     if shown.spell ^ challenge >= _SPELLS_A_CHALLENGE:
@@ -161,7 +173,8 @@ def is_borne_out(
     sampled = SampledHellos(membership, shown.spell, head, head_is)
     sampled.trace(shown.earlier)
     sampled.hear(shown.witnesses)
-    return are_enough(testimony(membership, head, shown.witnesses, sampled), count_the_empty=True)
+    hosts = testimony(membership, head, shown.witnesses, sampled, new_hosts=new_hosts)
+    return are_enough(hosts, count_the_empty=True)
 
 
 def are_enough(hosts: Testimony, count_the_empty: bool) -> bool:

@@ -1,19 +1,20 @@
 """A new home counts towards `min_share` from its first set, and for good."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hushgrid.console.problems.market import participation_problems
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.auditor.newcomers import newcomers
+from hushgrid.protocol.record import pack_agents
+from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
 from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, refused
 from tests.protocol.simulated.strikes import PERIODIC, reasons
 from tests.protocol.simulated.support import cluster_for, leader_of, publishing
 from tests.protocol.support import play_until, steady
-
-
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.mark.parametrize("restarted", [None, "leader", "auditor"])
@@ -33,24 +34,27 @@ def test_new_homes_whose_boxes_have_yet_to_start_cost_no_interval(monkeypatch, r
         cluster.kill(leader_of(cluster) if restarted == "leader" else cluster.auditors[0], down_s=1)
     play_until(cluster, 120)
     assert reasons(cluster) == [None] * 4
+    assert cluster.network.processes[leader_of(cluster)].node.node.health().new_homes == (~founders).sum()
     (problem,) = participation_problems(cluster.ledger.records[-1], homes_needed=30)
     assert problem.severity == "warning" and "no price" not in problem.message
+    assert not [*participation_problems(cluster.ledger.records[-1], homes_needed=15, new_homes=20)]
 
 
-def with_a_batch(monkeypatch, running, new, **setup):
+def with_a_batch(monkeypatch, running, new, starting=(), **setup):
     """Returns a cluster of single homes after its first interval. The last are down, and pass for new."""
-    market = steady(running + new, 3)
+    market = one_after_another([HARD_MARKETS["range_of_prices"](running + new)] * 3)
     agents = np.arange(len(market.roles))
-    setup |= {"host": agents, "fleet": {"min_share": 0.75}, "timetable": replace(PERIODIC, intervals=3)}
+    fleet = {"min_share": 0.75, "cohort": (agents >= len(agents) - new).astype(np.int32)}
+    setup |= {"host": agents, "fleet": fleet, "timetable": replace(PERIODIC, intervals=3)}
     monkeypatch.setattr(rules, "new_homes", lambda fleet, _: fleet.agent_numbers >= len(agents) - new)
     cluster = cluster_for(market, **setup)
     play_until(cluster, 28)
-    for host in cluster.hosts[-new:]:
-        cluster.kill(host, down_s=1000)
+    for place in sorted({*range(-new, 0)} - {*starting}):
+        cluster.kill(cluster.hosts[place], down_s=1000)
     return cluster
 
 
-@pytest.mark.parametrize("new", [10, pytest.param(20, marks=still_open("each enrolled host is a witness"))])
+@pytest.mark.parametrize("new", [10, 20])
 def test_nor_do_they_when_a_leader_restarts_beside_two_replicas(monkeypatch, new):
     cluster = with_a_batch(monkeypatch, 14, new, auditors=2)
     cluster.kill(leader_of(cluster), down_s=1)
@@ -59,11 +63,25 @@ def test_nor_do_they_when_a_leader_restarts_beside_two_replicas(monkeypatch, new
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("new", [20, pytest.param(200, marks=still_open("they are the others' neighbours"))])
+@pytest.mark.parametrize("new", [20, 200])
 def test_nor_if_they_outnumber_the_others(monkeypatch, new):
     cluster = with_a_batch(monkeypatch, 14, new)
     play_until(cluster, 60)
     assert reasons(cluster) == [None] * 2
+
+
+@pytest.mark.slow
+def test_nor_do_the_first_of_them_to_start_while_they_lack_cover(monkeypatch):
+    cluster = with_a_batch(monkeypatch, 6, 400, starting=range(-400, 0, 140))
+    play_until(cluster, 60)
+    assert reasons(cluster) == [None] * 2 and 6 <= cluster.ledger.records[-1].homes < 6 + 3
+
+
+def test_a_log_that_may_be_an_old_copy_excuses_no_host():
+    fleet, counted = fleet_of(100), pack_agents(np.arange(1, dtype=np.int32))
+    log = Mock(begun=Mock(counted=counted))
+    whole, in_doubt = (newcomers(fleet, Mock(log=log, end=Mock(is_whole=each))) for each in (True, False))
+    assert whole.hosts and in_doubt == (whole.homes, [])
 
 
 def answers(*sets):

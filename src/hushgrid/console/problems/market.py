@@ -93,13 +93,14 @@ def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -
         yield problem(code="prices_missing", severity="warning", message=message)
 
 
-def participation_problems(head: Record, homes_needed: int | None) -> Iterator[Problem]:
+def participation_problems(head: Record, homes_needed: int | None, new_homes: int = 0) -> Iterator[Problem]:
     """It is critical once half of the homes that could be spared are missing."""
-    left_out = head.homes_enrolled - head.homes
-    if head.status != "fresh" or left_out <= _MANY_LEFT_OUT * head.homes_enrolled:
+    counted = head.homes_enrolled - new_homes
+    left_out = counted - head.homes
+    if head.status != "fresh" or left_out <= _MANY_LEFT_OUT * counted:
         return
-    message = f"Only {head.homes:,} of {head.homes_enrolled:,} homes took part in interval {head.interval}."
-    if homes_needed is not None and head.homes < homes_needed:  # so some are new, and do not count yet
+    message = f"Only {head.homes:,} of {counted:,} homes took part in interval {head.interval}."
+    if homes_needed is not None and head.homes < homes_needed:  # only a leader knows how many are new
         message += " Some of the others have yet to run."
         homes_needed = None
     is_near = homes_needed is not None and head.homes - homes_needed <= left_out

@@ -101,11 +101,13 @@ def check_term(end: ChainEnd, coordinator: int, term: int) -> None:
         raise Refused("not_leading")
 
 
-def check_witnessed(end: ChainEnd, shown: Witnessed | None, membership: Membership) -> None:
+def check_witnessed(
+    end: ChainEnd, shown: Witnessed | None, membership: Membership, new_hosts: list[int]
+) -> None:
     """Rules 5 and 6."""
     if end.is_overridden or not end.challenge:
         return
-    if not (shown and is_borne_out(shown, end.challenge, end.record, end.head_is, membership)):
+    if not (shown and is_borne_out(shown, end.challenge, end.record, end.head_is, membership, new_hosts)):
         raise Refused("unwitnessed")
 
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -229,11 +230,13 @@ class CellSumming:
     def _summed(self, took_s: float) -> m.Summed:
         sizes, complaints = self.fleet.host_sizes, self.roster.complaints
         bare = self.planner.without_cover | (self.current.bare if self.current else set())
+        bare -= self.planner.faltered
         return m.Summed(
             total=self._result if isinstance(self._result, m.CellTotal) else None,
             homes_at_most=int(self.roster.homes().sum()) if self._missing() else None,
             has_failed=self._result is NoTotal.FAILED,
-            without_cover=len(bare - self.planner.faltered),
+            without_cover=len(bare),
+            uncovered=to_bitmap(np.isin(self.fleet.host, [*bare]) & self.fleet.homes),
             with_another_token=int(
                 sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
             ),

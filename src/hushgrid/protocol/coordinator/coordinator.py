@@ -121,6 +121,7 @@ class CoordinatorMachine:
             cells=[cells.health_of(cell, healths) for cell in cells.numbers] if cells else [],
             concentrators={each: each in connected for each in self._membership.concentrators},
             false_total=cells.problem if cells else None,
+            new_homes=leader.new_homes() if leader else 0,
             is_superseded=leader is not None and leader.is_superseded(),
             has_an_unproved_head=leader is not None and leader.has_an_unproved_head(),
         )

@@ -51,6 +51,8 @@ class Health(msgspec.Struct, frozen=True):
     """The auditor serves another leader, whose records may go to another store."""
     has_an_unproved_head: bool = False
     """It waits, since neither the auditor nor enough hosts bear out the ledger's newest record."""
+    new_homes: int = 0
+    """So many have yet to run, by the auditor's word."""
 
 
 def added_up(cells: list[PriceChecks]) -> PriceChecks:

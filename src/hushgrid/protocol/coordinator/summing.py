@@ -227,7 +227,7 @@ class Summing:
         self.totals = {
             cell: each.total for cell, each in summed.items() if each.total and self._has_any(cell)
         }
-        self._without_cover |= {cell: each.without_cover for cell, each in summed.items()}
+        self._without_cover |= {cell: self._count_uncovered(cell, each) for cell, each in summed.items()}
 
     def _unheard(self) -> list[Fleet]:
         return [self._fleet.cell(cell) for cell in self._cells.asked.keys() - self._summed.keys()]
@@ -275,6 +275,11 @@ class Summing:
 
     def _homes(self, cell: int) -> int:
         return self._count(cell, self.totals[cell])[1] if cell in self.totals else 0
+
+    def _count_uncovered(self, cell: int, summed: m.Summed) -> int:
+        """The first homes of a batch to start wait for their neighbours, and hold up nobody."""
+        new = self._new_homes.get(cell, np.zeros(0, np.bool_))
+        return max(0, summed.without_cover - int((new & from_bitmap(summed.uncovered, len(new))).sum()))
 
     def _fewest_homes(self) -> int:
         yet_to_run = sum(

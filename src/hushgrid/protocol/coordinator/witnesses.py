@@ -1,5 +1,6 @@
 """Adds up what the cells say of their hosts' newest records, for `protocol.testimony`."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 from weakref import WeakKeyDictionary
 
@@ -29,14 +30,18 @@ def added_up(fleet: Fleet, cells: Cells) -> m.Witnesses:
 
 
 def testimony_of(
-    membership: Membership, cells: Cells, shows_a_later_record: bool = False, count_those_ahead: bool = False
+    membership: Membership,
+    cells: Cells,
+    shows_a_later_record: bool = False,
+    count_those_ahead: bool = False,
+    new_hosts: Iterable[int] = (),
 ) -> Testimony:
     fleet = membership.fleet
     said = added_up(fleet, cells)
     answered = said.nothing_newer + said.empty + said.forked
     have_all_signed = fleet.sample.keys() <= cells.sampled.genuine.keys()
     return replace(
-        testimony(membership, cells.head, said, cells.sampled, count_those_ahead),
+        testimony(membership, cells.head, said, cells.sampled, count_those_ahead, new_hosts),
         shows_a_later_record=shows_a_later_record,
         has_unlisted_host=membership.unlisted_caller is not None,
         have_all_answered=have_all_signed and answered >= fleet.agent_count + unlisted(fleet, cells.head),

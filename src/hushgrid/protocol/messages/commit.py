@@ -71,6 +71,10 @@ class Term(BaseMessage, frozen=True, tag="Term"):
     """Whoever runs the auditor has ordered this term to go on without witnesses."""
     head_is: Word = "proved"
     """A `HeadTrust`. Any other word counts as "unproved"."""
+    new_homes: Count = 0
+    """So many have been in no set, and don't count towards `min_share` yet."""
+    new_hosts: Annotated[list[Count], msgspec.Meta(max_length=1 << 12)] = []
+    """Those of the sample that have only such homes. None is named while the log may be an old copy."""
 
 
 class EndTerm(BaseMessage, frozen=True, tag="EndTerm"):

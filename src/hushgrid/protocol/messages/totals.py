@@ -72,6 +72,8 @@ class Summed(BaseMessage, frozen=True, tag="Summed"):
     with_another_token: Count = 0
     """The agents whose hosts have joined a pass of this interval under another token."""
     took_s: float = 0.0
+    uncovered: ByAgent = b""
+    """A bitmap of the homes `without_cover`."""
 
 
 class RunGossip(BaseMessage, frozen=True, tag="RunGossip"):

@@ -9,6 +9,7 @@ from collections.abc import Callable
 import msgspec
 
 from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.fleet import homes_needed
 from hushgrid.ledger.location import open_ledger
 from hushgrid.ledger.posts import note_an_upgrade
 from hushgrid.ledger.revocations import posting_revocations
@@ -131,6 +132,7 @@ def _write_health(
     health = coordinator.health()
     if runtime.stands_back():
         health = msgspec.structs.replace(health, problem=STANDS_BACK, is_superseded=True)
+    counted = fleet.home_count - health.new_homes
     report = {
         "at": time.time(),
         "clock_error_s": clock_error_s,
@@ -144,10 +146,11 @@ def _write_health(
         **_sites(directory),
         "gossip_unused": gossip_unused,
         "generators": directory.generators,
-        "homes_needed": fleet.fewest_homes,
+        "homes_needed": homes_needed(fleet.min_homes, fleet.min_share, counted),
         "min_homes": fleet.min_homes,
         "lowered_share": lowered,
-        "homes_needed_while_lowered": fleet.fewest_homes_at(lowered.first_interval) if lowered else None,
+        "homes_needed_while_lowered": lowered
+        and fleet.fewest_homes_at(lowered.first_interval, health.new_homes),
         "meter_problem": meter.problem if meter else None,
     }
     with contextlib.suppress(OSError):  # on a full disk, readers see the file grow old
