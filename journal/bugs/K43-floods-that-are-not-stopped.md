@@ -1,11 +1,13 @@
-# K43: a host that floods only hosts is not named
+# K43: a host that floods only hosts was not named
 
-Status: open
+Status: partly fixed
 
 **How it showed.** A reading of the manual, and then on real processes: its victims cut it off, and `status` did not name that. Floods of handshakes, and those within the budget, are not stopped either.
 
 **Cause.** A host tells no server whom it has cut off.
 
-**No fix yet.** Not tried. Hosts could report their cut-offs to their cell, which would name a host that several report. One report can't be enough, or any home could get a neighbour named.
+**Fix.** A host reports each cut-off to its servers, and a concentrator passes it on. `status` names a host that two others accuse, and says how many do. One is not enough, or any home could get a neighbour named. Nobody is cut off on that word. Servers of 0.3.0 skip the new message.
 
-**Test.** `test_one_that_floods_only_hosts_is_named_too` is expected to fail.
+**Open.** A flood within the budget looks like honest traffic. Handshakes have no limit by address. That was not built: many homes may share one address, so a limit low enough to matter would refuse them when all dial at once.
+
+**Test.** `test_one_that_floods_only_hosts_is_named_too`.

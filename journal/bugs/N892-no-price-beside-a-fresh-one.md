@@ -1,6 +1,6 @@
 # N892: `status` said that no price could be set, beside a fresh one
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** An independent test of the privacy fixes, on real processes.
 
@@ -8,6 +8,6 @@ Status: partly fixed
 
 **Cause.** The console's number of homes needed still counts those that have yet to run. Only the auditor knows which they are.
 
-**Fix.** If a fresh record has fewer homes than that, it is a warning, and names no number. Other messages still give the larger number.
+**Fix.** The auditor states their number with each renewal of the term, and the leader's figure leaves them out. A follower has no term, so it names no number if a fresh record has fewer homes than its own.
 
 **Test.** `boxes_have_yet_to_start` in `tests/protocol/simulated/test_new_homes.py`.

@@ -1,6 +1,6 @@
 # N893: homes that had never run stopped a restarted leader
 
-Status: open
+Status: partly fixed
 
 **Found by.** An independent test of the privacy fixes, on real processes.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** It needs most of the enrolled agents as witnesses.
 
-**Tried.** Nothing was built. The list of who has run is in the auditor's log, and witnesses are asked just when that log may be old. Trusting the list then could fork the ledger.
+**Fix.** While the replica has traced every write since the last record, it names the sample's hosts that have never been in a set. Neither it nor the leader waits for those, if they are silent. The old leader could have gone on beside that same log with no witness at all, so a restart is no easier a way to a fork than staying up.
 
-**Test.** A case of `leader_restarts_beside_two_replicas` in `tests/protocol/simulated/test_new_homes.py` is expected to fail.
+**Open.** A log that may be an old copy excuses nobody. The batch may have started since that copy, and may hold the only copies of later records. So after a reboot of a lone auditor the leader waits for it, or for an override. A cell still gives the absent majority 15 s to call, which cost one interval with a deadline of 6.4 s. In a fleet that is sampled, a few dozen running homes among thousands may be too few in the sample.
+
+**Test.** `leader_restarts_beside_two_replicas` and `old_copy_excuses_no_host`, in `tests/protocol/simulated/test_new_homes.py`.

@@ -62,8 +62,6 @@ They also list some faults that have no file here.
 | [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | open |
 | [K39](K39-smaller-leaks.md) | a copy's size hinted at a home's devices, and other small leaks | partly fixed |
 | [K47](K47-new-homes-and-opt-outs-count-as-missing.md) | new homes, and homes that opted out, counted as missing | partly fixed |
-| [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts is not named | open |
-| [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | open |
 | [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
 | [K25](K25-a-server-cuts-a-members-pay.md) | a server can cut a member's pay | partly fixed |
 | [K45](K45-a-web-server-hides-a-plan.md) | a web server could hide a newer plan | partly fixed |
@@ -74,9 +72,6 @@ They also list some faults that have no file here.
 | [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | open |
 | [K35](K35-a-replica-that-missed-an-opening.md) | A log that is put back opens a second set at a replica that missed the first | open |
 | [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | open |
-| [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | partly fixed |
-| [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | open |
-| [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | open |
 | [K49](K49-a-change-just-before-a-gate.md) | a change just before a gate cost homes, or the interval | partly fixed |
 | [K58](K58-tiny-cells-lack-cover.md) | a tiny cell was stale with `too_little_cover`, although two of its homes were up | partly fixed |
 | [K63](K63-a-lossy-line-is-left-out.md) | a healthy host on a lossy line was left out again and again | partly fixed |
