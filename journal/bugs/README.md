@@ -87,6 +87,11 @@ They also list some faults that have no file here.
 | [K69](K69-many-homes-lose-their-cover.md) | a fresh interval can lack over 0.5% of the healthy homes | open |
 | [K76](K76-offenders-that-are-not-named.md) | a home that holds up only its neighbours is not named | open |
 | [N975](N975-a-far-homes-waits-add-up.md) | a dead home that was two seconds away holds up a clearing for 7.2 s | open |
+| [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts was not named | partly fixed |
+| [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | partly fixed |
+| [K46](K46-a-cut-off-loads-the-brokers.md) | a home that got itself cut off by many loaded their brokers | partly fixed |
+| [K57](K57-a-host-has-only-dead-addresses.md) | a host whose brokers have all been replaced never rejoins | open |
+| [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | partly fixed |
 
 ## Closed
 
@@ -578,6 +583,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N961](N961-a-member-was-taken-for-a-total.md) | a member was taken for a row of totals | fixed |
 | [N996](N996-tables-lacked-late-receipts.md) | CSV and Parquet exports lacked late receipts | fixed |
 | [K53](K53-a-cut-off-concentrator.md) | a concentrator that was cut off cost its cells an interval, and never got them back | fixed |
+| [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | fixed |
+| [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | fixed |
 
 ## Suspected, and tried without harm
 
