@@ -31,7 +31,14 @@ def test_a_stand_in_gives_a_real_cells_total_from_the_same_bids():
         totals.update({n: it.reply.total for n, it in states.cells.items() if isinstance(it.reply, m.Summed)})
         return states
 
+    real_bids = {}
+
+    def note_bids(proofs):
+        real_bids.setdefault((proofs.announce.digest, proofs.cell), {}).update(proofs.bids)
+        return proofs
+
     street.alter("concentrator", m.CellStates, note)
+    street.alter("concentrator", m.Proofs, note_bids)
     street.silence_at_the_gate(A_HOME)
     assert street.outcome(A_HOME).left_out == {A_HOME}
 
@@ -50,8 +57,17 @@ def test_a_stand_in_gives_a_real_cells_total_from_the_same_bids():
     *_, total = book.make(kinds, bid_kw, cell.agent_numbers != A_HOME)
     real, members = totals[cell.cell_number], {home.host: home.member for it in kinds for home in it.homes}
 
+    own_bids = {host: bid for _, batch in context.step.send for host, bid in batch.bids.items()}
+
+    def unsalted(total, bids):
+        """Salts follow from the last bit of a bid, so those of the two cells differ."""
+        keys = {host: keys_of(cell.host_numbers[host]).seal for host in own_bids}
+        parts = [salted_part(book.context, cell, members[at], keys[at], bids[at].salt) for at in keys]
+        return Row.sum(len(announce.probes), [Row(total.rows[0])], parts)
+
     assert total.participants == real.participants
-    apart_kw = np.array((Row(total.rows[0]) - Row(real.rows[0])).cells()) / UNITS_PER_KW
+    apart = unsalted(total, own_bids) - unsalted(real, real_bids[announce.digest, cell.cell_number])
+    apart_kw = np.array(apart.cells()) / UNITS_PER_KW
     assert np.abs(apart_kw).max() <= sum(each.most_rounding_kw for each in members.values()) < 1e-6
     sent = [
         (members[host], *bid.proofs) for _, batch in context.step.send for host, bid in batch.bids.items()
