@@ -22,7 +22,7 @@ from hushgrid.fleet.directory.placement import first_brokers, first_in_front
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.fleet import drawn_for_sample
 from hushgrid.fleet.names import Peer, parse_peer
-from hushgrid.market.terms import HomeTerms
+from hushgrid.market.terms import HomeTerms, most_hidden_kw
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints
 from hushgrid.system.errors import BadInput
 
@@ -162,7 +162,17 @@ class Hosts:
 
     def _new(self, hosts: range, host: Ints, generator: Flags, rating_kw: Floats) -> Members:
         _require_ratings(rating_kw)
-        return Members.new(hosts, host, generator, rating_kw, len(self._servers.charter.fees))
+        new = Members.new(hosts, host, generator, rating_kw, len(self._servers.charter.fees))
+        if self._servers.charter.fees:
+            new.limits_kw[~generator, :, 0] = self._widest_hidden_kw()
+        return new
+
+    def _widest_hidden_kw(self) -> list[float]:
+        """Returns by terms the most that a new home may import. The largest cell stands for the fleet."""
+        crowd = self.cells[int(np.argmax([each.size for each in self.cells.outlines]))]
+        import_kw = crowd.limits_kw[crowd.agents["active"] & ~crowd.agents["generator"], :, 0]
+        hidden_kw = [most_hidden_kw(np.append(each, np.inf)) for each in import_kw.T]
+        return [kw if (each <= kw).all() else np.inf for each, kw in zip(import_kw.T, hidden_kw, strict=True)]
 
     def _require_room(self, agents: int) -> None:
         if self.agent_numbers + agents > MAX_AGENTS:
