@@ -20,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hushgrid.authority.storage import AUTHORITY_KEY_FILE
 from hushgrid.devices.phases import Fuse
 from hushgrid.fleet.broker_access import BROKER_AUTHORITY_FILE, TOKEN_FILE, answer_subject, beacon_subject
+from hushgrid.fleet.daily_secret import DailySecret
 from hushgrid.fleet.directory import BadDirectory, open_directory
 from hushgrid.fleet.identity import (
     AUTHORITY_FILE,
@@ -172,6 +173,7 @@ def _own_folder(folder: Path) -> Iterator[None]:
 
 async def join_into(folder: Path, invitation: Invitation, wait_s: float) -> None:
     given = await _ask(invitation, own_key(folder), wait_s)
+    DailySecret(folder).begin(time.time())
     replace_file(folder / AUTHORITY_FILE, given.authority_certificate)
     replace_file(folder / CERTIFICATE_FILE, given.certificate)
     replace_file(folder / DIRECTORY_FILE, given.directory)

@@ -136,5 +136,8 @@ class Membership(Verifier, Protocol):
     def exchange_key_of(self, host_number: int) -> bytes:
         """Returns a host's public exchange key, or `NO_KEY`. Only a server's directory has these whole."""
 
+    def daily_secrets(self, now: float) -> list[bytes]:
+        """Returns today's and yesterday's, or none. Nothing that the node has gives an earlier one."""
+
     def sign(self, data: bytes) -> bytes:
         """A coordinator signs with the key that the directory lists, and a host with its certificate's."""

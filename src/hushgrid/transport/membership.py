@@ -24,6 +24,7 @@ from weakref import WeakValueDictionary
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from hushgrid.fleet.daily_secret import DailySecret
 from hushgrid.fleet.directory import (
     END_OF_TIME,
     BadDirectory,
@@ -85,6 +86,7 @@ class FileMembership(ListedKeys):
         self._write = functools.partial(write_bundle, find=self.part)
         self._kept_directory = KeptFile(config.data_dir / KEPT_FILE, write=self._write)
         self._kept_key = KeptFile(config.data_dir / KEPT_KEY_FILE, private=True)
+        self._daily_secret = DailySecret(config.keys)
         self.fetcher = Fetcher(self.part)
         self._recent: deque[Mapping[bytes, bytes]] = deque(maxlen=_RECENT_DIRECTORIES)
         """The parts of a server's last few directories, which others may still be fetching."""
@@ -267,6 +269,9 @@ class FileMembership(ListedKeys):
             self.seal_key_since = self.fleet.version
         if (offered := self._offer.directory) and offered.fleet.version <= directory.fleet.version:
             self._offer.forget()
+
+    def daily_secrets(self, now: float) -> list[bytes]:
+        return self._daily_secret.at(now)
 
     def sign(self, data: bytes) -> bytes:
         """A coordinator's signature is held against the directory, and a host's against its certificate."""

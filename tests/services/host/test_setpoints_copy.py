@@ -23,7 +23,7 @@ from tests.services.host.one_street import GENERATOR, HOME, Street, restart_with
 
 
 def copier(host: int = 0, first_gate_at: float = 0.0) -> SetpointsCopy:
-    context = SimpleNamespace(entropy=os.urandom)
+    context = SimpleNamespace(entropy=os.urandom, wall=lambda: EPOCH)
     return SetpointsCopy(context, FixedMembership(None, host), Timetable(first_gate_at=first_gate_at))
 
 

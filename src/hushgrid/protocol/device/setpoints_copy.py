@@ -6,6 +6,7 @@ older one. Which devices are unsteered is kept as a bit for each, since their lo
 in its size.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 import msgspec
@@ -45,23 +46,30 @@ class SetpointsCopy:
             return b""
         nonce = self._context.entropy(_NONCE_BYTES)
         padded = len(data).to_bytes(_LENGTH_BYTES) + (data + marks).ljust(size - spare, b"\0")
-        return nonce + self._cipher().encrypt(nonce, padded, self._chain)
+        return nonce + next(self._ciphers()).encrypt(nonce, padded, self._chain)
 
     def opened(self, copy: bytes) -> Setpoints | None:
         """Returns None unless this host sealed it, on this chain and under its present key."""
-        try:
-            padded = self._cipher().decrypt(copy[:_NONCE_BYTES], copy[_NONCE_BYTES:], self._chain)
-        except (InvalidTag, ValueError):
-            return None
-        end = _LENGTH_BYTES + int.from_bytes(padded[:_LENGTH_BYTES])
-        return _marked(Setpoints.from_bytes(padded[_LENGTH_BYTES:end]), padded[end:])
+        for cipher in self._ciphers():
+            try:
+                padded = cipher.decrypt(copy[:_NONCE_BYTES], copy[_NONCE_BYTES:], self._chain)
+            except (InvalidTag, ValueError):
+                continue
+            end = _LENGTH_BYTES + int.from_bytes(padded[:_LENGTH_BYTES])
+            return _marked(Setpoints.from_bytes(padded[_LENGTH_BYTES:end]), padded[end:])
+        return None
 
-    def _cipher(self) -> AESGCM:
-        """An Ed25519 signature is the same each time, so one that is never sent is a secret of the key's."""
+    def _ciphers(self) -> Iterator[AESGCM]:
+        """Yields today's and yesterday's, if the host has a daily secret, and then that of its key alone.
+
+        An Ed25519 signature is the same each time, so one that is never sent is a secret of the key's.
+        """
         certificate = self._membership.certificate
         if self._key is None or self._key[0] != certificate:
             self._key = certificate, derive_key(self._membership.sign(_PURPOSE), _PURPOSE)
-        return AESGCM(self._key[1])
+        for secret in self._membership.daily_secrets(self._context.wall()):
+            yield AESGCM(derive_key(self._key[1] + secret, _PURPOSE))
+        yield AESGCM(self._key[1])
 
 
 def _unmarked(setpoints: Setpoints) -> tuple[Setpoints, bytes]:

@@ -1,0 +1,48 @@
+"""An operator keeps every copy of a home's setpoints, and later gets the home's key and all beside it."""
+
+import os
+import shutil
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from hushgrid.fleet.daily_secret import DailySecret
+from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
+from tests.authority.enrolled import Enrolled
+from tests.privacy.support import HomeRead, still_open
+
+DAY_S, JOINED_AT = 86_400, 1.8e9
+_ZERO = np.zeros(1, np.int32)
+SETPOINTS = Setpoints(1, "ab" * 32, 80.0, ("car",), _ZERO, _ZERO, _ZERO + 7.25, _ZERO, _ZERO > 0, _ZERO + 0.0)
+
+
+def copier(grid, day):
+    """Returns that of the host, as it starts on that day."""
+    context = SimpleNamespace(entropy=os.urandom, wall=lambda: JOINED_AT + day * DAY_S)
+    return SetpointsCopy(context, grid.membership("host-0"), Timetable())
+
+
+@pytest.mark.parametrize(
+    "has_joined", [True, pytest.param(False, marks=still_open("only `join` makes a daily secret"))]
+)
+def test_a_stolen_key_opens_no_copy_from_before_yesterday(tmp_path, has_joined):
+    grid = Enrolled(tmp_path, 1)
+    if has_joined:
+        DailySecret(grid.machine("host-0")).begin(JOINED_AT)
+    copies = [copier(grid, day).sealed(SETPOINTS, 1) for day in range(4)]
+    opened = [any(copier(grid, day).opened(copy) for day in range(4)) for copy in copies]
+    assert opened[2:] == [True, True]
+    if any(opened[:2]):
+        raise HomeRead("an old copy opens")
+
+
+def test_a_home_that_is_restored_from_an_old_backup_opens_its_newest_copy(tmp_path):
+    grid = Enrolled(tmp_path, 1)
+    DailySecret(machine := grid.machine("host-0")).begin(JOINED_AT)
+    backup = shutil.copytree(machine, tmp_path / "backup")
+    copy = copier(grid, 200).sealed(SETPOINTS, 1)
+    shutil.copytree(backup, machine, dirs_exist_ok=True)
+    assert copier(grid, 201).opened(copy).to_bytes() == SETPOINTS.to_bytes()
