@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from hushgrid.consensus.members import salted_part
 from hushgrid.fleet.exchange import public_half
 from hushgrid.market.bids import Bids
 from hushgrid.market.bids import Row as BidRow
