@@ -44,10 +44,7 @@ def test_the_lead_goes_to_the_follower_that_is_better_and_the_log_says_why(troub
     assert why in caplog.messages
 
 
-TOO_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lead moves only for 5% more")
-
-
-@pytest.mark.parametrize("hosts", [12, pytest.param(30, marks=TOO_FEW)])
+@pytest.mark.parametrize("hosts", [12, 30])
 def test_one_host_is_reason_enough(hosts):
     story = Story(hosts)
     story.cut(story.leaders[0], story.hosts[-1:])

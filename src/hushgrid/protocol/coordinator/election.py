@@ -13,6 +13,9 @@ Coordinators have no links to each other, so they share one *notice*, which the 
 2. A follower whose own seems clearly greater pings all its peers. If it still is, it posts an *offer*.
 3. The leader resigns. For a few seconds, only the follower that made the offer may take the lead.
 
+On direct links one more agent is clearly more, once that has lasted for longer than a host needs to dial.
+Behind brokers a host that the leader can't reach moves by itself.
+
 Hosts and auditors that are down or stalled answer nobody, so they move nothing. A follower that can't use the
 ledger can't make an offer. And a healthy cluster writes nothing and pings nobody.
 """
@@ -30,7 +33,7 @@ from hushgrid.protocol.coordinator.assignment import most_cells
 from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign
 from hushgrid.protocol.ledger import Topic, Unavailable
 from hushgrid.protocol.record import Record
-from hushgrid.protocol.route import Route
+from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, result_of, sleep, until
 from hushgrid.protocol.world import Membership
@@ -45,6 +48,8 @@ class Notice(msgspec.Struct, frozen=True):
     offer: bool
     posted_at: float
     """Only tells one notice from another. Readers time a notice by their own clocks."""
+    has_lasted: bool = False
+    """Its sender has long reached more than the leader, on direct links."""
 
 
 class Election:
@@ -63,6 +68,8 @@ class Election:
         """When the ledger last said who leads."""
         self._posted = b""
         self._better_since: float | None = None
+        self._ahead_since = math.inf
+        """Since when this follower has reached any more agents than the leader, on direct links."""
         self._noticed_at = self._handed_over_at = -math.inf
         self._failing_since = math.inf
         """The first of the leader's requests that has failed since its last record."""
@@ -84,7 +91,7 @@ class Election:
         self._posted = posted
         self.read_at = self._context.now()
         if has_lease:
-            self._better_since = None
+            self._better_since, self._ahead_since = None, math.inf
             return self._keep_or_resign()
         self._failing_since, self._is_stuck = math.inf, False
         self._offer_if_better()
@@ -155,30 +162,38 @@ class Election:
 
     def _keep_or_resign(self) -> str | None:
         agents, notice = self._reach_with_the_ledger(), self._notice()
-        if (rival := self._rival()) and rival.agents > CLEARLY_MORE * agents:
+        if (rival := self._rival()) and rival.agents > _margin(rival.has_lasted) * agents:
             self._context.do(Resign())
             if self._is_stuck:
                 self._no_reach_until = self._context.now() + timeouts.NO_REACH_FOR_S
             if agents:  # or it could not take the lead back from one that reaches few hosts
                 self._handed_over_at = self._context.now()
             return f"coordinator {rival.coordinator} reaches {rival.agents} agents, and this one {agents}"
-        if notice is None or max(agents, notice.agents) > CLEARLY_MORE * min(agents, notice.agents):
+        is_old = self._context.now() > self._noticed_at + timeouts.OFFER_STANDS_S
+        margin = _margin(is_old and self._route() == DIRECT)
+        if notice is None or max(agents, notice.agents) > margin * min(agents, notice.agents):
             self._post(offer=False)
         return None
 
     def _offer_if_better(self) -> None:
         """It must stay so for as long as a ping takes, since peers come back to each at another moment."""
         has_just_led = self._context.now() - self._handed_over_at < timeouts.HANDED_OVER_FOR_S
-        margin = _FAR_MORE if has_just_led else CLEARLY_MORE
         notice = self._notice()
         leaders_reach = notice.agents if notice else 0  # a revoked leader's notice can't be read
-        if not self._posted or self._reach_with_the_ledger() <= margin * leaders_reach:
+        agents = self._reach_with_the_ledger()
+        is_ahead = agents > leaders_reach and self._route() == DIRECT
+        self._ahead_since = min(self._ahead_since, self._context.now()) if is_ahead else math.inf
+        margin = _FAR_MORE if has_just_led else _margin(self._has_long_been_ahead())
+        if not self._posted or agents <= margin * leaders_reach:
             self._better_since = None
         elif self._better_since is None:
             self._better_since = self._context.now()
             self.ping("host", "auditor", "concentrator")
         elif self._context.now() >= self._better_since + timeouts.PING_ANSWER_S:
             self._post(offer=True)
+
+    def _has_long_been_ahead(self) -> bool:
+        return self._context.now() > self._ahead_since + timeouts.REDIAL_S + timeouts.OFFER_STANDS_S
 
     def _notice(self) -> Notice | None:
         try:
@@ -193,5 +208,10 @@ class Election:
         return notice if stands and notice and notice.offer and notice.coordinator != self._number else None
 
     def _post(self, offer: bool) -> None:
-        notice = Notice(self._number, self._reach_with_the_ledger(), offer, self._context.wall())
+        agents = self._reach_with_the_ledger()
+        notice = Notice(self._number, agents, offer, self._context.wall(), self._has_long_been_ahead())
         self._context.do(Post("notice", msgspec.json.encode(notice)))
+
+
+def _margin(any_gap_counts: bool) -> float:
+    return 1.0 if any_gap_counts else CLEARLY_MORE
