@@ -585,6 +585,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K53](K53-a-cut-off-concentrator.md) | a concentrator that was cut off cost its cells an interval, and never got them back | fixed |
 | [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | fixed |
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | fixed |
+| [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | fixed |
 
 ## Suspected, and tried without harm
 
