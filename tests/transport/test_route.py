@@ -239,6 +239,16 @@ def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
         assert net.route_errors() == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NATS misreads such a line if it comes in two")
+def test_nor_can_a_home_with_a_burst_of_reply_subjects(net):
+    home, witness = net.raw(1, HOST_2), net.raw(0, HOST_1, b"hushgrid.host-1.* 0")
+    for _ in range(20):  # which its guard still allows
+        net.flush(home, witness)
+        assert net.route_errors() == []
+        for size in range(1000):
+            home.nats.publish(b"hushgrid.host-1.host-2 a\rb", bytes(size % 100))
+
+
 def rights_of_an_earlier_release(role, me, agents):
     inbox = f"hushgrid.{me}.*"
     groups = [*(f"{inbox} {group}" for group in range(8)), f"enrolment.answer.{me} 0"]
