@@ -18,4 +18,6 @@ A home of 0.3.0 still sits out. The auditor's `not_acting` no longer counts an e
 A new log can't know who has run, so it counts all that are enrolled at its first set.
 On real processes, 16 homes went on clearing beside 24 new ones that never ran, also after a restart of the auditor. A restart of the leader cost one interval there, with a deadline of 6.4 s, and none with one of 24 s.
 
+**Why the rest stays.** All that a new log could learn of who has run comes from the operator. The newest record gives only the homes of one set, which the operator may have cut by a quarter. Counting from that would let it open sets of 56% of the running homes, and not 75%. This was not built. `outage` lets the board make that choice.
+
 **Test.** `tests/protocol/simulated/test_new_homes.py`, and `homes_that_opt_out` in `test_events.py` beside it. On real processes, `tests/services/page/test_events.py`.

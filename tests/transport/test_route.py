@@ -242,7 +242,7 @@ def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="NATS misreads such a line if it comes in two")
 def test_nor_can_a_home_with_a_burst_of_reply_subjects(net):
     home, witness = net.raw(1, HOST_2), net.raw(0, HOST_1, b"hushgrid.host-1.* 0")
-    for _ in range(20):  # which its guard still allows
+    for _ in range(100):
         net.flush(home, witness)
         assert net.route_errors() == []
         for size in range(1000):
