@@ -92,6 +92,7 @@ They also list some faults that have no file here.
 | [K46](K46-a-cut-off-loads-the-brokers.md) | a home that got itself cut off by many loaded their brokers | partly fixed |
 | [K57](K57-a-host-has-only-dead-addresses.md) | a host whose brokers have all been replaced never rejoins | open |
 | [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | partly fixed |
+| [N980](N980-a-homes-burst-closes-the-route.md) | any home can still close the route between two brokers | open |
 
 ## Closed
 
