@@ -18,10 +18,6 @@ RATINGS_KW = {"battery": 5, "modal": 5, "pump": 3, "tank": 3, "solar": 3, "gener
 GENERATOR = {"kind": "generator", "max_kw": 2, "ramp_kw_per_min": 2, "cost": {"a": 1, "b": 50}}
 WITH_A_GENERATOR = 1000
 """The houses have one from this seed on."""
-FOLLOWS_THE_HOUSE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a battery with modes makes up for what other devices do"
-)
-STAY_OFF = [pytest.param(seed, marks=FOLLOWS_THE_HOUSE) for seed in (52, 1088, 1116)]
 
 
 class RandomHouse(House):
@@ -109,7 +105,7 @@ def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed)
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "seed", [*range(12), 23, 24, 32, 96, *STAY_OFF, *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 4)]
+    "seed", [*range(12), 23, 24, 32, 52, 96, *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 4), 1028, 1088, 1116]
 )
 def test_a_lasting_gap_between_the_ledger_and_the_house_is_reported(seed):
     house = RandomHouse(seed, 150)

@@ -123,8 +123,10 @@ class Appliance:
         return self.doubted_reading is not None and self.doubted_reading == self.port.powers.last
 
     @property
-    def is_in_a_forced_mode(self) -> bool:
-        return (command := self.port.command) is not None and command.mode in ("charge", "discharge")
+    def follows_the_house(self) -> bool:
+        """It is a battery with modes that is forced neither to charge nor to discharge."""
+        is_forced = (command := self.port.command) is not None and command.mode in ("charge", "discharge")
+        return isinstance(self.port.model, ModalBattery) and not is_forced
 
     @property
     def measured_model(self) -> Model:

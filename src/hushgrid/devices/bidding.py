@@ -8,6 +8,7 @@ Rules:
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
 - They keep the home's rating too. Otherwise the home would be left out, and the ledger would show when.
 - Batteries bid last, since one may be kept to what the rest of its home spares or uses (`own_power`).
+  They bid again once duties are cut to the limits, so that none offers to supply a duty that is not granted.
 - No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
 - After two shortages running, or two surpluses, generators narrow the limits that they hold within, and never
   their offers: see `generator`.
@@ -23,7 +24,7 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import Appliance, Switched
-from hushgrid.devices.limits import SAME_KW, Rank, Room, Share, capped, granted_duties_kw, rows_within
+from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, Share, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -137,6 +138,11 @@ class Bidder:
             self._rebid_one(device, outlook, is_new_interval)
         bid_rest_kw = sum(meter.claim.most_kw for meter in self.meters)  # a reading may have come meanwhile
         self.rooms = self.rooms.with_sum_within(Room.beside(bid_rest_kw, self.rating_kw))
+        self._cut_duties()
+        for device in self.counted:
+            if isinstance(device.port.model, Battery) and not device.is_let_go:
+                with suppress(DeviceProblem):  # it fell silent a moment ago
+                    device.bid = self.bid_of(device, outlook)
         keep_the_sun_for_batteries(self.counted, self.rest_kw())
         if imbalance_kw:
             self._move_generators(outlook, is_short=imbalance_kw > 0)
@@ -144,8 +150,7 @@ class Bidder:
         for meter in self.meters.values():
             if is_new_interval and (tried := meter.on_trial()):
                 _halve(tried)
-        for limit in self.rooms.limits:
-            self._cut_duties(limit)
+        self._cut_duties()
         for limit in self.rooms.limits:
             self._hold_back_cars(limit)
 
@@ -254,14 +259,28 @@ class Bidder:
                 with suppress(DeviceProblem):  # it fell silent a moment ago
                     device.bid = self.bid_of(device, outlook._replace(room_kw=room_kw))
 
-    def _cut_duties(self, limit: Limit) -> None:
+    def _cut_duties(self) -> None:
+        for limit in self.rooms.limits:
+            self._cut_duties_to(limit)
+
+    def _cut_duties_to(self, limit: Limit) -> None:
         shares = [limit.share(device) for device in self.counted]
-        claims = [device.claim for device in self.counted]
+        claims = self._offered_claims()
         for sign, room_kw in zip((1, -1), limit.room, strict=True):
             loads = [share.of_claim(claim) for share, claim in zip(shares, claims, strict=True)]
             for k, load_kw in granted_duties_kw(loads, room_kw).items():
                 self.counted[k].bid = [fixed(0.0 + sign * load_kw / shares[k].part)]
             claims = [claim.mirrored for claim in claims]
+
+    def _offered_claims(self) -> list[Claim]:
+        """Returns the claims, less any room that a device could make only by passing another limit."""
+        rows, claims = self.rows(), []
+        for device in self.counted:
+            claim, is_own = device.claim, rows.device == self.devices.index(device)
+            least_kw = max(claim.least_kw, min(0.0, rows.p_min_kw[is_own].sum()))
+            most_kw = min(claim.most_kw, max(0.0, rows.p_max_kw[is_own].sum()))
+            claims.append(claim._replace(least_kw=least_kw, most_kw=most_kw))
+        return claims
 
     def _hold_back_cars(self, limit: Limit) -> None:
         """A car that could wait does, if it would get less than its least current and that would not fit.

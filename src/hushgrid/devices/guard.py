@@ -149,8 +149,7 @@ class Guard:
         """Returns each device's claim and power. Only a battery's can differ from those that it has."""
         spans_kw = {device: [device.port.fixed_kw()] for device in self._bidder.counted}
         for device in steered:
-            follows_the_house = isinstance(device.port.model, ModalBattery) and not device.is_in_a_forced_mode
-            spans_kw[device] = [wanted_kw[device], *([] if follows_the_house else spans_kw[device])]
+            spans_kw[device] = [wanted_kw[device], *([] if device.follows_the_house else spans_kw[device])]
         claims, powers_kw, rest_kw = {}, {}, self._bidder.rest_kw()
         for device in steered:
             claims[device] = claim = present_claim(device, spans_kw, rest_kw)
@@ -184,6 +183,8 @@ class Guard:
         for device in self._bidder.counted:
             if not (device in steered or device in loose) or not (seen := device.last_seen(self._settle_s)):
                 continue
+            if self._stores_the_surplus(device):
+                continue
             usual_kw = USUAL_ERROR * abs(seen.did_kw)
             excesses_kw = [
                 _past_noise_kw(seen.did_kw - seen.high_kw),
@@ -213,6 +214,13 @@ class Guard:
                 self._disobeyed[device, sign] = last
         return (device, sign) in self._disobeyed or device.is_doubted or device.port.fault is not None
 
+    def _stores_the_surplus(self, device: Appliance) -> bool:
+        """Says whether it is a battery that takes just what its house has left, as its mode calls for."""
+        if not device.follows_the_house:
+            return False
+        house_kw = self._bidder.rest_kw() + sum(each.port.fixed_kw() for each in self._bidder.counted)
+        return device.port.fixed_kw() > METER_NOISE_KW and is_near(house_kw, 0.0)
+
     def _choose_modes(self, plan: _Plan, left: Rooms, now: float) -> tuple[dict[Appliance, Mode], Rooms]:
         """Each battery with modes takes its room from what is spare. Also returns what is then left.
 
@@ -223,7 +231,7 @@ class Guard:
             return {}, left
         powers_kw = {device: device.port.fixed_kw() for device in self._bidder.counted} | plan.powers_kw
         modes = {}
-        for device in sorted(batteries, key=lambda each: not each.is_in_a_forced_mode):
+        for device in sorted(batteries, key=lambda each: each.follows_the_house):
             setpoint_kw = powers_kw.pop(device)
             modes[device] = mode = self._mode_within(device, setpoint_kw, left.left_for(device), now)
             house_kw = self._bidder.rest_kw() + sum(powers_kw.values())

@@ -2,7 +2,8 @@
 
 The meter is bid at the *rest*: its reading, less those devices' powers. Their readings come at other times
 than its own, so a device that has just moved may be anywhere in a span. The rest is then the value that fits
-that span and is nearest to the rest at the last *steady moment*, when no device was moving.
+that span and is nearest to the rest at the last *steady moment*, when no device was moving. If devices
+keep moving, no such moment comes. The rest then stays as it was for as long as that fits.
 
 An overload brings a cut, and with it a span. So from an overload until the next steady moment, the rest is
 what it was in that overload, plus whatever the meter has risen by since the cut.
@@ -24,6 +25,8 @@ from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.trace import Sample
 
 _STEADY_KW = 0.2
+_STEADY_LASTS = 6
+"""In lags. A steady moment says nothing of the rest once the devices have been moving for longer."""
 _NOISE_KW = 0.15
 _LEAST_TRIED_KW = 1.0
 _ODDS = "on the meter"
@@ -57,6 +60,7 @@ class Meter:
         self.is_described = listed is not None
         self._steady: _Moment | None = None
         self._overload: _Overload | None = None
+        self._last_rest_kw = 0.0
         self._watched_through = -math.inf
         self._exporting: list[Appliance] = []
         """The panels that it is taken to include for now, since it exports."""
@@ -98,11 +102,14 @@ class Meter:
         included, steady = self.included, self._steady
         if self._overload:
             likely_kw = self._overload.rest_kw
+        elif steady and self._watched_through > steady.at + _STEADY_LASTS * self._lag_s:
+            likely_kw = self._last_rest_kw
         elif steady and all(device in steady.devices_kw for device in included):
             likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
         else:
             likely_kw = self._own.port.fixed_kw() - sum(device.port.fixed_kw() for device in included)
-        return min(max(likely_kw, least_kw), most_kw)
+        self._last_rest_kw = min(max(likely_kw, least_kw), most_kw)
+        return self._last_rest_kw
 
     def rests_kw(self) -> tuple[float, float]:
         """Returns the least and the most that the rest may be."""
