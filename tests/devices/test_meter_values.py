@@ -1,5 +1,6 @@
 """Whatever lawful form a charger's meter values take, its car is not thought to have had more."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -190,8 +191,45 @@ def test_but_a_clock_that_goes_back_stops_no_count():
     assert needed_kwh([[sample(100 + kwh)] for kwh in (0, 0.5, 1)], every_s=-60) == pytest.approx(19)
 
 
+def with_power(registers_kwh, power_kw=3.6):
+    return [[sample(kwh), sample(power_kw, **POWER)] for kwh in registers_kwh]
+
+
+@pytest.mark.parametrize("higher_kwh", [0.2, 0.5, 1])
+def test_the_power_shows_a_small_change_of_register(higher_kwh):
+    readings = with_power(0.5 + 0.03 * n + higher_kwh * (n > 25) for n in range(51))
+    assert 18.5 <= needed_kwh(readings, 0.5, every_s=30) < 18.55
+
+
+def test_it_bears_out_a_register_that_moves_each_half_hour():
+    assert needed_kwh(with_power(2 + 1.8 * (n // 30) for n in range(61)), every_s=60) == pytest.approx(16.4)
+
+
+def test_it_bears_out_a_steady_charge_that_is_metered_hourly():
+    assert needed_kwh(with_power((3, 6, 9, 12), 3), every_s=3600) == pytest.approx(11)
+
+
+@pytest.mark.parametrize("power_kw", [0, 1.2, 3.6, 4.4])
+@pytest.mark.parametrize("moves_every", [1, 3, 20])
+def test_a_power_that_is_wrong_changes_no_count(power_kw, moves_every):
+    readings = with_power((1 + 0.03 * (n - n % moves_every) for n in range(61)), power_kw)
+    assert needed_kwh(readings, every_s=30) == pytest.approx(18.2)
+
+
+@pytest.mark.parametrize(("connectors", "had_kwh"), [("1", 1), ("2", 0), ("", 0)])
+def test_the_bodys_register_is_the_cars_in_a_station_with_one_connector(garage, connectors, had_kwh):
+    setting = {"key": "NumberOfConnectors", "value": connectors}
+    garage.link.call_briefly.return_value = {"configurationKey": [setting]}
+    asyncio.run(garage.charger._set_up())
+    garage.say("Charging")
+    for kwh in 0, 0.5, 1:
+        garage.session.read_meter([sample(100 + kwh, location="Body")], garage.now_s)
+    garage.say("Charging")
+    assert garage.device.port.latest("needed_kwh") == pytest.approx(20 - had_kwh)
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a small change of register looks like a charge"
+    strict=True, raises=AssertionError, reason="with no power, a small change of register looks like a charge"
 )
 def test_a_small_change_of_register_does_not_leave_the_car_short():
     """The car has had 1.5 kWh. The charger goes over to a register that stands 0.5 kWh higher."""

@@ -28,6 +28,7 @@ from hushgrid.devices.adapters.charging_profile import (
     TRANSACTION_ID,
     Kind,
     Limit,
+    connectors,
     forms,
     profile,
 )
@@ -216,6 +217,7 @@ class Charger:
         answer = await self._ask_for_setting_up("GetConfiguration", key=[*CONFIGURATION_KEYS, *_METERING])
         settings = configuration(answer)
         self._forms = self._forms_to_try = forms(settings, connector)
+        self._session.is_alone = connector == connectors(settings) == 1
         for key, value in _METERING.items():
             if settings.get(key.lower()) != value.lower():
                 await self._ask_for_setting_up("ChangeConfiguration", key=key, value=value)

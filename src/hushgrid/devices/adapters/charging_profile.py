@@ -45,6 +45,11 @@ class Form(NamedTuple):
     """In whole amps, with no number of phases, and no gap for a slow clock."""
 
 
+def connectors(configuration: dict[str, str]) -> int | None:
+    """Returns how many the station has, if it says."""
+    return whole_number(configuration, _CONNECTORS_KEY.lower())
+
+
 def forms(configuration: dict[str, str], connector: int) -> list[Form]:
     """In the order to try them, given the charger's configuration, which may be empty or wrong.
 
@@ -54,7 +59,7 @@ def forms(configuration: dict[str, str], connector: int) -> list[Form]:
     units = "WA" if configuration.get(_UNITS_KEY.lower()) in ("power", "w") else "AW"
     top = whole_number(configuration, _LEVEL_KEY.lower())
     levels = sorted({1, 0} if top is None or top < 0 else {top, min(top, 1), 0}, reverse=True)
-    is_alone = max(connector, whole_number(configuration, _CONNECTORS_KEY.lower()) or 1) == 1
+    is_alone = max(connector, connectors(configuration) or 1) == 1
     return [
         Form(kind, unit, level, is_plain)
         for kind, unit, is_plain, level in itertools.product(Kind, units, (False, True), levels)

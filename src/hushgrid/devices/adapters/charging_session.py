@@ -63,6 +63,8 @@ class ChargingSession:
         assert isinstance(port.model, Car)
         self._config, self._port, self._car = config, port, port.model
         self._has_car = self._is_unplugged = self._is_at_zero = False
+        self.is_alone = False
+        """The charger has said that it has no other connector."""
         self.must_be_left_on = False
         """Its car is away, and at a limit of zero the next would bring no new status."""
         self.resumed_at = -math.inf
@@ -251,7 +253,7 @@ class ChargingSession:
     def read_register(self, register_kwh: float, meter: Meter = OUTLET, at_s: float | None = None) -> None:
         if self._has_car:
             now = Moment(uptime(), time.time() if at_s is None else at_s)
-            self._count.read(register_kwh, meter, now, is_charging=self.status == "Charging")
+            self._count.read(register_kwh, meter, now, self.status == "Charging", self.is_alone)
 
     def read_meter(self, samples: list[Fields], at_s: float, transaction: int | None = None) -> None:
         """`at_s` is by the charger's clock."""
@@ -268,6 +270,7 @@ class ChargingSession:
         self._newest_stamp_s = at_s
         before_kwh, was_metered = self._count.delivered_kwh(), self._is_metered
         if (power_kw := self._sampled_kw(samples)) is not None:
+            self._count.read_power(power_kw, Moment(uptime(), at_s))
             is_put_right = uptime() - self.resumed_at < _RESUMING_S and power_kw > self._allowed_kw
             self._metered = None if is_put_right else (at_s, power_kw)
         for meter, register_kwh in registers_kwh.items():

@@ -1,4 +1,7 @@
-"""How much energy a car has had, by its charger's registers. In doubt it has had less. No I/O."""
+"""How much energy a car has had, by its charger's registers. In doubt it has had less. No I/O.
+
+The charger's power never counts by itself, since some freeze it. It only bears out or belies a register.
+"""
 
 import math
 from collections import defaultdict
@@ -7,11 +10,14 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.ocpp_fields import OUTLET, Meter
+from hushgrid.devices.following import USUAL_ERROR
 from hushgrid.devices.models.model import METER_SLACK
 
 _COARSEST_KWH = 1.0  # of a register's steps
 _LONGEST_STEP_S = 300.0
 _TOGETHER_S = 5.0
+_POWER_LASTS_S = 90.0
+"""Between two powers that are further apart, the car may have drawn anything."""
 _READ, _DELIVERED = NOTE_PREFIXES = "register ", "delivered "
 
 
@@ -23,6 +29,13 @@ class Moment(NamedTuple):
     def seconds_since(self, earlier: "Moment") -> float:
         """At most. Messages from a queue come all at once, but keep their timestamps."""
         return max(self.uptime_s - earlier.uptime_s, self.stamp_s - earlier.stamp_s)
+
+
+class _Drawn(NamedTuple):
+    """The energy that the charger's powers add up to, and the most that they allow."""
+
+    kwh: float = 0.0
+    most_kwh: float = 0.0
 
 
 @dataclass
@@ -41,6 +54,10 @@ class _Register:
     """Of `last_kwh`, by the charger's clock."""
     moved: Moment | None = None
     """When `last_kwh` was first read. None if that was before a restart."""
+    drawn: _Drawn | None = None
+    """Until then. None if no power came with that reading."""
+    was_borne_out: bool = False
+    """The powers added up to its last step."""
 
 
 class EnergyCount:
@@ -49,6 +66,8 @@ class EnergyCount:
         self._energy_kwh, self._full_kw = energy_kwh, full_kw
         self._counts_since, self._meter_start_kwh = since, meter_start_kwh
         self._registers: dict[Meter, _Register] = {}
+        self._power: tuple[float, Moment] | None = None
+        self._drawn = _Drawn()
 
     def delivered_kwh(self, surely: bool = False) -> float:
         """By the group that has counted most, since a charger may stop giving another.
@@ -89,7 +108,19 @@ class EnergyCount:
         register = self._registers.get(meter)
         return register is not None and stamp_s < register.stamp_s and register_kwh <= register.last_kwh
 
-    def read(self, register_kwh: float, meter: Meter, now: Moment, is_charging: bool) -> None:
+    def read_power(self, power_kw: float, now: Moment) -> None:
+        """Call before `read`, with any power that came with those registers."""
+        if self._power:
+            last_kw, then = self._power
+            took_s = now.seconds_since(then)
+            most_kw = max(last_kw, power_kw) if took_s <= _POWER_LASTS_S else self._full_kw
+            kwh, most_kwh = self._drawn
+            self._drawn = _Drawn(
+                kwh + (last_kw + power_kw) * took_s / 7200, most_kwh + most_kw * took_s / 3600
+            )
+        self._power = power_kw, now
+
+    def read(self, register_kwh: float, meter: Meter, now: Moment, is_charging: bool, is_alone: bool) -> None:
         """Some chargers start from 0, or in another unit, and go on with the total of their whole life.
 
         So a step is not counted if there was no time to give it. The charger's timestamps can vouch for five
@@ -98,13 +129,14 @@ class EnergyCount:
 
         A register never takes energy back. A zero or one low reading is passed over, and a second low one
         shows that the register has begun again. A meter at the `Body` may be the whole station's, unless it
-        goes on from `meterStart`.
+        goes on from `meterStart`, or the connector `is_alone` in its station.
         """
         if not 0 < register_kwh < math.inf:
             return
         if meter not in self._registers:
             self._registers[meter] = self._first_register(register_kwh, meter, now)
         register = self._registers[meter]
+        register.is_the_cars |= is_alone
         low_kwh, register.low_kwh = register.low_kwh, None
         if register_kwh < register.last_kwh:
             if low_kwh is None:
@@ -112,22 +144,44 @@ class EnergyCount:
                 return
             register.last_kwh = min(low_kwh, register_kwh)
         step_kwh = register_kwh - register.last_kwh
-        if step_kwh > self._energy_kwh:
-            counts = self._could_give(step_kwh, now.uptime_s - register.last_at)
-        else:
-            is_safe = register.last_kwh >= max(self._energy_kwh, register.highest_kwh)
-            flat_s = min(now.seconds_since(register.flat_since), _LONGEST_STEP_S)
-            is_safe &= not self._is_too_soon(step_kwh, register.moved, now)
-            counts = is_safe or self._could_give(step_kwh, flat_s)
-        if counts:
+        if self._counts(step_kwh, register, now):
             register.delivered_kwh += step_kwh
         if step_kwh:
-            register.moved = now
+            register.was_borne_out = self._is_borne_out(step_kwh, register, now)
+            register.moved, register.drawn = now, self._drawn_by(now)
         if step_kwh or not is_charging:
             register.flat_since = now
         register.last_kwh, register.last_at = register_kwh, now.uptime_s
         register.stamp_s = now.stamp_s
         register.highest_kwh = max(register.highest_kwh, register_kwh)
+
+    def _counts(self, step_kwh: float, register: _Register, now: Moment) -> bool:
+        if self._is_borne_out(step_kwh, register, now):
+            return True
+        if step_kwh > self._energy_kwh:
+            return self._could_give(step_kwh, now.uptime_s - register.last_at)
+        is_past_the_energy = register.last_kwh >= max(self._energy_kwh, register.highest_kwh)
+        if is_past_the_energy and not self._is_too_soon(step_kwh, register.moved, now):
+            return True
+        flat_s = min(now.seconds_since(register.flat_since), _LONGEST_STEP_S)
+        return self._could_give(step_kwh, flat_s) and not self._is_belied(step_kwh, register, now)
+
+    def _drawn_by(self, now: Moment) -> _Drawn | None:
+        """Returns None unless the charger has just given its power."""
+        is_known = self._power and now.seconds_since(self._power[1]) <= _POWER_LASTS_S
+        return self._drawn if is_known else None
+
+    def _is_borne_out(self, step_kwh: float, register: _Register, now: Moment) -> bool:
+        before, drawn = register.drawn, self._drawn_by(now)
+        return bool(before and drawn and math.isclose(step_kwh, drawn.kwh - before.kwh, rel_tol=USUAL_ERROR))
+
+    def _is_belied(self, step_kwh: float, register: _Register, now: Moment) -> bool:
+        """Only powers that were right about the step before can belie one. A register may lag them."""
+        before, drawn = register.drawn, self._drawn_by(now)
+        if not (before and drawn and register.was_borne_out):
+            return False
+        lag_kwh = self._full_kw * _POWER_LASTS_S / 3600
+        return step_kwh > METER_SLACK * (drawn.most_kwh - before.most_kwh) + lag_kwh
 
     def _first_register(self, register_kwh: float, meter: Meter, now: Moment) -> _Register:
         start_kwh, since = self._meter_start_kwh, self._counts_since
@@ -137,7 +191,8 @@ class EnergyCount:
         )
         first_kwh = start_kwh if continues else register_kwh
         read = since if continues else now
-        return _Register(first_kwh, first_kwh, since.uptime_s, read, is_the_cars, moved=read)
+        drawn = self._drawn_by(now) if first_kwh == register_kwh else None
+        return _Register(first_kwh, first_kwh, since.uptime_s, read, is_the_cars, moved=read, drawn=drawn)
 
     def _is_too_soon(self, step_kwh: float, moved: Moment | None, now: Moment) -> bool:
         """Readings that come together, with one timestamp, show nothing of the time between them."""
