@@ -9,6 +9,7 @@ import pyarrow.parquet
 import pyarrow.parquet as pq
 import pytest
 
+from hushgrid.services.host import file_gateway
 from hushgrid.services.host.bid_table import read_table
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.system.errors import BadInput
@@ -147,6 +148,26 @@ def test_a_column_that_comes_twice_is_refused_by_name(tmp_path, name, parquet):
 @in_both_formats
 def test_one_that_is_not_read_costs_nothing(tmp_path, parquet):
     assert not len(bids_with(tmp_path, "note,note", parquet).unsound_agents())
+
+
+@pytest.mark.parametrize("column", ["agent", "device", "p_max_kw", "price_hi"])
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_a_bit_that_flips_in_memory_once_the_file_is_parsed_is_not_cleared(
+    tmp_path, monkeypatch, column, is_parquet
+):
+    def read_and_flip(*arguments):
+        table = read_table(*arguments)
+        cell = getattr(table.bids, column)[1:2].view(np.uint8)
+        cell[6 if len(cell) == 8 else 0] ^= 1
+        return table
+
+    assert len(read(tmp_path, file_of(ORDERS["by agent"]).removesuffix("end\n"))) == len(AGENTS)
+    if is_parquet:
+        pq.write_table(pyarrow.csv.read_csv(tmp_path / "bids.csv"), tmp_path / "bids.parquet")
+        (tmp_path / "bids.csv").unlink()
+    monkeypatch.setattr(file_gateway, "read_table", read_and_flip)
+    assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == AGENTS.tolist()
+    assert "Test this machine's memory" in (tmp_path / "problems.txt").read_text()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row with no check shows no damage")

@@ -6,7 +6,7 @@ So a CSV row is one line, whatever its quotes say.
 import os
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from difflib import get_close_matches
@@ -36,6 +36,8 @@ class BidTable:
     """Every row. An agent that can't be read is `NO_NUMBER`, and any other number NaN."""
     intervals: Index | None
     written: os.stat_result
+    parse_again: Callable[[], tuple[Bids, Index | None]]
+    """Returns the first two anew, from the text that was checked."""
     csv: CsvTable | None = None
     rows: Sequence[int] = ()
     """Of a CSV file, each row's number, from 0 below the header."""
@@ -83,7 +85,7 @@ def read_table(path: Path, interval: int | None = None) -> BidTable:
     """Raises `BadInput` if the file can't be used at all. Given an interval, it may skip the others' rows."""
     with _opened(path) as (data, written):
         if path.suffix == ".parquet":
-            return _read_parquet(data, written)
+            return BidTable(*_read_parquet(data), written, lambda: _read_parquet(data))
         table = _read_csv(path, data, written, interval)
         if table.csv is None or table.matches_check is None:
             return table
@@ -137,7 +139,14 @@ def _read_csv(
         if "\0" in (line := every_line[number - 1]) or (row in broken and _is_two_rows(header, line)):
             broken.setdefault(row, "it has zero bytes or 0xFF, as after a power cut")
             swallowing.append(row)
-    columns = {name: table.numbers_or_nan(name) for name in header.places if name != "device"}
+
+    def numbers() -> dict[str, Floats]:
+        return {name: table.numbers_or_nan(name) for name in header.places if name != "device"}
+
+    def again() -> tuple[Bids, Index | None]:
+        return _bids_of(table.cells["device"], numbers())
+
+    columns = numbers()
     matches_check = _checked(table, columns) if CHECK in columns else None
     is_cut_short = bool(every_line[-1].strip()) and not has_end and matches_check is None
     if is_cut_short and table.lines[-1:] == [len(every_line)]:
@@ -146,7 +155,7 @@ def _read_csv(
         columns[name][list(broken)] = np.nan
     bids, intervals = _bids_of(table.cells["device"], columns)
     return BidTable(
-        bids, intervals, written, table, rows, broken, swallowing, matches_check, is_cut_short, has_end
+        bids, intervals, written, again, table, rows, broken, swallowing, matches_check, is_cut_short, has_end
     )
 
 
@@ -222,7 +231,7 @@ def _floats(cells: np.ndarray) -> Floats:
         return values
 
 
-def _read_parquet(data: bytes, written: os.stat_result) -> BidTable:
+def _read_parquet(data: bytes) -> tuple[Bids, Index | None]:
     try:  # it is large and slow to import, so only hosts that are given Parquet pay for it
         import pyarrow as pa
         import pyarrow.parquet as pq
@@ -248,7 +257,7 @@ def _read_parquet(data: bytes, written: os.stat_result) -> BidTable:
         raise ValueError(f"not a readable Parquet file: {error}") from error
     devices = np.where(is_null, UNREADABLE, columns.pop("device").astype(object))
     numbers = {name: _floats(column) for name, column in columns.items()}
-    return BidTable(*_bids_of(list(map(str, devices)), numbers), written)
+    return _bids_of(list(map(str, devices)), numbers)
 
 
 def _parquet_titles(titles: list[str]) -> dict[str, str]:

@@ -15,6 +15,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -38,6 +39,7 @@ _STANDS_H = 26
 """How long bids that name no interval stand. A gateway that writes daily has time for a change of clocks."""
 _MAX_PROBLEMS = 100
 _ALL_OUT = "so all agents are left out"
+_FAULTY_MEMORY = f"two readings of the same bids differ, {_ALL_OUT}. Test this machine's memory"
 _NO_ROWS = "it has no rows; to bid nothing, give it one of 0 kW"
 _MISMATCH = (
     f"its rows do not match their {CHECK}, so one is damaged or missing, or they were not sealed again"
@@ -108,7 +110,12 @@ class FileGateway:
             bids.p_max_kw[damaged] = bids.p_min_kw[damaged] = np.nan
         elif table.csv and self._last_rows.were_sealed:
             bids.p_max_kw[:] = bids.p_min_kw[:] = np.nan
-        bids = bids.select(ours).refusing(refused).joined(Bids.missing(missing))
+        bids = bids.select(ours).refusing(refused)
+        if not _are_as_written(bids, table, interval):
+            log.error(_FAULTY_MEMORY)
+            self._report(interval, [f"{path}: {_FAULTY_MEMORY}"])
+            return Bids.missing(agents)
+        bids = bids.joined(Bids.missing(missing))
         problems += [f"{path}: {objection}" for objection in self._objections(interval, bids)]
         self._report(interval, problems[:_MAX_PROBLEMS])
         return bids
@@ -199,6 +206,14 @@ def _nearest_interval(table: BidTable, interval: int) -> tuple[int, Flags]:
     if table.matches_check is not None:  # a check shows if a broken row was this interval's after all
         intervals = table.intervals
     return found, np.isin(intervals, (found, NO_NUMBER))
+
+
+def _are_as_written(bids: Bids, table: BidTable, interval: int) -> bool:
+    """Says whether the bids that take part come out the same again. A check covers only their text."""
+    every_bid, intervals = table.parse_again()
+    again = every_bid.select(_nearest_interval(replace(table, intervals=intervals), interval)[1])
+    sound = np.setdiff1d(bids.agent, bids.unsound_agents())
+    return bids.of(sound).checksum() == again.of(sound).checksum()
 
 
 def _faults(table: BidTable, rows: Ints) -> dict[str, Flags]:
