@@ -290,13 +290,11 @@ def test_a_meter_whose_reading_seems_old_does_not_count_a_step_twice(spread_s):
     assert min(min(each.devices_kw) for each in intervals) > 11 and intervals[1].error_kw < 0.05
 
 
-LOOKS_LIKE_ONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="9 kW is also 1 x 39 A")
-
-
 @pytest.mark.parametrize(
     ("amps", "phases", "cars_phases"),
     [
-        pytest.param(13, 3, 1, marks=LOOKS_LIKE_ONE),
+        (10, 3, 1),
+        (13, 3, 1),
         (25, 3, 1),
         (16, 3, 1),
         (25, 3, 3),
@@ -308,10 +306,10 @@ LOOKS_LIKE_ONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="9
 def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase(tmp_path, amps, phases, cars_phases):
     devices = f"[devices.base]\nincludes = []\n[devices.car]\nmax_amps = 63\nphases = {cars_phases}\n"
     agent = Agent(tmp_path, devices, top=f"main_fuse_kw = {phases * amps * KW_PER_AMP}")
-    agent.report("base", power_kw=5 * phases * KW_PER_AMP)
+    agent.report("base", power_kw=3 * KW_PER_AMP)
     agent.report("car", **PLUGGED_IN)
-    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 5 * phases * KW_PER_AMP
-    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 5, abs=0.01)
+    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 3 * KW_PER_AMP
+    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 3, abs=0.01)
     assert f"kept as {phases} x {amps} A. Give your fuse" in describe(agent.home._status)
 
 
@@ -323,7 +321,26 @@ def test_a_fuse_in_kilowatts_leaves_the_heating_the_whole_sum(tmp_path):
     assert agent.home._household.bids(0, AGENT).p_min_kw.sum() == pytest.approx(17)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the house is taken to load its phases evenly")
+@pytest.mark.parametrize(("needed_kwh", "most_kw"), [(0, 3 + 5), (20, 25 * KW_PER_AMP)])
+def test_a_fuse_in_kilowatts_holds_a_battery_back_only_while_a_car_may_draw(tmp_path, needed_kwh, most_kw):
+    devices = (
+        "[devices.base]\nincludes = []\n[devices.car]\n[devices.battery]\ncapacity_kwh = 99\nmax_kw = 5\n"
+    )
+    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
+    agent.report("base", power_kw=3)
+    agent.report("battery", power_kw=0, soc_percent=50)
+    agent.report("car", power_kw=0, needed_kwh=needed_kwh, leaves_in_h=12)
+    assert agent.home.bids(0, AGENT).p_max_kw.sum() == pytest.approx(most_kw)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9 kW is also a usual supply on one phase")
+def test_a_small_fuse_whose_sum_is_rounded_is_kept_on_each_phase(tmp_path):
+    agent = Agent(tmp_path, "[devices.base]\nincludes = []\n[devices.car]\n", top="main_fuse_kw = 9")
+    agent.report("base", power_kw=0.5)
+    agent.report("car", **PLUGGED_IN)
+    assert agent.home.bids(0, AGENT).p_max_kw.sum() <= 13.1 * KW_PER_AMP
+
+
 def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path):
     agent = Agent(tmp_path, "[devices.base]\nincludes = []\n[devices.car]\n", top="main_fuse_kw = 17.25")
     agent.report("base", power_kw=3)

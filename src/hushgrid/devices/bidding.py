@@ -24,6 +24,7 @@ import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import Appliance, Switched
+from hushgrid.devices.assumed_fuse import AssumedFuse, AssumedPhases
 from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, Share, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
@@ -65,7 +66,8 @@ class Bidder:
         """The devices that share the room."""
         forbid_futile_exports(self.counted)
         self.main_fuse_kw = min(main_fuse_kw, fuse.total_kw) if fuse else main_fuse_kw
-        self._phases = Phases(fuse, self.devices, self.meters) if fuse else None
+        kind = AssumedPhases if isinstance(fuse, AssumedFuse) else Phases
+        self._phases = kind(fuse, self.devices, self.meters) if fuse else None
         self._limits = limits
         self.agent: Index = np.full(1, -1, np.int32)
         self.rating_kw = math.inf
@@ -137,7 +139,8 @@ class Bidder:
         for device in sorted(self.devices, key=lambda each: isinstance(each.port.model, Battery)):
             self._rebid_one(device, outlook, is_new_interval)
         bid_rest_kw = sum(meter.claim.most_kw for meter in self.meters)  # a reading may have come meanwhile
-        self.rooms = self.rooms.with_sum_within(Room.beside(bid_rest_kw, self.rating_kw))
+        rooms = self.present_rooms(envelope).with_sum_within(self.rooms.total)  # duties may have changed it
+        self.rooms = rooms.with_sum_within(Room.beside(bid_rest_kw, self.rating_kw))
         self._cut_duties()
         for device in self.counted:
             if isinstance(device.port.model, Battery) and not device.is_let_go:

@@ -27,11 +27,7 @@ from hushgrid.devices.trace import Sample
 
 _MOST_ON_ONE_PHASE_KW = 7.4
 """A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
-_LEAST_ON_THREE_PHASES_KW = 11.0
-"""That is 3 x 16 A, the smallest fuse of three phases that is usual."""
-_LARGE_ON_ONE_PHASE_AMPS = 50, 63, 80, 100
-"""These are usual fuses, and a third of each is not."""
-_USUAL_VOLTS = 230.0
+USUAL_VOLTS = 230.0
 _NOISE_KW = 0.5
 _NOISE_PHASES = 0.2
 
@@ -40,7 +36,7 @@ class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     amps: Annotated[float, msgspec.Meta(ge=6, le=5000)]
     """On each phase."""
     phases: Annotated[int, msgspec.Meta(ge=1, le=3)]
-    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = _USUAL_VOLTS
+    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = USUAL_VOLTS
     """From a phase to neutral."""
 
     @property
@@ -50,14 +46,6 @@ class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def total_kw(self) -> float:
         return self.phases * self.phase_kw
-
-
-def assumed_fuse(total_kw: float, least_phases: int) -> Fuse:
-    """Returns the likeliest fuse with that sum, and in doubt one of three phases."""
-    amps = 1000 * total_kw / _USUAL_VOLTS
-    is_usual_on_one = any(math.isclose(amps, usual, rel_tol=0.01) for usual in _LARGE_ON_ONE_PHASE_AMPS)
-    phases = 1 if least_phases == 1 and (total_kw < _LEAST_ON_THREE_PHASES_KW or is_usual_on_one) else 3
-    return Fuse(amps / phases, phases)
 
 
 class _Load(NamedTuple):

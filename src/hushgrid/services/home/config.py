@@ -12,11 +12,12 @@ from hushgrid.devices.adapters.evcc import as_a_whole_meter
 from hushgrid.devices.adapters.plausible import of_a_fuse
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
+from hushgrid.devices.assumed_fuse import AssumedFuse
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.modal_battery import ModalBattery
-from hushgrid.devices.phases import Fuse, assumed_fuse
+from hushgrid.devices.phases import Fuse
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import load_table
@@ -113,9 +114,7 @@ def _fuse_of(devices: list[Device], file: _HomeFile, path: Path) -> tuple[Fuse |
     has_a_car = any(isinstance(device.port.model, Car) for device in devices)
     if file.main_fuse or file.main_fuse_kw == math.inf or not has_a_car:
         return file.main_fuse, None
-    fuse = assumed_fuse(file.main_fuse_kw, max(device.wiring.phases or 1 for device in devices))
-    for device in devices:  # so that only a car on fewer phases has less room than the sum leaves
-        device.port.phases = device.wiring.phases or fuse.phases
+    fuse = AssumedFuse.of(file.main_fuse_kw, max(device.wiring.phases or 1 for device in devices))
     problem = (
         f"main_fuse_kw does not say how many phases share it, so it is kept as {fuse.phases} x "
         f"{fuse.amps:.0f} A. Give your fuse in the home's file, as in {_A_FUSE}"
