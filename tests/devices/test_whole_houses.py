@@ -18,6 +18,8 @@ RATINGS_KW = {"battery": 5, "modal": 5, "pump": 3, "tank": 3, "solar": 3, "gener
 GENERATOR = {"kind": "generator", "max_kw": 2, "ramp_kw_per_min": 2, "cost": {"a": 1, "b": 50}}
 WITH_A_GENERATOR = 1000
 """The houses have one from this seed on."""
+WITH_MODES = 23, 24, 32, 52, 96, 171, 1028, 1088, 1116
+"""In these houses a battery with modes stands beside another source."""
 
 
 class RandomHouse(House):
@@ -104,9 +106,7 @@ def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "seed", [*range(12), 23, 24, 32, 52, 96, *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 4), 1028, 1088, 1116]
-)
+@pytest.mark.parametrize("seed", [*range(12), *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 4), *WITH_MODES])
 def test_a_lasting_gap_between_the_ledger_and_the_house_is_reported(seed):
     house = RandomHouse(seed, 150)
     house.run(house.draw.choice([CHEAP, DEAR]), at={45: house.lose_devices, 60: house.change_the_load})

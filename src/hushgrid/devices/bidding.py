@@ -31,7 +31,12 @@ from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
-from hushgrid.devices.own_power import forbid_futile_exports, keep_the_sun_for_batteries, with_own_power
+from hushgrid.devices.own_power import (
+    batteries_in_turn,
+    forbid_futile_exports,
+    keep_the_sun_for_batteries,
+    with_own_power,
+)
 from hushgrid.devices.phases import Fuse, Phases
 from hushgrid.devices.rooms import Limit, Rooms
 from hushgrid.market.bids import Bids
@@ -136,14 +141,15 @@ class Bidder:
             meter.watch()
         self.rooms = self.present_rooms(envelope).with_sum_within(Room.beside(self.rest_kw(), self.rating_kw))
         outlook = outlook._replace(room_kw=0.0)
-        for device in sorted(self.devices, key=lambda each: isinstance(each.port.model, Battery)):
+        batteries = batteries_in_turn(self.counted)
+        for device in (*(each for each in self.devices if each not in batteries), *batteries):
             self._rebid_one(device, outlook, is_new_interval)
         bid_rest_kw = sum(meter.claim.most_kw for meter in self.meters)  # a reading may have come meanwhile
         rooms = self.present_rooms(envelope).with_sum_within(self.rooms.total)  # duties may have changed it
         self.rooms = rooms.with_sum_within(Room.beside(bid_rest_kw, self.rating_kw))
         self._cut_duties()
-        for device in self.counted:
-            if isinstance(device.port.model, Battery) and not device.is_let_go:
+        for device in batteries:
+            if not device.is_let_go:
                 with suppress(DeviceProblem):  # it fell silent a moment ago
                     device.bid = self.bid_of(device, outlook)
         keep_the_sun_for_batteries(self.counted, self.rest_kw())

@@ -23,12 +23,19 @@ def forbid_futile_exports(devices: Sequence[Appliance]) -> None:
         device.may_export = storing <= {device}
 
 
+def batteries_in_turn(devices: Sequence[Appliance]) -> list[Appliance]:
+    """Those with modes come first, since they store the surplus at any price."""
+    batteries = [device for device in devices if isinstance(device.port.model, Battery)]
+    return sorted(batteries, key=lambda device: not isinstance(device.port.model, ModalBattery))
+
+
 def with_own_power(
     outlook: Outlook, battery: Appliance, devices: Sequence[Appliance], rest_kw: float
 ) -> Outlook:
-    """Adds the surplus and the use that are left to that battery. Those before it in `devices` come first."""
+    """Adds the surplus and the use that are left to that battery by those whose turn comes before."""
     others = [device for device in devices if not _is_a_steered_battery(device) and device is not battery]
-    earlier = [device.claim for device in devices[: devices.index(battery)] if _is_a_steered_battery(device)]
+    turns = batteries_in_turn(devices)
+    earlier = [device.claim for device in turns[: turns.index(battery)] if _is_a_steered_battery(device)]
     surplus_kw = -rest_kw - sum(map(_likely_kw, others)) - sum(max(0.0, each.most_kw) for each in earlier)
     own_use_kw = (
         rest_kw + sum(each.claim.least_kw for each in others) + sum(each.least_kw for each in earlier)
