@@ -214,13 +214,19 @@ def test_a_pumps_15_watts_are_not_bid_as_15_kilowatts():
     assert home.run(DEAR)[0].counted_kw < 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a car that has never charged has shown no power"
-)
 def test_a_car_that_draws_less_than_its_file_says_is_ready_at_its_first_stay():
     car = simulated_home.charger(2, leaves_in_h=0.6, does=lambda kw: kw / 3)
     SimulatedHome(includes=[], car=car).run(DEAR, 36)
     assert car.readings["needed_kwh"] == 0
+
+
+@pytest.mark.parametrize("most_kw", [7.4, 11.04])
+def test_a_faster_one_shows_its_power_once_and_then_waits(most_kw):
+    car = simulated_home.charger(20, leaves_in_h=5, does=lambda kw: min(kw, most_kw))
+    home = SimulatedHome(includes=[], car=car)
+    assert home.run(DEAR, 2)[0].devices_kw[-1] == pytest.approx(most_kw)
+    home.restart()
+    assert not any(kw for interval in home.run(DEAR, 2) for kw in interval.devices_kw)
 
 
 def test_the_limit_is_sent_again_as_a_charge_resumes(garage):

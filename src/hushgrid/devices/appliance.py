@@ -22,7 +22,7 @@ from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.modal_battery import ModalBattery, Mode
-from hushgrid.devices.models.model import Model, Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.model import METER_SLACK, Model, Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.timed_model import TimedCalls
@@ -32,6 +32,10 @@ from hushgrid.market.rewriting import ON_OR_OFF
 
 _MAX_SEGMENTS = 64
 _COMMANDS_KEPT = 256
+SLOWEST_CAR_KW = 3.68
+"""Nearly every car can take 16 A on one phase."""
+_FOLLOWED = "followed at"
+"""Kept by a car's port: the rating under which it has followed a command of more than that."""
 _NO_PEAK = Sample(0.0, -math.inf)
 
 Switched = SwitchedHeatPump | WaterHeater
@@ -106,6 +110,11 @@ class Appliance:
     def is_an_idle_car(self) -> bool:
         is_a_car = isinstance(self.port.model, Car)
         return is_a_car and self.port.latest("needed_kwh") == 0 and is_near(self.port.fixed_kw(), 0.0)
+
+    @property
+    def has_shown_its_power(self) -> bool:
+        """It is a car that has either followed a high command, or shown where it falls short."""
+        return self.response.draws.most_kw < math.inf or self.port.kept.get(_FOLLOWED) == self.port.rated_kw
 
     @property
     def is_let_go(self) -> bool:
@@ -337,7 +346,7 @@ class Appliance:
 
     def judge(self, settle_s: float) -> bool:
         """Call once an interval, with `own_bid` up to date. Returns whether its reach has changed."""
-        before, model = self.response, self.port.model
+        before, had_shown, model = self.response, self.has_shown_its_power, self.port.model
         if isinstance(model, Car):
             for sample in self.port.powers.after(self.stay_peak.at):
                 self.stay_peak = Sample(max(self.stay_peak.value, sample.value), sample.at)
@@ -345,12 +354,20 @@ class Appliance:
             self.response = for_the_next_car(before, self.stay_peak.value)
             self.stay_peak = self.stay_peak._replace(value=0.0)
         else:
-            self.response = judged(before, self._seen(settle_s), _build_of(model))
+            self.response = judged(before, seen := self._seen(settle_s), _build_of(model))
+            if (
+                isinstance(model, Car)
+                and seen
+                and not seen.is_a_miss
+                and seen.did_kw > METER_SLACK * SLOWEST_CAR_KW
+            ):
+                self.port.kept[_FOLLOWED] = self.port.rated_kw
         self.earlier_duty_kw = max(0.0, float(limits_kw(self.own_bid)[0]))
         lessons.keep(self.port, self.response, self.stay_peak.value)
         if self.response.problem and not before.problem:
             log.warning("%s %s", self.name, self.response.problem)
-        return (before.draws, before.gives) != (self.response.draws, self.response.gives)
+        after = self.response
+        return (before.draws, before.gives, had_shown) != (after.draws, after.gives, self.has_shown_its_power)
 
     def _seen(self, settle_s: float) -> Seen | None:
         """Its newest reading, unless those since the last gate are right on average.

@@ -7,6 +7,7 @@ Rules:
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
 - They keep the home's rating too. Otherwise the home would be left out, and the ledger would show when.
+- A car that has never shown its power draws all that it can, once the slowest car could wait no longer.
 - Batteries bid last, since one may be kept to what the rest of its home spares or uses (`own_power`).
   They bid again once duties are cut to the limits, so that none offers to supply a duty that is not granted.
 - No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
@@ -23,14 +24,14 @@ from dataclasses import replace
 import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
-from hushgrid.devices.appliance import Appliance, Switched
+from hushgrid.devices.appliance import SLOWEST_CAR_KW, Appliance, Switched
 from hushgrid.devices.assumed_fuse import AssumedFuse, AssumedPhases
 from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, Share, capped, granted_duties_kw, rows_within
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
-from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, to_bids
+from hushgrid.devices.models.model import METER_SLACK, Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.own_power import (
     batteries_in_turn,
     forbid_futile_exports,
@@ -220,6 +221,8 @@ class Bidder:
         bid = device.model_bid(outlook)
         if isinstance(device.port.model, Generator):
             return bid
+        if _must_show_its_power(device, outlook):
+            bid = [segment._replace(p_min_kw=segment.p_max_kw) for segment in bid]
         floor, cap = self._limits
         return [_given_up_by(segment, floor, cap + outlook.fee) for segment in bid]
 
@@ -316,6 +319,15 @@ class Bidder:
 
 def _kind_of(problem: str) -> str:
     return problem.partition(":")[0]
+
+
+def _must_show_its_power(device: Appliance, outlook: Outlook) -> bool:
+    """Says whether it is a car that may be slower than it is planned on, and then could wait no longer."""
+    car, is_planned_slow = device.port.model, outlook.import_kw <= METER_SLACK * SLOWEST_CAR_KW
+    if not isinstance(car, Car) or device.has_shown_its_power or is_planned_slow:
+        return False
+    needed_kwh, left_h = (device.port.latest(name) or 0.0 for name in ("needed_kwh", "leaves_in_h"))
+    return needed_kwh > SLOWEST_CAR_KW * max(0.0, left_h - float(car.spare_h + outlook.interval_h))
 
 
 def _halve(device: Appliance) -> None:
