@@ -224,9 +224,19 @@ def test_a_car_that_draws_less_than_its_file_says_is_ready_at_its_first_stay():
 def test_a_faster_one_shows_its_power_once_and_then_waits(most_kw):
     car = simulated_home.charger(20, leaves_in_h=5, does=lambda kw: min(kw, most_kw))
     home = SimulatedHome(includes=[], car=car)
-    assert home.run(DEAR, 2)[0].devices_kw[-1] == pytest.approx(most_kw)
+    assert home.run(DEAR, 3)[0].devices_kw[-1] == pytest.approx(most_kw)
     home.restart()
     assert not any(kw for interval in home.run(DEAR, 2) for kw in interval.devices_kw)
+
+
+@pytest.mark.parametrize(("watts", "needed_kwh"), [(3680, 20), (10, None)])
+def test_a_charger_that_cannot_be_asked_its_status_shows_its_car_by_charging(garage, watts, needed_kwh):
+    garage.link.call_briefly.return_value = {"status": "NotImplemented"}
+    asyncio.run(garage.charger._set_up())
+    values = [{"sampledValue": [POWER | {"value": watts}]}]
+    garage.charger.answer("MeterValues", {"connectorId": 1, "transactionId": 7, "meterValue": values})
+    garage.charger.report()
+    assert garage.device.port.latest("needed_kwh") == needed_kwh
 
 
 def test_the_limit_is_sent_again_as_a_charge_resumes(garage):

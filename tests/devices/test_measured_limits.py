@@ -5,6 +5,8 @@ import random
 import numpy as np
 import pytest
 
+from hushgrid.devices.adapters.port import PHASE_KW
+from hushgrid.devices.phases import Fuse
 from hushgrid.services.home.status import describe
 from tests.devices.homes import AGENT, BATTERY, PLUGGED_IN, Agent, envelope
 from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, battery, charger, inverter
@@ -58,6 +60,34 @@ def test_a_fuse_on_one_phase_is_kept_in_amps(volts, power_factor):
     house.load_amps[0], house.volts, house.power_factor = 22, volts, power_factor
     house.run(CHEAP, 4)
     assert house.over_s <= 2 and house.fullest_amps[-1] == pytest.approx(40, abs=0.5)
+
+
+SHOWS_NO_VOLTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a power shows no voltage")
+
+
+class HouseWithPowersByThePhase(House):
+    def _read_meter(self):
+        for name, amps in zip(PHASE_KW, self._amps(self.behind_meter), strict=True):
+            self.ports["base"].report(name, amps * self.volts / 1000)
+        SimulatedHome._read_meter(self)
+
+
+@pytest.mark.parametrize("fuses_volts", [212, pytest.param(230, marks=SHOWS_NO_VOLTS)])
+@pytest.mark.parametrize("cars_phases", [1, 3])
+def test_powers_by_the_phase_keep_the_fuse_at_a_low_voltage(cars_phases, fuses_volts):
+    car = wallbox(32, cars_phases, does=lambda kw: kw * 212 / 230, reports_every_s=30)
+    house = HouseWithPowersByThePhase(phases=3, car=car)
+    house.load_amps[0], house.volts, house.fuse = 22, 212, Fuse(40, 3, fuses_volts)
+    house.restart()
+    house.run(CHEAP, 4)
+    assert house.over_s <= 2 and house.fullest_amps[-1] == pytest.approx(40, abs=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device has 10 s to show that it obeys")
+def test_a_battery_that_ignores_its_cut_leaves_the_fuse_passed_for_only_a_reading_or_two():
+    house = House(car=wallbox(16), battery=battery(does=lambda _: 5))
+    house.run(CHEAP, at={100: house.switch(12)})
+    assert house.over_s <= 2
 
 
 @pytest.mark.parametrize("shows_amps", [False, True])

@@ -1,9 +1,12 @@
 """A device that obeys loses nothing by reporting seldom, or by tapering as it fills."""
 
+from functools import partial
+
 import pytest
 
 from hushgrid.devices.trace import Trace
-from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump
+from tests.devices.homes import AGENT
+from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump, inverter
 from tests.devices.whole_house import House, wallbox
 
 
@@ -48,6 +51,25 @@ def test_a_taper_does_not_hurry_the_next_stay(restarts):
     car.does = lambda kw: kw
     car.readings.update(needed_kwh=40, leaves_in_h=12)
     assert not any(kw for interval in home.run(DEAR, 3) for kw in interval.devices_kw)
+
+
+@pytest.mark.parametrize("cloud_kw", [1.2, 3])
+def test_panels_get_their_room_back_after_a_cloud_though_the_meter_shows_the_sun_first(cloud_kw):
+    panels = inverter(6, reports_every_s=2)
+    house = House(20, 3, solar=panels)
+    house.run(CHEAP)
+    sun = {51: partial(setattr, panels, "own_kw", cloud_kw), 81: partial(setattr, panels, "own_kw", 6)}
+    assert max(house.run(CHEAP, at=sun)[0].devices_kw[85:]) < -4.5
+    assert max(house.fullest_amps[300:]) < 20.1
+
+
+def test_a_setpoint_that_a_gate_cuts_before_the_next_record_is_marked_stale():
+    home = SimulatedHome(includes=[], battery=battery(), car=charger())
+    home.run(CHEAP)
+    home.ports["battery"].report("soc_percent", 100)
+    home.household.bids(1, AGENT)
+    assert home.ports["battery"].command[:2] == (0, True)
+    assert not home.ports["car"].command.stale and not home.household.status().stale_for
 
 
 @pytest.mark.xfail(

@@ -38,6 +38,43 @@ def test_a_hybrid_is_known_though_its_battery_boots_after_its_inverter():
         assert "hybrid's panels" in problem(panels)
 
 
+class LateHybridWithASetpoint(SimulatedBattery):
+    """Its model 704 sets its whole output. It shows no battery until it `has_booted`."""
+
+    has_booted = False
+
+    def __init__(self):
+        super().__init__(more_models=(124, 160))
+        self._put(160, 11, "16s", b"MPPT 1")  # IDStr
+        self._put(160, 31, "16s", b"StCha 2")
+
+    def _measure(self):
+        super()._measure()
+        self._put(124, 2, "H", 5000 * self.has_booted)  # WChaMax
+        self._put(124, 17, "H", 1)  # ChaGriSet
+        for offset in 2, 4:  # WHRtg, SoC
+            self._put(713, offset, "H", 5000 * self.has_booted)
+
+    @property
+    def controls(self):
+        return [model for model, switch in ((124, 5), (704, 22)) if self._get(model, switch, "H")]
+
+
+def test_its_battery_is_no_longer_steered_by_its_whole_output_once_it_has_booted():
+    with LateHybridWithASetpoint() as hybrid:
+        table = {
+            "kind": "battery",
+            "capacity_kwh": 5,
+            "max_kw": 5,
+            "sunspec": panels_at(hybrid.port)["sunspec"],
+        }
+        with connected(hybrid.port, table) as battery:
+            battery.port.command = command(2.0)
+            eventually(lambda: hybrid.controls == [704])
+            hybrid.has_booted = True
+            eventually(lambda: hybrid.controls == [124])
+
+
 def test_its_panels_may_give_its_whole_output_and_charge_its_battery_and_any_more_is_reported():
     with SimulatedHybrid(sun_kw=8.5) as hybrid, connected(hybrid.port, panels_at(hybrid.port)) as panels:
         eventually(lambda: "hybrid's panels" in problem(panels))

@@ -239,6 +239,16 @@ def test_a_clock_that_is_set_forward_just_after_the_act_loses_no_command(tmp_pat
 
 
 @pytest.mark.processes
+def test_an_agent_that_starts_ends_its_earlier_setpoint_before_it_says_that_it_is_online(tmp_path):
+    port, availability = free_port(), "hushgrid/home/availability"
+    with mosquitto(tmp_path, port), MqttPeer(port, {POWER: 0}) as peer:
+        eventually(lambda: peer.last(POWER))
+        with running(battery(), port):
+            eventually(lambda: peer.last(availability) and peer.last(SETPOINT))
+    assert list(peer.heard).index(SETPOINT) < list(peer.heard).index(availability)
+
+
+@pytest.mark.processes
 def test_a_new_connection_to_the_broker_is_not_told_that_a_setpoint_past_its_period_is_fresh(tmp_path):
     """As when the home wakes from a pause, and dials before it has marked its commands stale."""
     port, device = free_port(), battery()

@@ -219,6 +219,20 @@ def test_one_damaged_row_costs_only_its_own_agent_and_interval(tmp_path, damage)
     assert taken(tmp_path, interval=4) == true
 
 
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_one_row_that_is_typed_with_a_point_among_commas_costs_only_its_own_agent(tmp_path, is_sealed):
+    rows = [f"3;{agent};{row}" for agent in AGENTS for row in ("base;0,800;0,800;0;0", "car;3,680;0;100;120")]
+    rows[2] = rows[2].replace("0,800", "0.800")
+    header = "interval;" + BID_HEADER.replace(",", ";")
+    if is_sealed:  # as the manual tells a gateway to
+        lines = [f"{row.replace(';', ',')}\n".encode() for row in rows]
+        checks = [zlib.crc32(b"".join(sorted(lines[at : at + 2]))) for at in range(0, len(rows), 2)]
+        header, rows = f"{header};check", [f"{row};{checks[at // 2]}" for at, row in enumerate(rows)]
+    bids = taken(tmp_path, "\n".join([header, *rows, ""]))
+    assert {20, 22} <= bids.keys()
+    assert all(bid == [["base", 0.8, 0.8, 0, 0], ["car", 3.68, 0, 100, 120]] for bid in bids.values())
+
+
 def test_damage_to_the_only_row_that_shows_the_decimal_mark_turns_no_thousands_into_decimals(tmp_path):
     rows = ["20\tunit\t0\t-2.000\t60\t70", "21\tbase\t0,5\t0,5\t0\t0"]
     (path := tmp_path / "bids.csv").write_text("\n".join([BID_HEADER.replace(",", "\t"), *rows, ""]))

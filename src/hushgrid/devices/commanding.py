@@ -27,7 +27,8 @@ class Orders(NamedTuple):
     is_stale: bool = True
     price: float | None = None
     fee: float = 0.0
-    cut_when_taken_up: Collection[Appliance] = ()
+    cut: Collection[Appliance] = ()
+    """The devices whose setpoints are cut to a later bid than the one that they came from."""
     is_exact: bool = False
     """Neither the guard nor a probe may alter them, as when the operator has taken a generator out."""
     tried: Collection[Appliance] = ()
@@ -97,7 +98,7 @@ class Commander:
             self._choosers.pop(device, None)
             return
         orders = self.orders
-        is_ours = steering.is_cut or device in orders.cut_when_taken_up
+        is_ours = steering.is_cut or device in orders.cut
         is_stale = orders.is_stale or is_ours or device in orders.tried
         command = Command(
             device.to_tell_kw(steering.power_kw), is_stale, lapse.ends_at, lapse.ends_at + GRACE_S

@@ -222,7 +222,7 @@ class Household:
             devices = {device.name: status_of(device, *self._notes(device)) for device in self._devices}
             if (latest := self._latest) is None:
                 return HouseholdStatus(None, None, None, 0, devices)
-            is_fresh = self._is_fresh() and not self._commander.orders.cut_when_taken_up
+            is_fresh = self._is_fresh() and not any(each.is_resumed for each in self._commander.orders.cut)
             stale_for = int(latest.stale_for.max(initial=0 if is_fresh else 1))
             return HouseholdStatus(latest.interval, latest.hash, latest.price, stale_for, devices)
 
@@ -425,7 +425,9 @@ class Household:
             orders = Orders(dict.fromkeys(self._devices, 0.0), is_stale, is_exact=True)
         else:
             held_kw = self._held_kw()
-            cut = [each for each, power_kw in held_kw.items() if each.is_resumed and _is_cut(each, power_kw)]
+            cut = [
+                each for each, power_kw in held_kw.items() if not each.is_meter and _is_cut(each, power_kw)
+            ]
             strays_kw = {each: self._at_the_price_kw(each) for each in held_kw if each.response.strays}
             retries_kw = {} if is_stale else self._retries_kw(held_kw)
             wanted_kw = held_kw | strays_kw | retries_kw

@@ -128,12 +128,17 @@ class Meter:
             return least_kw, most_kw
         return (risen_kw, most_kw) if overload.sign > 0 else (least_kw, risen_kw)
 
-    def parts_kw(self, at: float) -> dict[Appliance, tuple[float, float]]:
+    def parts_kw(self, at: float, more_sun: bool = False) -> dict[Appliance, tuple[float, float]]:
         """Returns the least and the most that each device may have added to its reading at that time.
 
-        A device that is in doubt may have moved the meter since the last steady moment.
+        A device that is in doubt may have moved the meter since the last steady moment. With `more_sun`,
+        panels that have not reported since may have risen to their limit.
         """
         spans_kw = {device: self._span_kw(device, at) for device in self.included}
+        for device, (low_kw, high_kw) in spans_kw.items():
+            last = device.port.powers.last
+            if more_sun and isinstance(device.port.model, Solar) and last and last.at < at:
+                spans_kw[device] = min([low_kw, *(told.low_kw for told in device.commands(at, at))]), high_kw
         if (steady := self._steady) and all(device in steady.devices_kw for device in spans_kw):
             for device in self.in_doubt:
                 if (steady_kw := steady.devices_kw.get(device)) is not None:

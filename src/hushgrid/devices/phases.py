@@ -96,7 +96,10 @@ class Phases:
             self._rests_kw.pop((own, sign), None)
             return min(self.share(own).of(sign * meter.rest_kw()), self.fuse.phase_kw)
         at = min(phase.at for phase in phases)
-        spans = [self._loads(device, span_kw, at) for device, span_kw in meter.parts_kw(at).items()]
+        spans = [
+            self._loads(device, span_kw, at)
+            for device, span_kw in meter.parts_kw(at, more_sun=sign < 0).items()
+        ]
         fullest_kw = [
             max(sign * kw for kw in _less(phases, [span[end] for span in spans], evenly))
             for end, evenly in product((0, 1), (True, False))

@@ -126,13 +126,16 @@ class CsvTable:
         header, rows = self.header, self.header.rows_in(self.every_line)
         whole = self if len(rows) == len(self.lines) else split_rows(self.path, header, self.every_line, rows)
         texts = [*map("\n".join, zip(*whole.cells.values(), strict=True))]
-        marks = _marks_in(compress(texts, self.are_undamaged(whole.cells)))
+        marks = _marks_in(undamaged := [*compress(texts, self.are_undamaged(whole.cells))])
         usual = "," if header.separator == ";" else "."
         if not marks:  # a damaged row proves nothing, but it may have been all that showed another mark
             return usual if _marks_in(texts) in ([], [usual]) else ""
         if header.separator == ",":
             return "" if marks == [","] else "."
-        return marks[0] if len(marks) == 1 else ""
+        if len(marks) == 1:
+            return marks[0]
+        is_a_slip = usual == "," and sum("." in _marks_in([text]) for text in undamaged) == 1
+        return usual if is_a_slip else ""
 
 
 def read_csv(

@@ -195,6 +195,7 @@ class Bridge:
         refused = await subscribe(client, (*self._listeners, *self._controls, *self._switch_states))
         for topic, announcement in self._announcements.items():
             await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
+        await self._send_news(client, {})  # or an earlier life's setpoints would count again
         await client.publish(availability, "online", qos=1, retain=True)
         self._complain(refusal(refused) if refused else None)
         async with asyncio.TaskGroup() as tasks:
@@ -262,16 +263,20 @@ class Bridge:
                 sent_status, repeat_at = b"", time.monotonic() + _REPEAT_S
                 switched.clear()
             await self._switch(client, switched)
-            for name, port in self._ports.items():
-                command, left_s = port.command_and_left_s()
-                if name not in sent or _is_news(command, left_s, sent[name]):
-                    is_over = name not in sent and _is_running_out(command, left_s)
-                    payload = _payload(command, left_s, is_over)
-                    await client.publish(f"{self._config.prefix}/{name}/setpoint", payload, qos=1)
-                sent[name] = command
+            await self._send_news(client, sent)
             if (status := self._status()) != sent_status:
                 await client.publish(f"{self._config.prefix}/status", status)
                 sent_status = status
+
+    async def _send_news(self, client: aiomqtt.Client, sent: dict[str, Command | None]) -> None:
+        """Sends each command that differs from the one in `sent`, and notes it there."""
+        for name, port in self._ports.items():
+            command, left_s = port.command_and_left_s()
+            if name not in sent or _is_news(command, left_s, sent[name]):
+                is_over = name not in sent and _is_running_out(command, left_s)
+                payload = _payload(command, left_s, is_over)
+                await client.publish(f"{self._config.prefix}/{name}/setpoint", payload, qos=1)
+            sent[name] = command
 
     async def _switch(self, client: aiomqtt.Client, switched: dict[str, str]) -> None:
         for switch in self._switches:
