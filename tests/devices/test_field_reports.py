@@ -230,7 +230,8 @@ def test_a_faster_one_shows_its_power_once_and_then_waits(most_kw):
 
 
 @pytest.mark.parametrize(("watts", "needed_kwh"), [(3680, 20), (10, None)])
-def test_a_charger_that_cannot_be_asked_its_status_shows_its_car_by_charging(garage, watts, needed_kwh):
+def test_a_charger_that_cannot_be_asked_its_status_shows_its_car_by_charging(monkeypatch, watts, needed_kwh):
+    garage = Garage(monkeypatch)
     garage.link.call_briefly.return_value = {"status": "NotImplemented"}
     asyncio.run(garage.charger._set_up())
     values = [{"sampledValue": [POWER | {"value": watts}]}]

@@ -143,6 +143,32 @@ def test_a_departure_that_passed_while_another_was_chosen_was_not_missed(tmp_pat
     assert garage.hear(LATE, [50]) == 0
 
 
+def test_a_departure_that_passes_while_an_empty_charger_is_away_hurries_nobody(tmp_path):
+    garage = Garage(tmp_path)
+    garage.choices.choose({"car/departure": "07:00"})
+    garage.hear(EVENING, [50], "Available", None)
+    garage.ports["car"].slept_s = HOUR_S
+    for wall_s in EVENING + HOUR_S, LATE:
+        garage.choices.tick(wall_s)
+    assert garage.hear(LATE, [50]) == 0
+
+
+@pytest.mark.parametrize(("reason", "has_left"), [("evdisconnected", True), ("powerloss", False)])
+def test_charge_now_and_a_missed_departure_end_with_an_unplugging_that_is_told_late(
+    tmp_path, reason, has_left
+):
+    garage = Garage(tmp_path)
+    garage.hear(EVENING, [50], "Available", None)
+    garage.hear(EVENING, [50], "Charging")
+    garage.choices.choose({"car/departure": "07:00", "car/charge_now": "on"})
+    garage.choices.tick(EVENING)
+    garage.session.stop_transaction(7, reason)
+    garage.session.start_transaction(8, 50, LATE)
+    garage.hear(LATE, [50], "Charging", 8)
+    assert garage.choices.values()["car/charge_now"] != has_left
+    assert (garage.ports["car"].latest("leaves_in_h") > 0) == has_left
+
+
 def test_damaged_notes_do_not_stop_the_home(tmp_path):
     (tmp_path / "devices.json").write_text('{"car": 7}')
     assert Garage(tmp_path).hear(EVENING, [50]) == 0

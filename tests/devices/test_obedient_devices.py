@@ -53,6 +53,19 @@ def test_a_taper_does_not_hurry_the_next_stay(restarts):
     assert not any(kw for interval in home.run(DEAR, 3) for kw in interval.devices_kw)
 
 
+def test_a_car_that_comes_between_two_gates_is_not_capped_at_the_last_ones_taper():
+    car = charger(does=lambda kw: min(kw, 0.5))
+    home = SimulatedHome(includes=[], car=car)
+
+    def swap(needed_kwh):
+        car.readings["needed_kwh"], car.does = needed_kwh, lambda kw: kw
+
+    home.run(CHEAP, 4)
+    assert "does not follow" in home.shown("car")
+    home.run(CHEAP, at={10: lambda: swap(0), 30: lambda: swap(20)})
+    assert home.run(CHEAP)[0].devices_kw[-1] > 11
+
+
 @pytest.mark.parametrize("cloud_kw", [1.2, 3])
 def test_panels_get_their_room_back_after_a_cloud_though_the_meter_shows_the_sun_first(cloud_kw):
     panels = inverter(6, reports_every_s=2)

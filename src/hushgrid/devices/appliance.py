@@ -92,6 +92,10 @@ class Appliance:
     """The time of the last reading that was held against a command."""
     stay_peak: Sample = _NO_PEAK
     """The most that a car has drawn since it was last idle, and the time of the last reading looked at."""
+    stays_judged: int = 0
+    """How many of a car's stays had ended when it was last judged."""
+    leaves_in_h: float = 0.0
+    """Of a car, when it was last judged. So the order of cars does not change between gates."""
     bidding: TimedCalls = field(default_factory=TimedCalls)
     planning: TimedCalls = field(default_factory=TimedCalls)
     """Apart, so that a late plan costs no bid."""
@@ -192,7 +196,8 @@ class Appliance:
         least_kw, most_kw = map(float, limits_kw(self.bid_or_guess))
         if self.is_unsteered or not self.bid:
             return Claim(least_kw, most_kw, Rank.PHYSICAL)
-        return Claim(least_kw, most_kw, self._rank, self.least_on_kw)
+        due_in_h = self.leaves_in_h if self._rank == Rank.CAR else 0.0
+        return Claim(least_kw, most_kw, self._rank, self.least_on_kw, due_in_h)
 
     @property
     def _rank(self) -> Rank:
@@ -350,7 +355,9 @@ class Appliance:
         if isinstance(model, Car):
             for sample in self.port.powers.after(self.stay_peak.at):
                 self.stay_peak = Sample(max(self.stay_peak.value, sample.value), sample.at)
-        if self.is_an_idle_car:
+            self.leaves_in_h = self.port.latest("leaves_in_h") or 0.0
+        if self.is_an_idle_car or self.stays_judged != self.port.stays_ended:
+            self.stays_judged = self.port.stays_ended
             self.response = for_the_next_car(before, self.stay_peak.value)
             self.stay_peak = self.stay_peak._replace(value=0.0)
         else:

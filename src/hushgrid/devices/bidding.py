@@ -17,7 +17,7 @@ Rules:
 
 import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -34,6 +34,7 @@ from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.model import METER_SLACK, Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.own_power import (
     batteries_in_turn,
+    check_its_meters,
     forbid_futile_exports,
     keep_the_sun_for_batteries,
     with_own_power,
@@ -85,13 +86,22 @@ class Bidder:
         return sum(meter.rest_kw() for meter in self.meters.values())
 
     def present_rooms(self, envelope: Room) -> Rooms:
-        """A device that a meter may include makes no room under the fuse: the meter may show that already."""
+        """A device that a meter may include makes no room under the fuse: the meter may show that already.
+
+        Nor does one that is lost, unless a meter would show it stopping.
+        """
         rooms = self._fuse_rooms(self.rest_kw(), self._phases.limit() if self._phases else None)
-        limits = rooms.with_sum_within(envelope).limits
+        lost = [each for each in self._unmetered(self.counted) if each.port.silence or each.port.lost_link]
+        limits = rooms.with_sum_within(envelope).with_none_made_by(lost).limits
         if self.main_fuse_kw == math.inf or all(meter.is_described for meter in self.meters.values()):
             return Rooms(limits)
         in_doubt = [device for meter in self.meters.values() for device in meter.in_doubt]
         return Rooms((Limit(rooms.total, dict.fromkeys(in_doubt, Share(makes_room=False))), *limits))
+
+    def _unmetered(self, devices: Iterable[Appliance]) -> list[Appliance]:
+        """Returns those that no meter includes."""
+        included = {device for meter in self.meters.values() for device in meter.included}
+        return [device for device in devices if device not in included]
 
     def metered_rooms(self) -> Rooms:
         """Returns what is left of the fuse, by the readings of the meters and of devices outside them."""
@@ -217,6 +227,7 @@ class Bidder:
         if isinstance(device.port.model, Car):
             outlook = outlook._replace(import_kw=self._to_plan_on_kw(device, float(outlook.import_kw)))
         if isinstance(device.port.model, Battery):
+            check_its_meters(device, self._unmetered(self.meters))
             outlook = with_own_power(outlook, device, self.counted, self.rest_kw())
         bid = device.model_bid(outlook)
         if isinstance(device.port.model, Generator):
@@ -231,7 +242,7 @@ class Bidder:
         cars = [device for device in self.counted if isinstance(device.port.model, Car)]
         needs_kwh = {device: device.port.latest("needed_kwh") or 0.0 for device in cars}
         share = needs_kwh[car] / sum(needs_kwh.values()) if needs_kwh[car] else 1.0
-        room_kw = min(import_kw, self.rooms.left_for(car).import_kw)
+        room_kw = min(import_kw, self.rooms.for_cars(self.counted).left_for(car).import_kw)
         if phases := self._phases:
             room_kw = min(room_kw, FUSE_SHARE_TO_PLAN_ON * phases.fuse.phase_kw / phases.share(car).part)
         model, reach = car.port.model, car.response.draws

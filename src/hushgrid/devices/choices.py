@@ -119,6 +119,8 @@ class Choices:
         """A sentence for its owner on each choice that is kept, but is not in force."""
         self._silent_cars: set[str] = set()
         """The cars whose need was unknown at the last tick."""
+        self._stays: dict[str, int] = {}
+        """By control: how many of its car's stays had ended when it was last chosen, or counted down."""
         self._adopt()
 
     @property
@@ -157,6 +159,8 @@ class Choices:
             changes = {key: self._parsed(key, text.strip()) for key, text in texts.items()}
             self._models(_changed(self._chosen, changes))
             self._saved.save(_changed(self._saved.values, changes))
+            for control in (self.controls[key] for key in changes if key != PAUSE.key):
+                self._note_the_stay(control)
             if PAUSE.key in changes and changes[PAUSE.key] is None:
                 for aside in self._damaged:
                     with suppress(OSError):  # then the next start pauses it again
@@ -195,8 +199,14 @@ class Choices:
         for name, device in self._devices.items():
             device.port.kept = saved.get(name, {})
 
+    def _note_the_stay(self, control: Control) -> None:
+        self._stays[control.key] = self._devices[control.device].port.stays_ended
+
+    def _has_its_stay_ended(self, control: Control) -> bool:
+        return self._stays.get(control.key, 0) != self._devices[control.device].port.stays_ended
+
     def _end_if_charged(self, control: Control) -> None:
-        if self._needed_kwh(control.device) == 0:
+        if self._needed_kwh(control.device) == 0 or self._has_its_stay_ended(control):
             with suppress(BadInput):  # a full disk; the next tick tries again
                 self.choose({control.key: "off"})
 
@@ -205,7 +215,9 @@ class Choices:
         port = self._devices[name := control.device].port
         time_of_day = port.departure
         note = f"departure {time_of_day:%H:%M}" if time_of_day else ""
-        noted_at = math.inf if self._has_been_out(name) else port.kept.get(note, math.inf)
+        is_a_new_stay = self._has_been_out(name) or self._has_its_stay_ended(control)
+        self._note_the_stay(control)
+        noted_at = math.inf if is_a_new_stay else port.kept.get(note, math.inf)
         if time_of_day and (needed_kwh := self._needed_kwh(name)) is not None:
             port.kept[_LAST_NEED] = math.ceil(needed_kwh)
         for key in list(port.kept):  # in place, since other threads keep other keys
@@ -215,7 +227,7 @@ class Choices:
             port.given = {}
             return
         leaves_at = next_time(time_of_day, wall_s)
-        if self._needed_kwh(name) != 0:  # the clock may have been fast when it was noted
+        if port.kept.get(_LAST_NEED) != 0:  # the clock may have been fast when it was noted
             port.kept[note] = leaves_at = min(leaves_at, noted_at)
         port.given = {"leaves_in_h": max(0.0, leaves_at - wall_s) / 3600}
 
@@ -227,8 +239,7 @@ class Choices:
             self._silent_cars.add(name)
             return False
         self._silent_cars.discard(name)
-        last_kwh = device.port.kept.get(_LAST_NEED, math.inf)
-        return was_silent and (last_kwh == 0 or needed_kwh > last_kwh + _LEAST_TRIP_KWH)
+        return was_silent and needed_kwh > device.port.kept.get(_LAST_NEED, math.inf) + _LEAST_TRIP_KWH
 
     def _needed_kwh(self, name: str) -> float | None:
         return self._devices[name].port.latest("needed_kwh")

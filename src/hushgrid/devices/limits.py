@@ -57,6 +57,12 @@ class Claim(NamedTuple):
     rank: Rank
     least_on_kw: float = 0.0
     """It draws at least this whenever it draws at all."""
+    due_in_h: float = 0.0
+
+    @property
+    def precedence(self) -> tuple[Rank, float]:
+        """Of equal ranks, the one that is due later gives way first."""
+        return self.rank, -self.due_in_h
 
     def peak_kw(self, power_kw: float) -> float:
         """The most that it draws at any instant, at that mean power."""
@@ -84,15 +90,16 @@ class Share(NamedTuple):
         return self.part * (power_kw if self.makes_room else max(0.0, power_kw))
 
     def of_claim(self, claim: Claim) -> Claim:
-        return Claim(self.of(claim.least_kw), self.of(claim.most_kw), claim.rank, self.of(claim.least_on_kw))
+        least_kw, most_kw, least_on_kw = map(self.of, (claim.least_kw, claim.most_kw, claim.least_on_kw))
+        return claim._replace(least_kw=least_kw, most_kw=most_kw, least_on_kw=least_on_kw)
 
 
 def granted_duties_kw(claims: Sequence[Claim], room_kw: float) -> dict[int, float]:
-    """What is left of each duty that does not fit, by its place. Of equal ranks, the first comes first."""
+    """What is left of each duty that does not fit, by its place. Of equals, the first comes first."""
     duties = [k for k, claim in enumerate(claims) if claim.least_kw > 0 and claim.rank != Rank.PHYSICAL]
     room_kw -= sum(claim.least_kw for k, claim in enumerate(claims) if k not in duties)
     granted = {}
-    for k in sorted(duties, key=lambda k: -claims[k].rank):
+    for k in sorted(duties, key=lambda k: claims[k].precedence, reverse=True):
         claim = claims[k]
         power_kw = claim.within(claim.least_kw, max(0.0, room_kw))
         room_kw -= claim.peak_kw(power_kw)
@@ -107,7 +114,7 @@ def cut_kw(claims: Sequence[Claim], powers_kw: Sequence[float], room_kw: float) 
     Devices first give up what they could do without, and then their duties. Last, batteries supply the rest.
     """
     powers_kw = list(powers_kw)
-    order = sorted(range(len(claims)), key=lambda k: (claims[k].rank, -k))
+    order = sorted(range(len(claims)), key=lambda k: (claims[k].precedence, -k))
     steps = [(k, max(0.0, claims[k].least_kw)) for k in order]
     steps += [(k, 0.0) for k in order if claims[k].rank != Rank.PHYSICAL]
     steps += [(k, claims[k].least_kw) for k in order if claims[k].rank == Rank.BATTERY]

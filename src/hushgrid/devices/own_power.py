@@ -7,6 +7,7 @@ at any price, and to store only the surplus that they leave now. Between gates i
 import math
 from collections.abc import Mapping, Sequence
 
+from hushgrid.devices.adapters.port import DeviceProblem
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.limits import SAME_KW, Claim, Rank, capped
 from hushgrid.devices.models.battery import Battery
@@ -27,6 +28,19 @@ def batteries_in_turn(devices: Sequence[Appliance]) -> list[Appliance]:
     """Those with modes come first, since they store the surplus at any price."""
     batteries = [device for device in devices if isinstance(device.port.model, Battery)]
     return sorted(batteries, key=lambda device: not isinstance(device.port.model, ModalBattery))
+
+
+def check_its_meters(battery: Appliance, meters: Sequence[Appliance]) -> None:
+    """Raises `DeviceProblem` if its owner keeps it to the home's own power, and that is not known."""
+    model = battery.port.model
+    if (
+        isinstance(model, Battery)
+        and not isinstance(model, ModalBattery)
+        and not (model.grid_charge and model.export)
+    ):
+        for meter in meters:
+            if meter.port.silence:
+                raise DeviceProblem(f"it can't be kept to your home's own power while {meter.name} is silent")
 
 
 def with_own_power(

@@ -10,7 +10,7 @@ import msgspec
 
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
-from hushgrid.devices.limits import SAME_KW, Rank, Room
+from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.modal_battery import ModalBattery, Mode
@@ -127,9 +127,7 @@ def _late_cars(devices: Sequence[Appliance], rooms: Rooms, limit: str) -> dict[A
     `limit` names what sets the room for their sum. Cars that leave sooner are taken to have it first.
     """
     cars = [(device, model) for device in devices if isinstance(model := device.port.model, Car)]
-    for device in devices:
-        if not isinstance(device.port.model, Car) and device.claim.rank != Rank.BATTERY:
-            rooms = rooms.less(device, max(0.0, device.claim.least_kw))
+    rooms = rooms.for_cars(devices)
     warnings, taken_kwh = {}, 0.0
     for device, car in sorted(cars, key=lambda each: each[0].port.latest("leaves_in_h") or 0.0):
         needed_kwh, left_h = device.port.latest("needed_kwh"), device.port.latest("leaves_in_h")

@@ -4,11 +4,12 @@ One limit is on the sum of the devices. A fuse that is kept by the phase adds an
 counts by its share (`phases`). The rules of `limits` are the same for both.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.limits import Room, Share
+from hushgrid.devices.limits import Rank, Room, Share
+from hushgrid.devices.models.car import Car
 
 
 class Limit(NamedTuple):
@@ -43,6 +44,23 @@ class Rooms(NamedTuple):
     def without(self, device: Appliance, high_kw: float, low_kw: float | None = None) -> "Rooms":
         """What is left once a device no longer has that power. It undoes `less`."""
         return self._added(device, 1, high_kw, high_kw if low_kw is None else low_kw)
+
+    def for_cars(self, devices: Iterable[Appliance]) -> "Rooms":
+        """Returns what is left beside the duties that come before any car."""
+        rooms = self
+        for device in devices:
+            claim = device.claim
+            if not isinstance(device.port.model, Car) and claim.rank != Rank.BATTERY:
+                rooms = rooms.less(device, max(0.0, claim.least_kw))
+        return rooms
+
+    def with_none_made_by(self, devices: Collection[Appliance]) -> "Rooms":
+        """Returns these, where what those devices give is no room for the others."""
+        limits = []
+        for limit in self.limits:
+            shares = {device: limit.share(device)._replace(makes_room=False) for device in devices}
+            limits.append(limit._replace(shares={**limit.shares, **shares}))
+        return Rooms(tuple(limits))
 
     def within(self, other: "Rooms") -> "Rooms":
         """Returns the tighter of the two, for each limit and direction."""

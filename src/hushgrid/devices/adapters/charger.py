@@ -224,6 +224,7 @@ class Charger:
         schedule = await self._ask_for_setting_up("GetCompositeSchedule", connectorId=connector, duration=1)
         self._clock.read(text(schedule, "scheduleStart"))  # which is the charger's present time
         self._session.unanswered.clear()
+        self._session.tells_its_status = self._session.status is not None
         await self._follow(self._order())
 
     async def _ask_for_setting_up(self, action: str, **payload: object) -> Fields:

@@ -63,6 +63,8 @@ class ChargingSession:
         assert isinstance(port.model, Car)
         self._config, self._port, self._car = config, port, port.model
         self._has_car = self._is_unplugged = self._is_at_zero = False
+        self.tells_its_status = True
+        """It is false for a charger that did not when it was asked."""
         self.is_alone = False
         """The charger has said that it has no other connector."""
         self.must_be_left_on = False
@@ -237,6 +239,8 @@ class ChargingSession:
                 self._transaction = None
             else:
                 self._start_afresh()
+            if reason in _OWNERS_REASONS:  # from its queue, no status may follow that shows this
+                self._port.report("needed_kwh", 0.0)
         self._has_car = self.status in _PLUGGED_IN
 
     def _cut_off(self) -> None:
@@ -270,6 +274,8 @@ class ChargingSession:
         self._newest_stamp_s = at_s
         before_kwh, was_metered = self._count.delivered_kwh(), self._is_metered
         if (power_kw := self._sampled_kw(samples)) is not None:
+            if self.status is None and not self.tells_its_status and power_kw > _STANDBY_KW:
+                self.set_status("Charging", time.time())
             self._count.read_power(power_kw, Moment(uptime(), at_s))
             is_put_right = uptime() - self.resumed_at < _RESUMING_S and power_kw > self._allowed_kw
             self._metered = None if is_put_right else (at_s, power_kw)

@@ -121,6 +121,8 @@ class Port:
         """Readings that its owner's choices stand in for."""
         self.departure: datetime.time | None = None
         """When its owner has chosen that a car leaves."""
+        self.stays_ended = 0
+        """How often a car has come to need nothing. That may be too brief for anyone to see."""
         self.kept: dict[str, float] = {}
         """What must outlast a restart. `Choices` saves it, and puts it back before the adapters are made."""
         self.slept_s = 0.0
@@ -214,6 +216,8 @@ class Port:
             value = 0.0
         if name == "soc_percent" and 100 < value <= _MOST_PERCENT:
             value = 100.0
+        if name == "needed_kwh" and value == 0:
+            self.stays_ended += name not in self._samples or self._samples[name].value != 0
         self._samples[name] = sample = Sample(value, self._now() - age_s)
         if name == "power_kw" and self._could_be_drawn(value):
             self.powers.add(Sample(value, sample.at + spread_s * (age_s <= self._silent_after_s)))

@@ -1,0 +1,44 @@
+"""A car is ready beside other duties, and no room or power is counted on from a device that is silent."""
+
+import pytest
+
+from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, heat_pump, inverter
+from tests.devices.whole_house import House, wallbox
+
+
+def test_a_car_plans_on_the_room_that_the_heating_leaves():
+    car = wallbox(needed_kwh=0.8, leaves_in_h=0.5)
+    home = SimulatedHome(1, 6, includes=[], car=car, pump=heat_pump(17))
+    home.choose("car", spare_h=0.02)
+    home.run(DEAR, 30)
+    assert car.readings["needed_kwh"] == 0
+
+
+def test_the_car_that_leaves_first_has_the_room_first():
+    car = wallbox(needed_kwh=1.5, leaves_in_h=0.25)
+    home = SimulatedHome(0.5, 9.2, includes=[], van=wallbox(needed_kwh=50, leaves_in_h=7), car=car)
+    intervals = home.run(DEAR, 15)
+    assert car.readings["needed_kwh"] == 0 and max(max(each.house_kw) for each in intervals) < 9.21
+
+
+@pytest.mark.parametrize(("fault", "noticed_after_s"), [(None, 600), ("silent", 0)])
+def test_panels_beside_the_meter_make_no_room_once_they_are_lost(fault, noticed_after_s):
+    house = House(25, inside=[], solar=inverter(5), car=wallbox())
+    house.run(CHEAP)
+    house.devices["solar"].is_online, house.devices["solar"].power_kw = False, 0
+    if fault:
+        house.ports["solar"].lose_link(fault)
+    house.run(CHEAP, 3)
+    assert house.over_s <= noticed_after_s + 2 and house.fullest_amps[-1] > 24.5
+
+
+@pytest.mark.parametrize("export", [False, True])
+def test_a_battery_that_keeps_to_its_homes_own_use_is_let_go_while_the_meter_is_silent(export):
+    home = SimulatedHome(4, includes=[], battery=battery())
+    home.choose("battery", export=export)
+    home.meter_every_s = 10**6
+    home.run(DEAR, 12)
+    assert (home.ports["battery"].command is not None) == export
+    assert export or "base is silent" in home.shown("battery")
+    home.meter_every_s = 1
+    assert home.run(DEAR, 2)[1].devices_kw[-1] <= -4
