@@ -7,7 +7,7 @@ import pytest
 from hushgrid.devices.trace import Trace
 from tests.devices.homes import AGENT
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump, inverter
-from tests.devices.whole_house import House, wallbox
+from tests.devices.whole_house import KW_PER_AMP, House, wallbox
 
 
 @pytest.mark.parametrize("oven_at", [100, 120, 140])
@@ -64,6 +64,24 @@ def test_a_car_that_comes_between_two_gates_is_not_capped_at_the_last_ones_taper
     assert "does not follow" in home.shown("car")
     home.run(CHEAP, at={10: lambda: swap(0), 30: lambda: swap(20)})
     assert home.run(CHEAP)[0].devices_kw[-1] > 11
+
+
+def test_a_car_whose_stamps_are_slow_is_not_cut_for_starting():
+    house = House(car=wallbox(leaves_in_h=40))
+    port, report = house.ports["car"], house.ports["car"].report
+    port.report = lambda name, value, *stamp: (
+        report(name, value, *stamp) if stamp else port.report_if_newer(name, value, 30)
+    )
+    house.run(DEAR)
+    assert min(house.run(CHEAP)[0].devices_kw) > 7.3
+
+
+def test_a_car_that_draws_an_amp_less_than_it_is_told_is_not_capped_at_a_cut():
+    house = House(car=wallbox(does=lambda kw: max(0.0, kw - KW_PER_AMP)))
+    house.load_amps[0] = 33
+    house.run(CHEAP, 3)
+    house.load_amps[0] = 2
+    assert house.run(CHEAP, 2)[1].devices_kw[-1] > 7 and house.over_s <= 2
 
 
 @pytest.mark.parametrize("cloud_kw", [1.2, 3])

@@ -309,10 +309,11 @@ class Appliance:
                 self.doubted_reading = sample
 
     def last_seen(self, settle_s: float) -> Seen | None:
-        """Returns its last reading beside the commands that it had at that time."""
+        """Returns its last reading beside the commands that it had then, though its clock may be slow."""
         if (sample := self.port.powers.last) is None:
             return None
-        return self.expected(sample, settle_s)
+        newer_s = self.port.may_be_newer_s
+        return self.expected(sample._replace(at=sample.at + newer_s), settle_s + newer_s)
 
     def expected(self, sample: Sample, settle_s: float, called_since: float = math.inf) -> Seen | None:
         """What that reading should be. None if the device was on its own, up to `settle_s` before.
@@ -419,5 +420,5 @@ def _following_kw(told: Told, called_kw: Sequence[float]) -> tuple[float, float]
 
 def _build_of(model: Model) -> Build:
     if isinstance(model, Car):
-        return Build(parts=model.phases)
+        return Build(parts=model.phases, margin_kw=METER_SLACK * float(model.kw_per_amp))
     return Build(isinstance(model, Battery), 1 if isinstance(model, Switched | ModalBattery) else None)

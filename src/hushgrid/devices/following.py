@@ -74,6 +74,8 @@ class Build(NamedTuple):
     """A battery that won't go one way at all can still be steered the other way."""
     parts: int | None = None
     """It uses whole ones of so many equal parts, as a car does phases. A relay has one."""
+    margin_kw: float = 0.0
+    """It may stay this far below any command, as many cars do by an amp. That shows no ceiling."""
 
 
 _FULL = Reach()
@@ -183,7 +185,7 @@ def _learnt(response: Response, seen: Seen, build: Build) -> Response:
         reach = _FULL
     elif is_stuck:
         reach = Reach(did_kw / told_kw, did_kw, is_proportion=False)
-    elif did_kw > (1 - USUAL_ERROR) * told_kw:
+    elif told_kw - did_kw < max(USUAL_ERROR * told_kw, build.margin_kw):
         reach = Reach(did_kw / told_kw)
     elif build.parts and (1 - USUAL_ERROR) * seen.low_kw < did_kw < seen.low_kw < seen.high_kw:
         known = response.draws  # it was told whole amps, and the rest is the voltage
