@@ -17,10 +17,11 @@ from pathlib import Path
 import httpx
 import tomli_w
 
-from tests.authority.enrolled import AUDITOR, COORDINATOR, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.authority.joining import Board
 from tests.console.support import answers, bearer
 from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
+from tests.pages.support import LAPTOP, Screen
 from tests.support import PATIENCE_S, eventually, free_port
 
 HOME, GENERATORS_HOST = "home", "host-0"
@@ -33,6 +34,26 @@ _TOPIC = "hushgrid/home"
 
 def change_config(path: Path, **tables: object) -> None:
     path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | tables))
+
+
+def start_with_a_console(market: Enrolled, **http: object) -> tuple[str, str]:
+    """Starts a market that may have events. Returns its console's address, and an operator's token."""
+    market.enroll("programme --premium 400 --events-a-month 9")
+    for name in COORDINATOR, AUDITOR:
+        market.copy("directory.signed", name)
+    config, address = market.machine(COORDINATOR) / "node.toml", f"127.0.0.1:{free_port()}"
+    change_config(config, http={"listen": address, **http})
+    token = hushgrid("token", config, "ana", "--role", "operator")[1].split()[0]
+    market.start()
+    eventually(lambda: answers(f"http://{address}"))
+    return f"http://{address}", token
+
+
+def signed_in(browser, url: str, token: str) -> Screen:
+    page = Screen(browser, url, LAPTOP)
+    page.type("token", f"{token}\n")
+    page.shows("header", "ana (operator)")
+    return page
 
 
 class Cooperative:

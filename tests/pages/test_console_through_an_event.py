@@ -11,13 +11,12 @@ import httpx
 import pytest
 
 from hushgrid.market.outlook import HOUR
-from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
+from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.console.browser import open_browser
-from tests.console.support import answers, bearer
+from tests.console.support import bearer
 from tests.console.vtn import serving_vtn, supplier_event
 from tests.devices.support import MqttPeer, mosquitto
-from tests.pages.cooperative import change_config
-from tests.pages.support import LAPTOP, Screen
+from tests.pages.cooperative import change_config, signed_in, start_with_a_console
 from tests.support import PATIENCE_S, eventually, free_port
 
 pytestmark = pytest.mark.processes
@@ -59,26 +58,6 @@ def test_an_event_starts_on_the_hour_of_a_zone_that_is_half_an_hour_off(tmp_path
         page.shows("#outcome", "Not confirmed", zone)
         call_at("17:00")
         page.shows("#next-event", "to come", "17:00", "18:00")
-
-
-def start_with_a_console(market: Enrolled, **http: object) -> tuple[str, str]:
-    """Starts a market that may have events. Returns its console's address, and an operator's token."""
-    market.enroll("programme --premium 400 --events-a-month 9")
-    for name in COORDINATOR, AUDITOR:
-        market.copy("directory.signed", name)
-    config, address = market.machine(COORDINATOR) / "node.toml", f"127.0.0.1:{free_port()}"
-    change_config(config, http={"listen": address, **http})
-    token = hushgrid("token", config, "ana", "--role", "operator")[1].split()[0]
-    market.start()
-    eventually(lambda: answers(f"http://{address}"))
-    return f"http://{address}", token
-
-
-def signed_in(browser, url: str, token: str) -> Screen:
-    page = Screen(browser, url, LAPTOP)
-    page.type("token", f"{token}\n")
-    page.shows("header", "ana (operator)")
-    return page
 
 
 class Operator:

@@ -1,0 +1,68 @@
+"""The console's page on a running market, while an interval is late and as the clocks go back."""
+
+import csv
+import os
+import time
+from datetime import datetime
+from itertools import count
+from unittest import mock
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from benchmarks.clearing.wrong_clocks import faked_clock
+from tests.authority.enrolled import Enrolled
+from tests.console.browser import open_browser
+from tests.pages.cooperative import signed_in, start_with_a_console
+from tests.support import eventually
+
+_OPTIONS = "--limit-kw", 100, "--wholesale-price", 10, "--min-share", 1
+_ZONES = "Europe/Berlin", "Australia/Sydney"
+"""In one of them the clocks go back before the nodes' certificates end."""
+
+
+@pytest.mark.processes(minutes=2)
+def test_an_interval_that_waits_for_a_host_that_was_stopped_is_not_shown_as_fresh(tmp_path):
+    times = "--period-s", 60, "--deadline-s", 58, "--first-gate-at", round(time.time()) + 20
+    with Enrolled(tmp_path, 2, *_OPTIONS, *times, island=False) as market:
+        url, token = start_with_a_console(market)
+        with open_browser() as browser:
+            page = signed_in(browser, url, token)
+            page.shows("#state", "Fresh")
+            market.stop("host-1")
+            page.drops("#state", "Fresh")
+            page.shows("#state", "No price yet")
+            page.shows("#alarms", "has no price yet", "Too few homes are connected")
+
+
+@pytest.mark.processes
+def test_the_day_that_is_picked_is_saved_at_once_and_in_order_as_the_clocks_go_back(tmp_path):
+    """The market starts just after that day, so its leader first writes a stale record for each interval."""
+    change_at, zone = _when_clocks_next_go_back()
+    midnight_at = change_at - 3 * 3600
+    times = "--first-gate-at", midnight_at - 600
+    with Enrolled(tmp_path, 2, *_OPTIONS, *times, island=False) as market, open_browser() as browser:
+        (tmp_path / "faketime").write_text(f"{change_at + 22 * 3600 + 300 - time.time():+.0f}\n")
+        with mock.patch.dict(os.environ, faked_clock(tmp_path / "faketime")):
+            url, token = start_with_a_console(market)
+        page = signed_in(browser, url, token)
+        browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": zone.key})
+        downloads = {"behavior": "allow", "downloadPath": str(tmp_path)}
+        browser.execute_cdp_cmd("Browser.setDownloadBehavior", downloads)
+        browser.refresh()
+        page.shows("#shown", "to 303")
+        day = f"{datetime.fromtimestamp(change_at, zone):%F}"
+        page.run("day.value = arguments[0]; day.dispatchEvent(new Event('change')); csv.click()", day)
+        saved = tmp_path / "intervals-2-301.csv"
+        rows = eventually(lambda: saved.exists() and list(csv.reader(saved.read_text().splitlines()))[1:])
+        assert len({row[1] for row in rows}) == 25 * 12
+        page.shows("#shown", "intervals 2 to 301")
+
+
+def _when_clocks_next_go_back() -> tuple[int, ZoneInfo]:
+    return next(
+        (at, zone)
+        for at in count(3600 * int(time.time() // 3600), 3600)
+        for zone in map(ZoneInfo, _ZONES)
+        if datetime.fromtimestamp(at, zone).fold
+    )
