@@ -339,7 +339,7 @@ def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase(tmp_path, 
     agent.report("base", power_kw=3 * KW_PER_AMP)
     agent.report("car", **PLUGGED_IN)
     car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 3 * KW_PER_AMP
-    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 3, abs=0.01)
+    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 3 / cars_phases, abs=0.01)
     assert f"kept as {phases} x {amps} A. Give your fuse" in describe(agent.home._status)
 
 
@@ -371,11 +371,16 @@ def test_a_small_fuse_whose_sum_is_rounded_is_kept_on_each_phase(tmp_path):
     assert agent.home.bids(0, AGENT).p_max_kw.sum() <= 13.1 * KW_PER_AMP
 
 
-def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path):
-    agent = Agent(tmp_path, "[devices.base]\nincludes = []\n[devices.car]\n", top="main_fuse_kw = 17.25")
+HAS_THE_SUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has all that the sum leaves")
+
+
+@pytest.mark.parametrize("phases", [1, pytest.param(3, marks=HAS_THE_SUM)])
+def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path, phases):
+    devices = f"[devices.base]\nincludes = []\n[devices.car]\nphases = {phases}\n"
+    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
     agent.report("base", power_kw=3)
     agent.report("car", **PLUGGED_IN)
-    assert agent.home.bids(0, AGENT).p_max_kw.sum() <= 25 * KW_PER_AMP + 0.01
+    assert 3 + (agent.home.bids(0, AGENT).p_max_kw.sum() - 3) / phases <= 25 * KW_PER_AMP + 0.01
 
 
 @pytest.mark.parametrize("behind_meter", [["it"], []])

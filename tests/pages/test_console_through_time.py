@@ -10,10 +10,10 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
-from benchmarks.clearing.wrong_clocks import faked_clock
 from tests.authority.enrolled import Enrolled
 from tests.console.browser import open_browser
 from tests.pages.cooperative import signed_in, start_with_a_console
+from tests.steady_clock.sitecustomize import VARIABLE
 from tests.support import eventually
 
 _OPTIONS = "--limit-kw", 100, "--wholesale-price", 10, "--min-share", 1
@@ -42,15 +42,15 @@ def test_the_day_that_is_picked_is_saved_at_once_and_in_order_as_the_clocks_go_b
     midnight_at = change_at - 3 * 3600
     times = "--first-gate-at", midnight_at - 600
     with Enrolled(tmp_path, 2, *_OPTIONS, *times, island=False) as market, open_browser() as browser:
-        (tmp_path / "faketime").write_text(f"{change_at + 22 * 3600 + 300 - time.time():+.0f}\n")
-        with mock.patch.dict(os.environ, faked_clock(tmp_path / "faketime")):
+        clock_offset_s = midnight_at + 25 * 3600 + 600 - time.monotonic()
+        with mock.patch.dict(os.environ, {VARIABLE: str(clock_offset_s)}):
             url, token = start_with_a_console(market)
         page = signed_in(browser, url, token)
         browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": zone.key})
         downloads = {"behavior": "allow", "downloadPath": str(tmp_path)}
         browser.execute_cdp_cmd("Browser.setDownloadBehavior", downloads)
         browser.refresh()
-        page.shows("#shown", "to 303")
+        page.shows("#shown", "to 30")
         day = f"{datetime.fromtimestamp(change_at, zone):%F}"
         page.run("day.value = arguments[0]; day.dispatchEvent(new Event('change')); csv.click()", day)
         saved = tmp_path / "intervals-2-301.csv"

@@ -5,10 +5,12 @@ from types import SimpleNamespace
 import pytest
 
 from hushgrid.devices.choices import Choices
+from hushgrid.market.device_names import OPTED_OUT
 from hushgrid.market.events import Event
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.home.events import HomeEvents, migrate_opt_outs
+from tests.devices.homes import AGENT, BATTERY, Agent
 
 
 def home_told_of(folder, *hours: tuple[int, int]) -> HomeEvents:
@@ -28,6 +30,16 @@ def test_an_event_is_called_again_for_other_hours(tmp_path, hours, stands, is_to
     home = home_told_of(tmp_path, hours)
     (event,) = home.to_come(0)
     assert (home.sits_out(hours[0] * HOUR), event.opted_out, event.may_be_moved) == (stands, stands, is_told)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to claim no credit would show the pause")
+def test_a_home_that_is_paused_through_an_event_claims_no_credit(tmp_path):
+    agent = Agent(tmp_path, f"[devices.base]\n{BATTERY}")
+    agent.home._events = home_told_of(tmp_path, (0, 1))
+    agent.home._choices.choose({"pause": "on"})
+    agent.report("base", power_kw=1)
+    agent.report("battery", power_kw=5, soc_percent=50)
+    assert OPTED_OUT in agent.home.bids(0, AGENT).names
 
 
 def test_taking_part_in_one_half_of_an_event_that_was_split_leaves_the_other_opted_out(tmp_path):

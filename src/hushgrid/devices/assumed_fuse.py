@@ -1,7 +1,8 @@
 """Keeps a car from overloading one phase, in a home whose file gives only the fuse's sum. No I/O.
 
-The likeliest fuse is kept as `phases` keeps a known one. Since it is a guess, it binds only while a car may
-draw, and never takes from the heating what that must have. The sum is kept in any case.
+The likeliest fuse is kept as `phases` keeps a known one. Since it is a guess, it binds only while a car on
+fewer phases may draw, and never takes from the heating what that must have.
+The sum is kept in any case.
 """
 
 import math
@@ -37,7 +38,7 @@ class AssumedPhases(Phases):
     def limit(self) -> Limit:
         limit = super().limit()
         cars = [device for device in self._devices if isinstance(device.port.model, Car)]
-        if all(car.is_an_idle_car for car in cars):
+        if all(car.is_an_idle_car or round(1 / limit.share(car).part) >= self.fuse.phases for car in cars):
             return limit._replace(room=Room())
         others = (device for device in self._devices if device not in cars and not device.is_meter)
         duties_kw = sum(limit.share(device).of(_duty_kw(device)) for device in others)
