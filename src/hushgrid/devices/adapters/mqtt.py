@@ -195,13 +195,14 @@ class Bridge:
         refused = await subscribe(client, (*self._listeners, *self._controls, *self._switch_states))
         for topic, announcement in self._announcements.items():
             await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
-        await self._send_news(client, {})  # or an earlier life's setpoints would count again
+        sent: dict[str, Command | None] = {}
+        await self._send_news(client, sent)  # or an earlier life's setpoints would count again
         await client.publish(availability, "online", qos=1, retain=True)
         self._complain(refusal(refused) if refused else None)
         async with asyncio.TaskGroup() as tasks:
             chores = self._listen(client, backlog), self._choose(client), self._ask_again(client, refused)
             helpers = [tasks.create_task(chore) for chore in chores]
-            await self._speak(client, backlog, stop)
+            await self._speak(client, backlog, sent, stop)
             for helper in helpers:
                 helper.cancel()
         await client.publish(availability, "offline", qos=1, retain=True)
@@ -249,8 +250,9 @@ class Bridge:
             except BadInput as error:
                 await client.publish(f"{self._config.prefix}/refused", f"Nothing was changed: {error}")
 
-    async def _speak(self, client: aiomqtt.Client, backlog: _Backlog, stop: asyncio.Event) -> None:
-        sent: dict[str, Command | None] = {}
+    async def _speak(
+        self, client: aiomqtt.Client, backlog: _Backlog, sent: dict[str, Command | None], stop: asyncio.Event
+    ) -> None:
         switched: dict[str, str] = {}
         sent_status, repeat_at, stopping = b"", 0.0, False
         while not stopping:
