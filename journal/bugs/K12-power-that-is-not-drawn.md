@@ -16,3 +16,6 @@ See [a safe default for homes](../design/a-safe-default-for-homes.md).
 **Test.** In `tests/devices/test_measured_bids.py`: `test_a_retry_is_not_bid_and_shows_when_a_device_is_mended` and `test_several_are_tried_one_after_another`.
 In `tests/devices/test_measured_limits.py`: `test_what_was_learnt_of_a_device_outlasts_a_restart_unless_its_rating_changes` and
 `test_panels_are_counted_once_from_the_start_though_their_meter_has_no_includes`. Each file has a test that is expected to fail.
+
+**Why the rest stays.** A device that will not follow its first command, and one that will, give the same readings until then. So do a meter of 5 kW that includes a car, and one that does not.
+A probe put 5 kW of held panels 0.034 kW off at the real period, in simulation. Bidding it was not built: its energy goes by the sun that it is to find out, and panels at zero can't give it back.

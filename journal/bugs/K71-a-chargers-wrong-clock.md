@@ -14,3 +14,6 @@ them does without. In the gap it outranks the owner's own profile. A clock that 
 One that has told no time is still not steered, and is reported: a relative profile counts from the transaction's start, which is then unknown.
 
 **Test.** `test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow` and `test_it_holds_as_long_if_that_clock_is_set_right`, in `tests/devices/test_charger_quirks.py`. Two minutes is expected to fail.
+
+**Why no profile can mend the rest.** Take a clock that is 120 s slow, and a setpoint for 320 s. When that clock shows 250 s, the car must be free if the clock is still slow,
+and held if it has been set right. A profile gives one limit for each time that the clock shows.

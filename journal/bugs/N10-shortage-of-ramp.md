@@ -17,8 +17,7 @@ A gateway's bid is its own, and its host knows no ramp. It gets the imbalance in
 
 **Not chosen.** Sending generators to their power at the cap in a shortage. That departs further from promise 4, by which a stale device holds.
 
-**Cost.** A generator climbs at half its ramp, from the third interval. Stale records are not countersigned, so a leader that writes false shortages
-can move generators within their offers. `setpoints.csv` has one more column, at the end.
+**Cost.** A generator climbs at half its ramp, from the third interval. The record [lists each step](../design/steps-in-a-shortage.md). `setpoints.csv` has one more column, at the end.
 
 An independent attack found [N87](N87-shortage-passes-the-envelope.md) and [N89](N89-price-after-a-shortage.md). It also found a swing with no end, in a shortage that full output could not meet: a generator with nothing to hold
 was let go on reaching 480 kW, fell to 460, and was driven up again. It is now commanded for as long as its limits are narrowed (`comes_to_rest`).

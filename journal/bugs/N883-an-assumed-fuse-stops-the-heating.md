@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The sum was taken for 3 × 21 A, with the whole house on one phase.
 
-**Fix.** The usual large fuses of one phase are taken as such. On three, all but cars count as even, so only a car on fewer phases has less room than the sum leaves. Uneven load can then overload a phase until the owner gives `main_fuse`, which has a test that is expected to fail.
+**Fix.** The usual large fuses of one phase are taken as such. On three, the guess binds only beside a car on fewer phases, and never cuts the heating's duty.
 
 **Test.** `test_a_fuse_in_kilowatts_leaves_the_heating_the_whole_sum` in `tests/devices/test_measured_limits.py`.

@@ -23,6 +23,6 @@ An independent attack on the note found [N92](N92-note-lost-or-too-old.md), by w
 
 **Whether a fix is left.** None, for a host that can reach nobody. It has the same disk, clock and files in two histories. In one it was down, and D5 says hold. In the other it acted and was put back, and D3 forbids that hold.
 Any rule does the same in both, so breaks one. The present one gives no setpoint, and never a wrong one.
-Where the auditor or most other hosts are in reach, they could vouch that no later record is fresh. That takes new messages, and was not tried. It would shorten the time on defaults, and mend no wrong answer.
+Where the auditor is in reach, its signed head now vouches that no later record is fresh, and the host holds.
 
 An independent attack on the second fix, on real processes, booted generators with `told` on their own, old and empty disks. All held, but see [N381](N381-equipment-says-who-is-out.md). The test fails without the fix.

@@ -1,14 +1,25 @@
-# Modes: the ledger stays off beside a battery with modes and another source
+# Modes: the ledger stayed off beside a battery with modes and another source
 
-Status: open
+Status: partly fixed
 
-**Found by.** The test of random houses, on 180 new seeds.
+**Found by.** The test of random houses, on new seeds.
 
-**How it showed.** In five simulated houses the ledger stayed 0.9 to 5 kW off. Each had a battery with modes, and a second battery or a generator.
+**How it showed.** In 10 simulated houses the ledger stayed 0.8 to 5 kW off. Each had a battery with modes.
 
-**Cause.** Such a battery keeps the meter at zero, so the meter no longer shows the rest of the house. In seed 52 that was taken for 1.4 kW, and was 4.7. The others were not traced to the end.
+**Cause.** There were several, and not the one that was first guessed, that such a battery hides the house from its meter.
 
-**Fix.** A second battery no longer gives way to what one with modes supplies, which mended one of the five. Keeping it out of `normal` while another battery gives made
-the gap of seed 52 shrink from 3.9 to 0.5 kW in three intervals, and mended none, so it was not kept.
+**Fix.** Each has its own.
 
-**Test.** Seed 96 of `test_a_lasting_gap_between_the_ledger_and_the_house_is_reported`, in `tests/devices/test_whole_houses.py`. Three others are expected to fail.
+| seed | cause | fix |
+|---|---|---|
+| 96 | A second battery gave way to what the one with modes supplied | It no longer does |
+| 52 | The rest of the house went back to its value at the last steady moment, which made the batteries move, so no other came | After a minute of movement the rest stays as it was, while that fits |
+| 1088 | A battery offered to supply a duty that the fuse then cut | Batteries bid again after the cut |
+| 1028 | A duty counted on a discharge that another limit forbade | Only what is offered makes room |
+| 1116 | A battery that stored the surplus was taken to be stuck, so the load that would have used it stayed off | It follows, if the house is in balance |
+| 171 | An earlier battery in the file claimed the surplus | Those with modes come first |
+
+Keeping it out of `normal` while another battery gives mended none. Trusting a stuck one again whenever the house is in balance spoiled seed 1110.
+Left: in seed 133 a stuck car passes the envelope by itself, and is reported. The guard then has the battery give 5 kW that its bid could not offer.
+
+**Test.** `WITH_MODES` in `tests/devices/test_whole_houses.py`. Seed 133 is expected to fail.

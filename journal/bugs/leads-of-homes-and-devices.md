@@ -23,6 +23,8 @@ They also noted these, without counting them.
 |---|---|
 | Of two like batteries with modes, and room for one, neither charged | It did not last in any of 24 simulated houses. `test_two_like_batteries_with_modes_and_room_for_one_do_not_both_wait` guards it |
 | A gate just after a cut bids `base` too low | [N791](N791-a-gate-lifts-a-cut.md) |
-| A command is cut between a gate and its record, or the last setpoint counts for 0.1 s after a restart | The docs allow both. Not tried |
-| A charger with no TriggerMessage is not steered after a restart, until it speaks | It is reported as silent, and can't be asked. Not tried |
-| A battery was cut just after the first gate, and an inverter was held low for 18 s after a cloud | Both keep the fuse, and a cut is eased after a minute. Not tried |
+| A command is cut between a gate and its record, and is still marked fresh | Shown. It is now marked stale: `test_a_setpoint_that_a_gate_cuts_before_the_next_record_is_marked_stale` |
+| The last setpoint counts for 0.1 s after a restart | Shown. Setpoints now go first: `test_an_agent_that_starts_ends_its_earlier_setpoint_before_it_says_that_it_is_online` |
+| A charger with no TriggerMessage is not steered after a restart, until it gives a status | Shown. Its power now shows that it is charging: `test_a_charger_that_cannot_be_asked_its_status_shows_its_car_by_charging` |
+| An inverter was held low after a cloud | Shown, for 57 s: the meter saw the sun first, and that was taken for other export. Panels may now have risen to their limit since their reading: `test_panels_get_their_room_back_after_a_cloud_though_the_meter_shows_the_sun_first` |
+| A battery was cut just after the first gate | Not tried |

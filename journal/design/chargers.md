@@ -33,7 +33,7 @@ We considered counting five minutes' worth of a larger step. It leaves a car sho
 
 Counting from every lower reading failed on paper for a charger that sends two registers in turn: nothing would ever count. So one low reading is passed over, and the second shows a new start.
 
-**What no design can tell.** A change of register that is smaller than such a step, and other load on a station's only meter, send the same messages as a charge.
+**What no design can tell.** A change of register that is smaller than such a step, and other load on a station's only meter, send the same registers as a charge. [Its power, and its number of connectors, can tell some apart](../bugs/K15-a-cars-energy.md).
 
 ## Power
 

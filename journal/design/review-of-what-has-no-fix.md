@@ -13,4 +13,4 @@ A model read each argument against the code at 055472bf. Nothing was run, so eve
 | K67: a boot with nobody in reach | Sound | A current disk and an old copy read the same. The note from this boot, the equipment's word, the signed head and the newest record each already end `Silent` | None in software alone. It takes a counter that a restore can't put back, such as a TPM's |
 | K68: a stale generator moves, and a restart cuts | Sound | A generator that holds never ends a shortage of ramp. After a restart, the same setpoint can pass an owner's limit, and so can none | None. The record now lists signed `steps`, and a cut is marked stale. A gateway's own move shows only in `offers` |
 
-Two journal files are out of date. N9 says that vouching by the auditor "was not tried", but the signed head does that. N10 says that stale records are not countersigned.
+Since then, the fixes of [K15](../bugs/K15-a-cars-energy.md) and [K23](../bugs/K23-a-flip-as-a-bid-is-read.md) have been built. The narrowing of [K22](../bugs/K22-a-frozen-machine.md) was tried, and that of [K16](../bugs/K16-a-gateways-envelope.md) weighed.

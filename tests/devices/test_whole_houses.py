@@ -18,7 +18,8 @@ RATINGS_KW = {"battery": 5, "modal": 5, "pump": 3, "tank": 3, "solar": 3, "gener
 GENERATOR = {"kind": "generator", "max_kw": 2, "ramp_kw_per_min": 2, "cost": {"a": 1, "b": 50}}
 WITH_A_GENERATOR = 1000
 """The houses have one from this seed on."""
-WITH_MODES = 23, 24, 32, 52, 96, 171, 1028, 1088, 1116
+IS_NOT_BID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes up for a stuck car")
+WITH_MODES = 23, 24, 32, 52, 96, pytest.param(133, marks=IS_NOT_BID), 171, 1028, 1088, 1116
 """In these houses a battery with modes stands beside another source."""
 
 

@@ -1,0 +1,13 @@
+# N943: a car planned on the room that the heating must take
+
+Status: fixed
+
+**Found by.** An independent test of homes, on real processes.
+
+**How it showed.** It waited for half of its stay, and left 41% short.
+
+**Cause.** The warning of a late car took off the duties that come before a car, and its plan did not.
+
+**Fix.** Both use `Rooms.for_cars`. A duty that begins later is not foreseen.
+
+**Test.** `test_a_car_plans_on_the_room_that_the_heating_leaves`, in `tests/devices/test_shared_room.py`.
