@@ -93,6 +93,10 @@ They also list some faults that have no file here.
 | [K57](K57-a-host-has-only-dead-addresses.md) | a host whose brokers have all been replaced never rejoins | open |
 | [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | partly fixed |
 | [N980](N980-a-homes-burst-closes-the-route.md) | any home can still close the route between two brokers | open |
+| [K15](K15-a-cars-energy.md) | a car got more or less than `energy_kwh` | partly fixed |
+| [K16](K16-a-gateways-envelope.md) | a gateway's home passes its envelope with what it bids at any price | open |
+| [K22](K22-a-frozen-machine.md) | a frozen machine acts on an old record, if no clock shows the freeze | open |
+| [K23](K23-a-flip-as-a-bid-is-read.md) | a fault in memory, as a bid was read, was cleared | partly fixed |
 
 ## Closed
 
@@ -587,6 +591,17 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | fixed |
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | fixed |
 | [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | fixed |
+| [N941](N941-an-empty-charger-hurries-the-next-car.md) | a departure that passed while an empty charger was offline hurried the next car | fixed |
+| [N942](N942-charge-now-outlasts-the-stay.md) | "Charge now" outlasted an unplugging that was told late | fixed |
+| [N943](N943-a-car-plans-on-the-heatings-room.md) | a car planned on the room that the heating must take | fixed |
+| [N944](N944-the-first-car-to-leave-is-late.md) | of two cars, the one that left first was late | fixed |
+| [N945](N945-a-slow-clock-cuts-a-car.md) | a car whose stamps were slow was cut to zero | fixed |
+| [N946](N946-a-cut-is-learnt-as-a-ceiling.md) | a car that draws 1 A under its limit was capped at a cut | fixed |
+| [N947](N947-a-silent-meter-lets-a-battery-export.md) | beside a silent meter, a battery exported against its setting | fixed |
+| [N949](N949-a-silent-inverter-makes-room.md) | a silent inverter still made room | fixed |
+| [N950](N950-the-next-car-inherits-a-taper.md) | a car that came between two gates was capped at the last one's taper | fixed |
+| [N985](N985-late-at-the-first-stay.md) | a car that was slower than its file said was late at its first stay | fixed |
+| [N986](N986-one-point-among-commas.md) | one row that was typed with a point left out a whole host | fixed |
 
 ## Suspected, and tried without harm
 
