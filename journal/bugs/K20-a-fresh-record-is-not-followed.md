@@ -5,11 +5,15 @@ Status: partly fixed
 **Found by** reading the manual.
 
 - **A host dies after the commit.** No design can prevent that.
-- **The ledger is away from the commit until the period ends.** The auditor's signature can't be taken back. Sending the record before
-  its append would have devices act while the API, which reads the ledger, says stale. It would also break the promise that devices act only on
-  committed records. No fix was built.
+- **The store can be read, but not written,** as with a full disk or at etcd's quota. The leader failed to save its totals, and still had a fresh record signed.
+  It now waits until the store takes a small notice. If that lasts past the deadline the record is stale, as the devices are.
+  A store that takes records and no notices costs one interval, after which that leader does not wait.
+- **The ledger fails between that save and the append, and stays away until the period ends.** The auditor's signature can't be taken back.
+  We tried sending the record out as soon as an append had failed. Every host then followed it. But three stories of a leader that is cut from etcd failed,
+  two of them with five findings each of "acted on a record that was not committed", and the API would say stale meanwhile. So it was taken out.
+  It would not help if the lone leader dies at that moment either.
 - **A host's clock jumps after it has bid.** That is fixed: see [K66](K66-a-step-of-a-clock-cost-the-interval.md).
 
-In the first two cases the next record's `not_acted` says so.
+In the cases that are left, the next record's `not_acted` says so.
 
-**Test.** `tests/protocol/simulated/test_unfollowed_records.py`. The case of the ledger is expected to fail.
+**Test.** `tests/protocol/simulated/test_unfollowed_records.py`. The case of a ledger that fails at the commit is expected to fail.

@@ -13,4 +13,7 @@ Status: partly fixed
 **What is left.** An operator that does so. Receipts that went straight to the auditor would not help, since homes reach it only through the operator's brokers, and silence there looks the same as a dead line.
 Nor would the auditor's check of `not_acted`, since it sees only what is passed on. That operator could as well leave the home out of the pass. The home's journal is then the only evidence.
 
+Nor would another way for receipts stop a concentrator. In the simulator we had one pass on every receipt, and hold back one home's record for a period.
+That home then truly did not act, and lost the same interval's pay.
+
 **Test.** `test_receipts_that_a_concentrator_withholds_count_once_it_is_replaced`. `test_a_concentrator_cannot_have_agents_listed_that_have_acted` is expected to fail.
