@@ -10,7 +10,7 @@ Status: partly fixed
   A store that takes records and no notices costs one interval, after which that leader does not wait.
 - **The ledger fails between that save and the append, and stays away until the period ends.** The auditor's signature can't be taken back.
   We tried sending the record out as soon as an append had failed. Every host then followed it. But three stories of a leader that is cut from etcd failed,
-  two of them with five findings each of "acted on a record that was not committed", and the API would say stale meanwhile. So it was taken out.
+  two of them with four findings each of "acted on a record that was not committed", and the API would say stale meanwhile. So it was taken out.
   It would not help if the lone leader dies at that moment either.
 - **A host's clock jumps after it has bid.** That is fixed: see [K66](K66-a-step-of-a-clock-cost-the-interval.md).
 
