@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from hushgrid.devices.adapters.sources import SensorClock
 from hushgrid.system.mqtt_readings import read
+from hushgrid.system.sensor_clock import SensorClock
 
 CLOCKS_GO_BACK_AT = datetime.datetime(2027, 10, 31, 1, tzinfo=datetime.UTC).timestamp()
 
@@ -48,3 +48,8 @@ def test_readings_are_live_again_soon_after_a_clock_is_set_back_and_once_it_is_s
 def test_but_old_readings_stay_old(every_s, stamped_ages_s):
     clock = SensorClock()
     assert [clock.age_s(age_s, k * every_s) for k, age_s in enumerate(stamped_ages_s)] == stamped_ages_s
+
+
+def test_a_frozen_sensor_grows_old_though_its_stamp_is_ahead():
+    clock = SensorClock()
+    assert [clock.age_s(now - 3600, now) for now in range(0, 400, 100)][1:] == [100, 200, 300]

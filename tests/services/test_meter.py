@@ -162,6 +162,15 @@ def test_a_reading_that_was_taken_before_the_gate_or_before_another_is_dropped(
     assert [import_kw for _, import_kw in store.written] == [100, 200]
 
 
+def test_a_meter_whose_clock_is_set_back_is_followed_again(substation: Substation) -> None:
+    store = substation.coordinator(period_s=6, field="kw", time_field="at")
+    substation.send(f'{{"kw": 100, "at": {time.time()}}}')
+    substation.await_posted(100)
+    eventually(
+        lambda: substation.send(f'{{"kw": 900, "at": {time.time() - 3600}}}') or (0, 900) in store.written
+    )
+
+
 def test_a_subscription_that_is_refused_is_a_problem(substation: Substation, monkeypatch) -> None:
     substation.coordinator(period_s=60)
     with refusing(monkeypatch) as refused:

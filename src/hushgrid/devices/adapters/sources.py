@@ -1,7 +1,7 @@
 """Where a reading comes from over MQTT, and how to turn what is published there into our unit and sign."""
 
 from collections.abc import Container, Sequence
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
@@ -18,8 +18,6 @@ UNITS: dict[str, dict[str, tuple[float, float]]] = {
 }
 """By the last word of a reading's name: what to multiply by, and what then to add."""
 _NEVER_GUESSED = ("kw", "kwh")
-_STAMP_NOISE_S = 1.5
-"""Stamps may be in whole seconds, and take a while to come."""
 
 
 class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -74,42 +72,6 @@ class Sum:
             return None
         values, times = zip(*self._latest.values(), strict=True)
         return Sample(sum(values) + sum(each.value for each in self._extras.values()), min(times))
-
-
-class _Stamp(NamedTuple):
-    says_at: float
-    """The time that a reading carries, on the clock of `heard_at`."""
-    heard_at: float
-
-
-class SensorClock:
-    """The clock by which a sensor stamps its readings, which may be set back, as after a restart.
-
-    One old stamp may be of a reading that was held up. But if the stamps go back, and then keep pace with our
-    own clock, the readings are live.
-    """
-
-    def __init__(self) -> None:
-        self._behind_s = 0.0
-        self._newest: _Stamp | None = None
-        self._first_older: _Stamp | None = None
-
-    def age_s(self, stamped_age_s: float, now: float) -> float:
-        """Returns the age of a reading that has just been published, given the age by its stamp."""
-        stamp, newest, older = _Stamp(now - stamped_age_s, now), self._newest, self._first_older
-        if newest and stamp.says_at < newest.says_at - _STAMP_NOISE_S:
-            if older is None or not _keeps_pace(older, stamp):
-                self._first_older = older = stamp
-            if stamp.says_at - older.says_at <= _STAMP_NOISE_S:
-                return stamped_age_s - self._behind_s
-            self._behind_s += stamped_age_s - (newest.heard_at - newest.says_at)
-        self._newest, self._first_older = stamp, None
-        self._behind_s = max(0.0, min(self._behind_s, stamped_age_s))  # it may have been set right since
-        return stamped_age_s - self._behind_s
-
-
-def _keeps_pace(earlier: _Stamp, later: _Stamp) -> bool:
-    return abs((later.says_at - earlier.says_at) - (later.heard_at - earlier.heard_at)) < _STAMP_NOISE_S
 
 
 def evcc_sources(root: str) -> dict[str, list[tuple[str, Source]]]:

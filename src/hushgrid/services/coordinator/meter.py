@@ -29,6 +29,7 @@ from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.services.coordinator.config import MeterMqtt
 from hushgrid.system.errors import BadInput
 from hushgrid.system.mqtt_readings import Heard, read, refusal, subscribe
+from hushgrid.system.sensor_clock import SensorClock
 
 log = logging.getLogger(__name__)
 
@@ -80,6 +81,7 @@ class MqttMeter:
         """The interval of the last reading that it posted, and when."""
         self._heard: tuple[Heard, float] | None = None
         """The newest reading and when it was heard, until it is filed under an interval."""
+        self._clock = SensorClock()
         self._taken_at = 0.0
         """Of the newest reading that said when it was taken."""
         self._filed: Reading | None = None
@@ -140,9 +142,14 @@ class MqttMeter:
         if message.retain:  # it has waited for who knows how long, and comes again with each round trip
             return
         heard = read(message.payload, self._config.field or None, self._config.time_field)
-        if heard is not None and not (heard.taken_at is not None and heard.taken_at < self._taken_at):
+        if heard and heard.taken_at is not None:
+            now = time.time()
+            taken_at = now - max(self._clock.age_s(now - heard.taken_at, now), 0.0)
+            if taken_at < self._taken_at <= now:
+                return
+            heard, self._taken_at = heard._replace(taken_at=taken_at), taken_at
+        if heard:
             self._heard = heard, time.monotonic()
-            self._taken_at = min(heard.taken_at or self._taken_at, time.time())
 
     async def _relay(self, client: aiomqtt.Client) -> None:
         disconnected = asyncio.ensure_future(anext(client.messages))  # since nothing is ever queued
@@ -177,9 +184,8 @@ class MqttMeter:
             has_waited = time.monotonic() > heard_at + self._pause_s  # the ledger may have moved on meanwhile
             is_old = is_from_before(interval, heard.taken_at, self._timetable)
             came_at = time.time() - self.clock_error_s
-            taken_at = heard.taken_at and min(heard.taken_at, time.time())
             reading = Reading(
-                interval, heard.value * self._config.kw_per_unit, came_at=came_at, taken_at=taken_at
+                interval, heard.value * self._config.kw_per_unit, came_at=came_at, taken_at=heard.taken_at
             )
             if not (has_waited or is_old or reading.is_late(self._timetable)):
                 self._filed = reading
