@@ -215,7 +215,7 @@ def test_the_programs_unit_holds_unless_the_event_gives_its_own(rig):
     assert rig.recorded(rig.event(6, 80, payloadDescriptors=[limit | {"units": "KW"}])) == [(6, 7, 80)]
 
 
-@pytest.mark.parametrize("status", [400, 500])
+@pytest.mark.parametrize("status", [200, 400, 500])
 def test_a_token_is_renewed_however_its_end_is_answered(rig, status):
     rig.recorded()
     rig.vtn.token, rig.vtn.expired = "the first has expired", status

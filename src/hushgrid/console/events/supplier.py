@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
-from pydantic import BaseModel, TypeAdapter
+from pydantic import BaseModel, TypeAdapter, ValidationError
 
 from hushgrid.console.settings import VenConfig
 
@@ -38,7 +38,7 @@ class Supplier:
         """
         query = {"programID": self._config.program_id}
         if self._token:
-            with suppress(httpx.HTTPStatusError):
+            with suppress(httpx.HTTPStatusError, ValidationError):
                 return self._all("events", query)
         self._token = self._sign_in()
         return self._all("events", query)
