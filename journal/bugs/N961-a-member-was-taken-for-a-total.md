@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** The check went by the sheet alone.
 
-**Fix.** An account that the register has, or a row that names an agent, is never a total. A new one can be given in a sheet of its own, as the refusal says.
+**Fix.** An account that the register has is never a total. A new one can be given in a sheet of its own, as the refusal says.
 
 **Test.** `test_a_member_that_the_register_knows_is_never_taken_for_a_row_of_totals`.

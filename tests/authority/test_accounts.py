@@ -114,6 +114,18 @@ def test_homes_that_were_enrolled_before_get_accounts_by_their_agents(grid):
     assert "revoked" not in output_of("enroll", grid, "member", "b")
 
 
+def test_an_agent_that_is_taken_back_leaves_no_invitation_to_its_box(tmp_path):
+    board = Board(tmp_path, 2, broker=True)
+    with PretendAuditor(board).answering():
+        board.enroll("host --homes 1")
+        invite(board.grid, "account,enrolled_kw,agent\nX,5,11\n")
+        for_a_box = table(board.grid, "member", "X", "--replace-box")["X"]
+        board.enroll("member X --not-agent 11")
+        assert not isinstance(use(board.grid, for_a_box), Credentials)
+        invite(board.grid, "account,enrolled_kw,agent\nY,5,11\nX,5,1\n")
+    assert states(board.grid) == {"X": "joined", "Y": "joined"}
+
+
 def test_a_new_box_on_a_shared_host_gives_a_member_no_neighbours_home(tmp_path):
     board = Board(tmp_path, 2, broker=True)
     with PretendAuditor(board).answering():
@@ -160,6 +172,7 @@ def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(gri
         ("a,1,\nb,inf,", "line 3: enrolled_kw is inf"),
         ("a,1,\n1.23E+11,1,", "a spreadsheet has rounded"),
         ("a,1,\nTotal,1,", "line 3: this is a row of totals"),
+        ("a,5,1\nb,4,2\nTotal,9,3", "line 4: this is a row of totals"),
         ("1001,5,\n1002,4,\nTotal (2 accounts),9,", "line 4: this is a row of totals"),
         ("1001,5,\nNorth total,5,\n1002,4,", "line 3: this is a row of totals"),
         ("1001,5,\n1002,4,\nYhteensä,9,", "line 4: this is a row of totals"),

@@ -69,3 +69,14 @@ def test_a_restore_from_before_the_change_of_zone_pays_no_event_twice(tmp_path):
             restore(board.grid, tmp_path / "backup")
             board.enroll("recover")
             assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 0}
+
+
+def test_a_month_that_is_settled_anew_after_the_change_moves_the_next_ones_start(tmp_path):
+    with clock_at(start := moment("2026-01-31", "UTC")):
+        board = Board(tmp_path, 1, "--first-gate-at", start, "--period-s", 3600, "--zone", "UTC", broker=True)
+        invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
+        ledger = export(board, "ledger", 40, range(23, 24))
+        assert settled(board.grid, "2026-01", [ledger], "--so-far")[0] == {"A": 50}
+        board.enroll("zone Europe/Berlin")
+        assert settled(board.grid, "2026-01", [ledger], "--zone", "Europe/Berlin")[0] == {"A": 0}
+        assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 50}

@@ -182,11 +182,12 @@ def _accounts_in(table: CsvTable) -> list[str]:
 def refuse_totals(sheet: Sheet, known: Container[str] = ()) -> None:
     """Refuses a sheet that has a row of totals. An account that is `known` is none, whatever its words."""
     rows = sheet.rows
-    labelled = {place for place, row in enumerate(rows) if row.agent is None and _TOTAL.search(row.account)}
+    labelled = {place for place, row in enumerate(rows) if _TOTAL.search(row.account)}
     shapes = {_shape(row.account) for place, row in enumerate(rows) if labelled and place not in labelled}
     for place in sorted(labelled):
         label = rows[place].account
-        if label not in known and (_TOTAL.fullmatch(label) or (shapes and _shape(label) not in shapes)):
+        is_unlike = rows[place].agent is None and shapes and _shape(label) not in shapes
+        if label not in known and (_TOTAL.fullmatch(label) or is_unlike):
             sheet.table.refuse(place, f"this is a row of totals: delete it. {_IF_A_MEMBER}")
     for place in 0, len(rows) - 1:
         if rows[place].account not in known and _is_total_of(rows[place], rows[:place] + rows[place + 1 :]):

@@ -70,6 +70,8 @@ def take_back(deployment: Deployment, members: Sequence[Member], agent: int) -> 
     for member in members:
         if agent not in member.account.agents:
             raise BadInput(f"no sheet has given agent {agent} to {_named(member)}")
+        if member.is_invited and member.home and member.home.agent == agent:  # it is for that home's box
+            withdraw(deployment.register, {member.open_number})
         others = tuple(each for each in member.account.agents if each != agent)
         Accounts(deployment.register).put([replace(member.account, agents=others)])
 

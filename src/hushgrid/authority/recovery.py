@@ -154,6 +154,8 @@ def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None
     notes = register.servers.notes
     if notes.last_hold and notes.last_hold != own.last_hold:
         store.note("held_back", notes.last_hold.version)
+    if notes.settled_months != own.settled_months:  # so they are newer than the register's
+        store.note("settled_months", None)
     if deployment.held_back:  # their new key may not have left the disk that was lost
         deployment.touch(*deployment.nodes("auditor"))
     lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until, merged)

@@ -46,4 +46,4 @@ def note_before_a_change_of_zone(deployment: Deployment) -> str | None:
 def _settled(deployment: Deployment) -> dict[str, Month]:
     noted = deployment.register.store.fact("settled_months")
     own = msgspec.msgpack.decode(noted, type=dict[str, Month]) if noted else {}
-    return own | deployment.register.servers.notes.settled_months
+    return deployment.register.servers.notes.settled_months | own
