@@ -30,11 +30,12 @@ from hushgrid.devices.adapters.port import PAUSED_S, POLL_S, Command, Port, upti
 from hushgrid.devices.adapters.relay import Relay
 from hushgrid.devices.adapters.settings import Device, MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
-from hushgrid.devices.adapters.sources import SensorClock, Source, Sum
+from hushgrid.devices.adapters.sources import Source, Sum
 from hushgrid.devices.choices import Choices
 from hushgrid.devices.trace import Sample
 from hushgrid.system.errors import BadInput
 from hushgrid.system.mqtt_readings import MAX_PAYLOAD_BYTES, refusal, subscribe
+from hushgrid.system.sensor_clock import SensorClock
 
 _REDIAL_S = 2.0
 _REPEAT_S = 10.0
