@@ -602,6 +602,13 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N950](N950-the-next-car-inherits-a-taper.md) | a car that came between two gates was capped at the last one's taper | fixed |
 | [N985](N985-late-at-the-first-stay.md) | a car that was slower than its file said was late at its first stay | fixed |
 | [N986](N986-one-point-among-commas.md) | one row that was typed with a point left out a whole host | fixed |
+| [N933](N933-no-prices-just-after-a-start.md) | a console read back no prices just after its start | fixed |
+| [N948](N948-the-grid-meters-clock-went-back.md) | a grid meter whose clock was set back was not followed again | fixed |
+| [N951](N951-a-frozen-meter-ahead-was-live.md) | a frozen meter counted as live if its stamps were ahead | fixed |
+| [N997](N997-a-sign-in-page-ended-the-ven.md) | a token was never renewed if its end was answered with 200 | fixed |
+| [N1021](N1021-frozen-ends-beat-a-later-settlement.md) | a month that was settled anew after `zone` left an hour unpaid | fixed |
+| [N1022](N1022-a-total-with-an-agent-was-paid.md) | a row of totals that also added up the agents was paid | fixed |
+| [N1023](N1023-an-invitation-outlasted-its-agent.md) | an invitation for a neighbour's box outlasted `--not-agent` | fixed |
 
 ## Suspected, and tried without harm
 

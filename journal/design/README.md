@@ -30,6 +30,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Lost, late and duplicated control messages](lost-control-messages.md) | A message that showed gaps | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [A safe default for homes and gateways](a-safe-default-for-homes.md) | | |
 | [A home repeats its receipt until a record has it](late-receipts.md) | | |
+| [The core under faults, at db8e1cb5](a-record-under-faults.md) | | |
 
 ## The proof
 
