@@ -5,6 +5,9 @@ from contextlib import closing
 
 import pytest
 
+from hushgrid.authority.deployment import opened
+from hushgrid.fleet.identity import read_certificate
+from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE, revoked_serials
 from hushgrid.ledger.etcd_store import connect
 from hushgrid.system.config import load_table
 from hushgrid.system.errors import BadInput
@@ -71,6 +74,51 @@ def test_a_member_serves_only_one_role(cluster, enrolled):
     shutil.copy(enrolled.grid / "coordinators.crt", cluster.etcd.member_files[0].parent)
     with pytest.raises(BadInput, match="keep only"):
         Clients(load_table(cluster.etcd.member_files[0], MemberConfig))
+
+
+LOG = "--auditor-etcd=https://log.example:1", "--auditor-etcd-ca=ca"
+
+
+def is_admitted(enrolled, folder):
+    serial = read_certificate(folder / "nodes" / AUDITOR / LEDGER_KEY_FILE).serial_number
+    with opened(enrolled.grid) as deployment:
+        return f"{serial:x}" not in revoked_serials(deployment.register.servers.charter, "auditor")
+
+
+def restore(enrolled, backup):
+    lost = enrolled.grid.rename(enrolled.grid.with_name("lost"))
+    backup.rename(enrolled.grid)
+    return lost
+
+
+def test_a_replica_whose_log_moves_to_an_etcd_gets_a_key_to_it(tmp_path):
+    enrolled = Enrolled(tmp_path, 1)
+    assert "auditors.crt" in enrolled.enroll(f"chain {' '.join(LOG)}")
+    assert is_admitted(enrolled, enrolled.grid)
+    enrolled.enroll(f"revoke {AUDITOR}")
+    assert not is_admitted(enrolled, enrolled.grid)
+
+
+def test_a_key_that_recover_is_shown_outlasts_the_one_before_it(tmp_path):
+    enrolled = Enrolled(tmp_path, 1, *LOG)
+    backup = shutil.copytree(enrolled.grid, tmp_path / "backup")
+    enrolled.enroll(f"renew {AUDITOR} --new-key")
+    lost = restore(enrolled, backup)
+    enrolled.enroll(
+        f"recover --directory {enrolled.grid}/directory.signed --certificate {lost}/nodes/{AUDITOR}/node.crt"
+    )
+    enrolled.enroll(f"revoke {AUDITOR} --superseded")
+    assert is_admitted(enrolled, lost) and not is_admitted(enrolled, enrolled.grid)
+
+
+def test_an_authority_whose_backup_names_the_shared_key_still_renews_a_replicas_own(tmp_path):
+    enrolled = Enrolled(tmp_path, 1, *LOG, "--auditor-etcd-cert=cert", "--auditor-etcd-key=key")
+    backup = shutil.copytree(enrolled.grid, tmp_path / "backup")
+    enrolled.enroll(f"chain {' '.join(LOG)}")
+    enrolled.enroll(f"recover --directory {restore(enrolled, backup)}/directory.signed")
+    assert LEDGER_KEY_FILE in enrolled.enroll(f"renew {AUDITOR} --new-key")
+    enrolled.enroll(f"revoke {AUDITOR} --superseded")
+    assert is_admitted(enrolled, enrolled.grid)
 
 
 def test_a_board_that_gives_the_replicas_a_key_to_share_is_told_what_that_costs(tmp_path):

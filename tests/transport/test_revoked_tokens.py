@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from hushgrid.authority.hand_over import read_layout
+from hushgrid.authority.hand_over import next_index, read_layout
 from hushgrid.cli.broker import find_server
 from hushgrid.fleet.authority import Authority
 from hushgrid.fleet.broker_access import (
@@ -240,9 +240,21 @@ def test_the_enrolment_service_tells_a_broker_of_revocations_that_no_coordinator
         assert innocent.nats.up
 
 
+@pytest.mark.processes
+def test_the_auditor_does_not_wait_for_a_revoked_lone_coordinator_to_bring_the_news(tmp_path):
+    with Enrolled(tmp_path, 1) as market:
+        market.start("auditor-0")
+        eventually(lambda: "using the log" in (market.machine("auditor-0") / "log").read_text())
+        market.enroll("revoke coordinator-0")
+        log = market.machine("auditor-0") / "log"
+        eventually(lambda: "adopted a directory" in log.read_text(), 60, lambda: next_index(market.grid, ()))
+
+
 def test_the_enrolment_service_answers_no_revoked_coordinator(tmp_path):
     market = Enrolled(tmp_path, 1, broker=True)
     market.enroll("revoke coordinator-0")
+    assert read_layout(market.grid).coordinators == ["coordinator-0"]  # until it has been told
+    next_index(market.grid, ())
     assert read_layout(market.grid).coordinators == []
     market.enroll("renew coordinator-0 --new-key")
     assert read_layout(market.grid).coordinators == ["coordinator-0"]

@@ -102,6 +102,7 @@ class Deployment:
     def list_chain(self, chain: ChainListing, etcd: LedgerConfig | None) -> None:
         self.register.servers.change_charter(chain=chain)
         self.change_settings(etcd=etcd)
+        self.register.list_keys([])  # 0.3.0 gave the keys to etcd no places
 
     def keep_directory(self, name: str) -> Path:
         """Have `save` keep the directory as it now is. Returns where."""

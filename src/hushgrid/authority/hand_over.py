@@ -5,7 +5,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hushgrid.authority.deployment import opened
-from hushgrid.fleet.names import peer_name
+from hushgrid.fleet.directory.index import unchecked_index
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.timeouts import PREPARE_AHEAD_S
 
@@ -17,7 +18,7 @@ _HAND_OVER_EVERY_S = 5.0  # with no period
 class Layout(NamedTuple):
     timetable: Timetable
     coordinators: list[str]
-    """The names of those that are not revoked."""
+    """Their names, but for revoked ones that have been handed the index that says so."""
     brokers: tuple[tuple[str, ...], ...]
     waiting_pairs: tuple[int, ...]
     last_command: bytes | None
@@ -29,14 +30,17 @@ class Layout(NamedTuple):
 def read_layout(folder: Path) -> Layout:
     with opened(folder) as deployment:
         servers = deployment.register.servers
-        revoked = deployment.register.revoked_servers()
+        handed_over = deployment.register.store.fact("handed_over")
+        ends = unchecked_index(handed_over).keys_expire_at if handed_over else ()
+        told = {Peer("coordinator", number) for number, end in enumerate(ends) if not end}
+        revoked = told & deployment.register.revoked_servers()
         return Layout(
             deployment.settings.timetable,
             [peer_name(peer) for peer in servers.nodes("coordinator") if peer not in revoked],
             servers.index.brokers,
             servers.notes.waiting_pairs,
             deployment.register.store.fact("last_command"),
-            deployment.register.store.fact("handed_over"),
+            handed_over,
         )
 
 

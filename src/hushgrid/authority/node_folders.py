@@ -22,7 +22,7 @@ from hushgrid.fleet.broker_servers import Server, server_name, write_servers
 from hushgrid.fleet.directory.files import write_directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, public_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
-from hushgrid.fleet.ledger_access import write_clients_file, write_ledger_key
+from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE, write_clients_file, write_ledger_key
 from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.concentrator.config import ConcentratorConfig
@@ -89,6 +89,7 @@ class NodeFolders:
         self._write_hosts(
             [peer for peer in hosts if peer in certified or self.of_node(peer).exists()], certified, access
         )
+        self._write_first_etcd_keys()
         self._write_brokers(access, {change.placed_pair for change in changes})
         if register.servers.index.brokers and any(change.first_tokens for change in changes):
             self._write_first_tokens(access)
@@ -129,15 +130,28 @@ class NodeFolders:
         certificate = x509.load_der_x509_certificate(certified.certificate)
         key = Ed25519PrivateKey.from_private_bytes(certified.key) if certified.key else None
         write_keys(folder, self.register.authority, certificate, key, durable=durable)
-        public = public_key(certificate).public_bytes_raw()
-        has_etcd_key = peer.role in self.settings.roles_with_etcd_keys
-        if has_etcd_key and (serial := self.register.servers.etcd_serial(peer, public)):
-            write_ledger_key(folder, self.register.authority, peer, public, serial)
+        self._write_etcd_key(peer, public_key(certificate).public_bytes_raw())
         if self.register.servers.index.brokers and peer.role != "auditor":
             expires_at = certificate.not_valid_after_utc.timestamp()
             access.write_token(
                 folder, peer, certificate.serial_number, expires_at, agents, durable, signed_at(certificate)
             )
+
+    def _write_etcd_key(self, peer: Peer, node_key: bytes) -> None:
+        if self.settings.may_use_an_etcd_key(peer.role) and (
+            serial := self.register.servers.etcd_serial(peer, node_key)
+        ):
+            write_ledger_key(self.of_node(peer), self.register.authority, peer, node_key, serial)
+
+    def _write_first_etcd_keys(self) -> None:
+        """For nodes whose store has moved to an etcd."""
+        for peer in (
+            peer for role in self.settings.roles_with_etcd_keys for peer in self.register.servers.nodes(role)
+        ):
+            own, folder = self.register.certificates(peer), self.of_node(peer)
+            if own and not self.register.is_revoked(own[-1]) and not (folder / LEDGER_KEY_FILE).exists():
+                folder.mkdir(parents=True, exist_ok=True)
+                self._write_etcd_key(peer, own[-1].key)
 
     def _write_brokers(self, access: BrokerAccess, placed: set[int | None]) -> None:
         for pair, addresses in enumerate(self.register.servers.index.brokers):

@@ -84,6 +84,7 @@ def recover(
             "--certificate. For one that can't be had, add --drop-unknown"
         )
     books.drop_unknown_keys(last_interval)
+    register.servers.allow_for_forgotten_keys()
     superseded = register.servers.charter.revoked_keys - stolen
     register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
     signed_at = newest.index.signed_at if newest.index else time.time()

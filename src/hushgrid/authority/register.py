@@ -113,7 +113,6 @@ class Register:
         self.store.put(directory.bundle())
         self._read()
         self.hosts.note_all()
-        self.servers.allow_for_forgotten_keys()
         self.version = version
         self._signs_all = True
 

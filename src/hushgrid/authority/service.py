@@ -4,7 +4,7 @@ It also hands the newest index to the coordinators, which then ask it for the pa
 once an interval and between two clearings, so however many homes join, a cell gets one roll an interval and
 no pass is repeated for it.
 
-It shows the brokers' guards the tokens that this index revokes, as the coordinators do.
+An interval later it shows the brokers' guards the tokens that this index revokes, as the coordinators do.
 A command that comes after that is handed over at once, to be in force by the next gate.
 """
 
@@ -15,7 +15,7 @@ import logging
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -158,7 +158,7 @@ class _Service:
 
     async def run(self) -> None:
         self._follow(self._layout)
-        self._offer_revocations(self._layout.handed_over)
+        self._shut_out_the_revoked()
         stopped = asyncio.Event()
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, stopped.set)
@@ -175,10 +175,7 @@ class _Service:
         listed = {address for pair in layout.brokers for address in pair}
         for address in self._servers.keys() - listed:
             self._servers.pop(address).client.close()
-        if layout.coordinators != self._questions.askers:
-            self._questions.askers = layout.coordinators
-            for server in self._servers.values():
-                server.subscribe()
+        self._listen_to({*self._questions.askers, *layout.coordinators})
         for address in listed - self._servers.keys():
             self._servers[address] = _Server(
                 address, self._credentials, self._waiting, self._questions, self._revoked
@@ -217,6 +214,7 @@ class _Service:
                         await self._hand_over()
             with _logging_errors():
                 await self._has_new_command()
+                self._shut_out_the_revoked()
                 await self._hand_over()
 
     async def _has_new_command(self) -> bool:
@@ -228,7 +226,6 @@ class _Service:
     async def _hand_over(self) -> None:
         reached = {address for address, server in self._servers.items() if server.client.up}
         signed_index = await self._work(hand_over.next_index, self._folder, reached)
-        self._offer_revocations(signed_index)
         up = [self._servers[address] for address in reached.intersection(self._layout.brokers[0])]
         if signed_index and up:
             server = random.choice(up)  # the pieces of two copies would get mixed
@@ -236,8 +233,16 @@ class _Service:
                 for name in self._layout.coordinators:
                     await server.send(subject(ENROLMENT, name), Bundle(signed_index).encode())
 
-    def _offer_revocations(self, signed_index: bytes | None) -> None:
-        if signed_index:
+    def _listen_to(self, coordinators: Iterable[str]) -> None:
+        if (askers := sorted(coordinators)) != self._questions.askers:
+            self._questions.askers = askers
+            for server in self._servers.values():
+                server.subscribe()
+
+    def _shut_out_the_revoked(self) -> None:
+        """A revoked leader is first given the time to learn of that, since nobody else may tell it."""
+        self._listen_to(self._layout.coordinators)
+        if signed_index := self._layout.handed_over:
             with contextlib.closing(Store.open(authority_folder(self._folder))) as store:
                 self._revoked.follow(unchecked_index(signed_index), store.part)
 

@@ -52,6 +52,10 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """The authority issues keys to an etcd with TLS, unless its clients were given one to share."""
         return [role for role, etcd in self.etcds.items() if etcd.ca_file and not etcd.cert_file]
 
+    def may_use_an_etcd_key(self, role: Role) -> bool:
+        """These settings may be from a backup, and name a shared key that has since been given up."""
+        return role in self.etcds and self.etcds[role].ca_file is not None
+
     def store_for(self, role: Role) -> LedgerConfig:
         """Returns a coordinator's `[ledger]`, or a replica's `[log]`."""
         store = self.etcds.get(role, SQLITE_LOG if role == "auditor" else SQLITE_LEDGER)

@@ -318,7 +318,7 @@ class FileMembership(ListedKeys):
         try:
             if self._directory_watch.changed():
                 self._adopt_from(self._config.directory.read_bytes(), parts_beside(self._config.directory))
-            if self._offer.is_due:
+            if self._offer.is_due(self.directory):
                 offered = self._offer.directory
                 try:
                     if offered:

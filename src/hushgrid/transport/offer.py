@@ -29,9 +29,15 @@ class Offer:
             self._made_at = self._path.stat().st_mtime
             self.directory = read(self._path)
 
-    @property
-    def is_due(self) -> bool:
-        return time.time() > self._made_at + OFFER_DUE_AFTER_S
+    def is_due(self, held: Directory) -> bool:
+        """It is due at once if it revokes every coordinator that could pass it on."""
+        if self.directory is None:
+            return False
+        keys = {key.public for own in held.record_keys for key in own} - held.revoked_keys
+        return (
+            bool(keys and keys <= self.directory.charter.stolen_keys)
+            or time.time() > self._made_at + OFFER_DUE_AFTER_S
+        )
 
     def take(self, directory: Directory) -> None:
         """A newer one takes the place of one that waits, and is due when that was. An older one does not."""

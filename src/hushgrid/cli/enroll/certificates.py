@@ -47,7 +47,7 @@ def renew(deployment: Deployment, arguments: argparse.Namespace) -> str:
     names = [KEY_FILE, CERTIFICATE_FILE] if arguments.new_key else [CERTIFICATE_FILE]
     if deployment.has_brokers and peer.role != "auditor":
         names.append(TOKEN_FILE)
-    if peer.role in deployment.settings.roles_with_etcd_keys:
+    if deployment.settings.may_use_an_etcd_key(peer.role):
         names.append(LEDGER_KEY_FILE)
     files = " and ".join(names)
     return (

@@ -9,6 +9,7 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.settings import SQLITE_LEDGER
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE
+from hushgrid.fleet.ledger_access import CLIENTS_FILES, LEDGER_KEY_FILE
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.transport.config import DIRECTORY_FILE
 
@@ -91,6 +92,11 @@ def _what_configs_must_say(deployment: Deployment) -> str:
     if chain.log:
         table = chain.log._asdict() | _tls_files(settings.store_for("auditor"))
         log = f"\nUnder [log], each replica of the auditor needs:{lines(table)}"
+    for role in settings.roles_with_etcd_keys:
+        log += (
+            f"\nEach {role} needs the {LEDGER_KEY_FILE} in its folder, "
+            f"and the members of their etcd need {deployment.folder / CLIENTS_FILES[role]}."
+        )
     return (
         f"Under [timetable], each host, coordinator and auditor needs this, or it stops:"
         f"{lines(msgspec.structs.asdict(chain.timetable))}\n"
