@@ -609,6 +609,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1021](N1021-frozen-ends-beat-a-later-settlement.md) | a month that was settled anew after `zone` left an hour unpaid | fixed |
 | [N1022](N1022-a-total-with-an-agent-was-paid.md) | a row of totals that also added up the agents was paid | fixed |
 | [N1023](N1023-an-invitation-outlasted-its-agent.md) | an invitation for a neighbour's box outlasted `--not-agent` | fixed |
+| [N1011](N1011-a-recovered-key-is-shut-out.md) | a replica's recovered key to etcd ended with the one before it | fixed |
+| [N1012](N1012-a-moved-log-has-no-key.md) | a replica whose log moved had no key to it | fixed |
+| [N1013](N1013-a-backup-names-the-shared-key.md) | a restored authority stopped renewing keys to etcd | fixed |
+| [N1014](N1014-a-revoked-lone-coordinator-goes-on.md) | a revoked lone coordinator went on getting records signed | fixed |
 
 ## Suspected, and tried without harm
 
