@@ -138,6 +138,17 @@ def test_the_largest_outage_that_min_share_allows_is_never_refused_if_it_strikes
         assert taken.is_covered_by(draw.permutation(agents) >= homes // 4, ~fleet.active, interval)
 
 
+@pytest.mark.parametrize("left", [1, 60])
+def test_nor_is_an_outage_of_the_homes_with_hosts_of_their_own_beside_a_large_gateway(left):
+    agents = np.arange(1002, dtype=np.int32)
+    fleet = dataclasses.replace(
+        fleet_of(1000, min_share=0.75), hosts=203, host=np.minimum(agents, 202), min_homes=MIN_HOMES
+    )
+    market = Market(np.full(203, HOUSE), fleet)
+    assert market.refusal(fleet.active) is None
+    assert market.next_interval().refusal((agents < 2 + left) | (agents >= 202)) is None
+
+
 @pytest.mark.parametrize("remedy", ["outage", "retire"])
 def test_the_board_can_let_the_market_go_on_without_half_of_a_kind(remedy):
     market, left = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE)), ~A_FIFTH | (AGENT < 250)
@@ -147,7 +158,7 @@ def test_the_board_can_let_the_market_go_on_without_half_of_a_kind(remedy):
     assert market.next_interval().refusal(left) is None
 
 
-@still_open("a kind of under a hundred homes must not be able to stop the market")
+@still_open("a rare kind of home must not be able to stop the market")
 def test_no_set_is_opened_without_the_other_owners_of_a_rare_device():
     owners = AGENT % 10 == 0
     market = after_a_full_set(np.where(owners, WITH_A_BATTERY, HOUSE))

@@ -27,8 +27,8 @@ Said = NDArray[np.int16]
 UNSAID = -1
 
 _SAMPLE_HOMES = 4096
-_FEWEST_OF_A_KIND = 100
-"""In the sample. Fewer could all be behind one fault, and must not be able to stop the market."""
+_FEWEST_OF_A_KIND, _LEAST_SHARE_OF_A_KIND = 100, 0.1
+"""Both are of the sample. Fewer could all be behind one fault, and must not be able to stop the market."""
 _SLACK = 2.0, 3.0
 """Times the root of a kind's number, which is over four times what chance moves it by. It is drawn anew in
 each interval, or a refusal at the very limit would tell the operator one home's kind."""
@@ -66,18 +66,25 @@ class Census:
         return _cipher(self._secret).encrypt(msgspec.msgpack.encode(sample), None)
 
     def is_covered_by(self, participants: Flags, yet_to_run: Flags, interval: int) -> bool:
-        """Homes whose envelopes leave them room are a kind too, which the directory gives."""
+        """Homes whose envelopes leave them room are a kind too, which the directory gives.
+
+        Only homes on hosts of their own have a kind. A fault that strikes those alike is never refused.
+        """
         fleet, sampled = self._fleet, self._fleet.homes & ~yet_to_run & self._sampled
         slack = float(np.interp(_draws(self._secret, b"slack %d" % interval, 1)[0], (0, 1), _SLACK))
         metered = np.count_nonzero(participants & fleet.homes & ~self._having(Traits.NO_METER))
         if metered < fleet.min_homes - slack * math.sqrt(fleet.min_homes):
             return False
         import_kw, _ = fleet.terms_at(interval).envelopes_of(fleet.agent_numbers)
-        has_room = (import_kw >= ROOM_TO_HIDE_KW) & (fleet.host_sizes[fleet.host] == 1)
+        has_own_host = fleet.host_sizes[fleet.host] == 1
+        has_room = (import_kw >= ROOM_TO_HIDE_KW) & has_own_host
+        are_present = participants[sampled & has_own_host]
+        share = min(fleet.min_share_at(interval), int(are_present.sum()) / max(1, len(are_present)))
+        rarest = max(_FEWEST_OF_A_KIND, _LEAST_SHARE_OF_A_KIND * int(sampled.sum()))
         for kind in (*map(self._having, _KINDS), has_room):
             known, present = np.count_nonzero(kind & sampled), np.count_nonzero(kind & sampled & participants)
-            fewest = fleet.min_share_at(interval) * known - slack * math.sqrt(known)
-            if known >= _FEWEST_OF_A_KIND and present < fewest and (kind & participants).any():
+            fewest = share * known - slack * math.sqrt(known)
+            if known >= rarest and present < fewest and (kind & participants).any():
                 return False
         return True
 
