@@ -175,7 +175,8 @@ class Cheater:
                     self._proved[announce.pass_id] |= self._agents_in(proofs)
                     return message
                 self._unproved[announce.pass_id] |= self._agents_in(proofs)
-                altered = replace(message, bids=dict.fromkeys(bids, bids[min(bids)]))
+                repeated = {host: replace(bids[min(bids)], salt=own.salt) for host, own in bids.items()}
+                altered = replace(message, bids=repeated)
             case "forges_the_totals" | "forges_a_line" | "picks_the_price", m.AskCountersignature(
                 record=body
             ):
