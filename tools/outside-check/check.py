@@ -275,9 +275,10 @@ class Judge:
                 )
             if shown and not route[-1].isdigit() and route != "/api/stream":
                 n, was = shown[-1]["interval"], last.get((node, route), -1)
+                still_tells_of_the_loss = self.ledger_lost(t - CONSOLE_LAG_S) and '"ledger_diverged"' in text
                 self.hold(
                     "D19",
-                    n >= was or self.ledger_lost(t),
+                    n >= was or self.ledger_lost(t) or (route == "/api/health" and still_tells_of_the_loss),
                     "a console never goes back",
                     t,
                     f"{node} {path}: {n} after {was}",
@@ -505,7 +506,8 @@ class Judge:
         text = f"{who}: {DEVICES[key[worst] % 8]} told {kw[worst]:.3f} kW, limits {limits}"
         within = self.hold("D5", over <= 1e-6, "a hold keeps to present limits", t, text)
         for a in np.unique(age[~expired]) if within and not self.lost_disk(i, t) else ():
-            k, these = n - int(a), ~expired & (age == a) & (key % 8 != 0)
+            these = ~expired & (age == a) & (key % 8 != 0)
+            k = n if a == 1 and self.have_run_out(t, i, n, key[these]) else n - int(a)
             if not self.hold("D5", a <= 12, "a hold expires after 12", t, who) or (
                 a == 1 and self.hit(i, t, t)
             ):
@@ -542,6 +544,12 @@ class Judge:
                 "D5", not expired.all(), "a hold does not expire early", t, f"{who}, fresh in {recent[-1]}"
             )
 
+    def have_run_out(self, t, i, n, key):
+        """Returns whether these devices were told fresh setpoints of an interval that is now over."""
+        _, fresh, _ = self.acted.get(n, {}).get(i, (None, (), None))
+        is_over = t >= self.gate(n) + max(self.period, self.deadline) - 0.02
+        return is_over and len(fresh) > 0 and np.isin(key, fresh).all()
+
     def bid_when_hit(self, i, n, shown_at):
         """What a real home had saved, if it was hit before its first status of that gate.
 
@@ -569,7 +577,7 @@ class Judge:
             payload,
         ) in messages:  # What real homes bid, by their own word. The base load shows when it was read.
             if topic[-1] == "status":
-                i, n, home = int(topic[1][1:]), self.interval_at(t + 0.05), json.loads(payload)["household"]
+                i, n, home = int(topic[1][1:]), self.interval_at(t), json.loads(payload)["household"]
                 devices = home["devices"]
                 if "base" in devices:
                     is_of_this_gate = devices["base"]["bid"] and devices["base"]["bid"][0][0] == meter(i, n)
@@ -801,6 +809,13 @@ class Judge:
             f"interval {n}: {r['reason'] or r['price']} for {nearest}, without agents {r['left_out'][:6]}",
         )
 
+    def unrounded_residual(self, n, r):
+        """Returns the meter's residual if the record rounds it as grid.md allows, or else its own."""
+        may_round = self.h["connection"] and r["status"] == "fresh" and r["homes_enrolled"] >= 3000
+        if may_round and r["residual_kw"] % 100 == 0 and abs(r["residual_kw"] - unscheduled(n - 1)) <= 50.001:
+            return unscheduled(n - 1)
+        return r["residual_kw"]
+
     def answer(self, n, r, enrolled, retired):
         t, gone = self.gate(n) + 0.5, np.array(r["left_out"] + retired, int)
         parts = {
@@ -811,8 +826,9 @@ class Judge:
         unknown = [i for i, b in parts.items() if b is None or self.fed_late(i, n)]
         parts = {i: b[~np.isin(b[:, 0], gone)] for i, b in parts.items() if b is not None}
         b = np.concatenate(list(parts.values()))
-        grid = connection(self.h.get("event_terms", {}).get(n, self.h["connection"]), r["residual_kw"])
-        lo, hi = solve(np.concatenate([b, grid]))
+        terms = self.h.get("event_terms", {}).get(n, self.h["connection"])
+        grid = connection(terms, r["residual_kw"])
+        lo, hi = solve(np.concatenate([b, connection(terms, self.unrounded_residual(n, r))]))
         self.true_price[n] = lo
         if r["status"] != "fresh" and r["reason"] not in ("shortage", "surplus"):
             return
@@ -853,7 +869,7 @@ class Judge:
             text = f"interval {n}: {r['import_kw']}, truly {imported:.3f}"
             self.hold("D2", abs(imported - r["import_kw"]) <= 0.001, "the import follows the terms", t, text)
             residuals = unscheduled(n - 1), self.ledger[n - 1]["residual_kw"] if n else 0
-            is_metered, is_held = (abs(r["residual_kw"] - kw) <= 0.001 for kw in residuals)
+            is_metered, is_held = (abs(self.unrounded_residual(n, r) - kw) <= 0.001 for kw in residuals)
             self.hold("D2", is_metered or is_held, "the residual follows the meter", t, f"interval {n}")
             self.counts["residuals from the meter"] += is_metered
         wholly_told = True

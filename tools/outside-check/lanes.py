@@ -3,6 +3,7 @@
 Every lane is held against every rule of check.py; `checks` are the promises that it must really have tested.
 """
 
+import bisect
 import functools
 import json
 import re
@@ -10,13 +11,14 @@ import shutil
 import subprocess
 import sys
 import time
+import zlib
 from pathlib import Path
 
 import faults
 import internals
 import nemesis
 from faults import blow, case, kill, start, strike
-from market import bids
+from market import DEVICES, bids
 from rig import now, sh
 
 LANES = {}
@@ -98,6 +100,34 @@ storm_lane(
 )
 
 
+@lane(
+    "D10",
+    **DEFAULTS,
+    fleet=((1000, 1),) * 3 + ((40, 0),),
+    levels=(0.97, 1, 1.03),
+    real=0,
+    connection={
+        "target_kw": 15000,
+        "limit_kw": 20000,
+        "export_limit_kw": 20000,
+        "wholesale_price": 70,
+        "peak_price": 80,
+        "export_spread": 15,
+    },
+)
+def rounded_residual(rig):
+    """A fleet so large that its records round the residual must clear at the price of the exact one."""
+    time.sleep(7 * rig.period)
+    with case(rig, "a small host is down", [rig.H[3]], "kill", "sent"):
+        mend = strike(rig, "kill", [rig.H[3]])
+        time.sleep(2 * rig.period)
+        mend()
+    blow(rig, "kill", "leader", "sent", 2 * rig.period)
+    time.sleep(3 * rig.period)
+    residuals = {record["residual_kw"] for record in list(rig.clients.records.values())}
+    rig.expect("D2", 100 in residuals, f"a residual was rounded: {residuals}")
+
+
 # The checker can fail.
 
 
@@ -132,6 +162,46 @@ def control_outside(rig):
     time.sleep(1.5 * rig.period)
     start(rig.A)  # the stale record is written only now
     rig.settle(now())
+
+
+@lane(must_break="D1 D5 D19", **SMALL)
+def control_doctored(rig):
+    """Breaches that are written into the history of a calm run, each just outside what a rule allows."""
+    first, history = rig.interval() + 1, rig.history
+    rig.until(rig.gate(first + 5) + 4)
+    planted = history["planted"] = []
+
+    def plant_hold(n, source, at):
+        """Host 0 marks interval `n` stale, with the setpoints of `source` cut to the present limits."""
+        files = (zlib.decompress(data).decode().splitlines() for _, i, data, _ in history["acts"] if i == 0)
+        _, *lines = next(file for file in files if file[-1].startswith(f"{source},"))
+        present, rows = bids(rig.seed, 0, history["hosts"][0], n), []
+        for _, agent, device, kw, *_ in (line.split(",") for line in lines):
+            bid = present[(present[:, 0] == int(agent)) & (present[:, 1] == DEVICES.index(device))]
+            rows.append(f"{n},{agent},{device},{min(max(float(kw), bid[:, 3].sum()), bid[:, 2].sum())},1,0,,")
+        act = at, 0, zlib.compress("\n".join(["header", *rows]).encode()), False
+        bisect.insort(history["acts"], act)
+        planted.append(("D5", "a hold is the last setpoint", f"h0 interval {n}:"))
+
+    plant_hold(first + 1, first + 1, at=rig.gate(first + 2) - 0.5)
+    plant_hold(first + 3, first + 2, at=rig.gate(first + 4))
+
+    for at, topic, payload in list(history["mqtt"]):
+        if topic.endswith("battery/setpoint") and rig.gate(first) < at < rig.gate(first) + rig.deadline:
+            command = json.loads(payload)
+            command["setpoint_kw"] += 0.01
+            bisect.insort(history["mqtt"], (at + 0.001, topic, json.dumps(command).encode()))
+    planted.append(("D1", "a command follows from the bid", f"battery {first}:"))
+
+    health = [answer for answer in history["api"] if answer[2:4] == ("/api/health", 200)]
+    _, *asked, text = next(answer for answer in health if answer[0] > rig.gate(first))
+    alarm = {"code": "ledger_diverged", "message": ""}
+    for n, late_s, problems in ((first + 2, 0.1, []), (first + 3, 1.1, [alarm])):
+        back_at = rig.gate(n) + rig.deadline
+        faults.begin(rig, "(a made-up loss)", lost_ledger=True, start=back_at, healed=back_at, over=back_at)
+        old = json.loads(text) | {"problems": problems}
+        history["api"].append((back_at + late_s, *asked, json.dumps(old)))
+        planted.append(("D19", "a console never goes back", f"{old['newest']['interval']} after {n}"))
 
 
 # Power, disks and outages.

@@ -67,6 +67,11 @@ def play(repo, out, name, seed):
         errors += [
             f"the checker missed the planted breach of {p}" for p in lane.must_break if p not in broken
         ]
+        errors += [
+            f"the checker missed the planted breach of '{rule}': {example}"
+            for promise, rule, example in judge.h.get("planted", ())
+            if not any(example in found for found in judge.broken[promise, rule])
+        ]
         broken = []
     print(*(f"ERROR: {error}" for error in errors), sep="\n")
     (out / "verdict.json").write_text(
