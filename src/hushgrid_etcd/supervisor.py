@@ -5,7 +5,7 @@ import secrets
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -253,47 +253,53 @@ class Supervisor:
         if self._status.state == "serving":
             if self._said == _LACKS_DAYS:
                 self._say_whether_caught_up()
-            self._scrub(scrub)
+            with self._bearing_shared_damage(folder):
+                if scrub.step():
+                    self._shared_damage = None
             return
         if not self._verified:
             self._status = replace(self._status, state="verifying")
-            last(self._walk_own_replica(folder))
+            with self._bearing_shared_damage(folder):
+                last(self._walk_own_replica(folder))
             self._life = folder
             self._verified = True
         self._status = replace(self._status, state="serving", failures=0)
         self._timeout_s = _PATIENCE_S
         self._say_whether_caught_up()
 
-    def _scrub(self, scrub: Scrub) -> None:
-        """Damage that all three replicas share is a client's doing. No disk can mend it, so they go on."""
+    @contextmanager
+    def _bearing_shared_damage(self, folder: Path) -> Iterator[None]:
+        """Damage that all the serving members share is a client's doing. None can mend it, so they go on.
+
+        A new copy has no such excuse, since it may have come from a damaged disk.
+        """
         try:
-            if scrub.step():
-                self._shared_damage = None
+            yield
         except BrokenChain as error:
             damage = str(error)
-            if damage != self._shared_damage and any(
-                self._damage_of(one) != damage for one in self._others()
-            ):
+            is_known = damage == self._shared_damage
+            if folder != self._life or not (is_known or {*map(self._damage_of, self._serving())} == {damage}):
                 raise
             self._shared_damage = damage
-            news = f"finds the same damage at every member, so a client has altered the store: {damage}"
+            news = f"finds the same damage at the others, so a client has altered the store: {damage}"
             self._say(f"this member {news}")
             self._report(self._status.client_url, news)
 
-    def _damage_of(self, other: Status | None) -> str | None:
-        """Returns what this member's own checks find in the replica of another that serves."""
+    def _damage_of(self, other: Status) -> str | None:
+        """Returns what this member's own checks find in the replica of another."""
+        replica = Replica(self._client, other.client_url)
         try:
-            if other and other.state == "serving":
-                replica = Replica(self._client, other.client_url)
-                replica.require(self._known_heads())
-                last(replica.walk())
+            replica.require(self._known_heads())
+            last(replica.walk())
         except BrokenChain as error:
             return str(error)
         return None
 
+    def _serving(self) -> list[Status]:
+        return [other for other in self._others() if other and other.state == "serving"]
+
     def _known_heads(self) -> list[Heads]:
-        serving = [other for other in self._others() if other and other.state == "serving"]
-        return [one.heads for one in (self._status, *serving)]
+        return [one.heads for one in (self._status, *self._serving())]
 
     def _say_whether_caught_up(self) -> None:
         """It serves either way, since the market needs no old lists. But the operator waits for this line."""

@@ -5,9 +5,11 @@ import os
 import re
 import sqlite3
 import struct
+import time
 from contextlib import closing
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -19,6 +21,7 @@ from hushgrid.protocol.ledger import Damaged, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid_etcd.disk import Disk
 from tests.console.support import Site, command
+from tests.etcd.support import HONEST, STOLEN, deployment, let_in_by
 from tests.ledger.support import ALL, Cluster, chain, commit, contents, database, eventually, fill, held_by
 
 RECORDS = chain(2100)
@@ -179,14 +182,43 @@ NO_HEAD = pytest.mark.xfail(strict=True, raises=Damaged, reason="nobody mends a 
 
 
 @pytest.mark.processes(minutes=1)
-@pytest.mark.parametrize("deleted", [2, pytest.param(4, marks=NO_HEAD)])
-def test_the_ledger_still_serves_after_a_client_has_deleted_a_record(cluster, deleted):
-    fill(cluster.ledger, RECORDS[:5])
-    with connect(cluster.ledger) as client:
-        request = {"key": record_key(cluster.ledger.prefix, deleted)}
-        Gateway(client, cluster.ledger.endpoints).call("kv/deleterange", request, within_s=90)
+@pytest.mark.parametrize(("deleted", "down"), [(5, ()), (5, (2,)), pytest.param(7, (), marks=NO_HEAD)])
+def test_the_ledger_still_serves_after_a_client_has_deleted_a_record(cluster, deleted, down):
+    fill(cluster.ledger, RECORDS[:8])
+    cluster.kill(*down)
+    delete_a_record(cluster.ledger, deleted, noticed_by=len(ALL) - len(down))
     with closing(open_reader(cluster.ledger)) as reader:
-        eventually(lambda: str(reader.reports()).count("a client has altered the store") == len(ALL))
-        assert reader.read(0, deleted - 1) == RECORDS[: deleted - 1]  # each is checked by the next
-        assert reader.head() == RECORDS[4]
-    fill(cluster.ledger, RECORDS[5:6])
+        for _ in range(120):
+            assert (reader.read(0, 4), reader.head()) == (RECORDS[:4], RECORDS[7])
+            time.sleep(0.5)
+    fill(cluster.ledger, RECORDS[8:9])
+
+
+@pytest.mark.processes(minutes=2)
+def test_and_after_that_client_is_revoked(tmp_path):
+    with closing(Cluster(tmp_path / "etcd")) as cluster, deployment(tmp_path, cluster) as enrolled:
+        stolen, honest = enrolled.config(STOLEN).ledger, enrolled.config(HONEST).ledger
+        eventually(lambda: let_in_by(cluster, stolen) == [*ALL])
+        ledger = replace(honest, prefix="/another/")
+        fill(ledger, RECORDS[:8])
+        delete_a_record(replace(stolen, prefix=ledger.prefix), 5, noticed_by=len(ALL))
+
+        def etcds():
+            members = (psutil.Process(each.pid) for each in cluster.processes.values())
+            return {child.pid for member in members for child in member.children()}
+
+        before = etcds()
+        enrolled.enroll(f"revoke {STOLEN}")
+        enrolled.copy("directory.signed", HONEST)
+        enrolled.start(HONEST)
+        eventually(lambda: before.isdisjoint(etcds()))
+        cluster.await_serving(*ALL)
+        fill(ledger, RECORDS[8:9])
+
+
+def delete_a_record(ledger: LedgerConfig, interval: int, noticed_by: int) -> None:
+    with connect(ledger) as client:
+        request = {"key": record_key(ledger.prefix, interval)}
+        Gateway(client, ledger.endpoints).call("kv/deleterange", request, within_s=90)
+    with closing(open_reader(ledger)) as reader:
+        eventually(lambda: str(reader.reports()).count("a client has altered the store") == noticed_by)
