@@ -90,6 +90,12 @@ class Search:
             self._kw_a_cell = earlier._kw_a_cell
             self._has_moved = True
 
+    def take_up(self, probes: Floats, price: float) -> None:
+        """Takes the window of another leader's ladder: the cells without a gap around a price within it."""
+        cells, within = np.searchsorted(self._grid, probes), np.searchsorted(self._grid, price)
+        runs = np.split(cells, np.flatnonzero(np.diff(cells) > 1) + 1)
+        self.window = next((Window(int(run[0]), int(run[-1])) for run in runs if within in run), self.window)
+
     def ladder(self, blurred_left: int) -> Floats:
         """For the next pass. The whole grid needs no proof."""
         if blurred_left < _OPENINGS_FOR_A_PROOF:

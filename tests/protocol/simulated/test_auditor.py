@@ -8,6 +8,7 @@ import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
+from hushgrid.proof import prove
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.log import SetFixed
 from hushgrid.protocol.coordinator.jobs import Post
@@ -117,7 +118,7 @@ def test_with_no_auditor_intervals_are_stale_and_health_says_why():
 
 
 def losing_the_leader_and_its_sealed_totals(moment, crashes):
-    cluster = cluster_for(steady(200, 1), coordinators=3, fleet={"min_homes": 100})
+    cluster = cluster_for(steady(200, 1), coordinators=3, fleet={"min_homes": 100}, prover=prove)
 
     def strike(peer, name):
         if name == f"sending {moment}":
@@ -136,7 +137,7 @@ def losing_the_leader_and_its_sealed_totals(moment, crashes):
 @pytest.mark.parametrize(("moment", "reason"), [("AskOpening", None), ("AskSealsShown", "auditor_refused")])
 def test_a_new_leader_without_the_sealed_totals_sums_again_unless_they_were_opened(moment, reason, crashes):
     cluster = losing_the_leader_and_its_sealed_totals(moment, crashes)
-    assert reasons(cluster) == [reason]
+    assert reasons(cluster) == [reason if crashes else None]
     assert sum(isinstance(entry, SetFixed) for entry in cluster.audit_log.entries) == 1
 
 
@@ -177,9 +178,12 @@ def test_sealed_totals_that_the_store_fails_to_take_are_saved_again(monkeypatch,
     assert reasons(cluster) == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one pass may be opened exactly")
 def test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened():
-    assert reasons(losing_the_leader_and_its_sealed_totals("AskSealsShown", 0)) == [None]
+    cluster = losing_the_leader_and_its_sealed_totals("AskSealsShown", 0)
+    assert reasons(cluster) == [None]
+    in_peace = losing_the_leader_and_its_sealed_totals("nothing", 0)
+    assert cluster.ledger.records[0].price == pytest.approx(in_peace.ledger.records[0].price, rel=1e-4)
+    assert audit(cluster) == []
 
 
 @pytest.mark.parametrize("down_s", [3, 25])

@@ -80,6 +80,7 @@ class Clearing:
         """The passes that it has read back. Each gets one try."""
         self._proved_again: set[int] = set()
         """Likewise, those whose proofs the auditor has lost."""
+        self._has_summed_again = False
         self._work = self._run()
 
     def advance(self) -> bool:
@@ -152,7 +153,18 @@ class Clearing:
         # Then whoever refuses the next pass sends that directory, and the interval starts over.
         has_newer_directory = sealed and sealed.announce.version > self.gate.fleet.version
         if self._exact_pass and not has_newer_directory:
+            return (yield from self._sum_the_exact_pass_again())
+        return ClearingPhase.SUMMING
+
+    def _sum_the_exact_pass_again(self) -> Work[ClearingPhase]:
+        """Its totals are lost. The auditor opens them again only if the very same agents take part."""
+        request = m.AskStanding(self._context.nonce(), self.gate.interval, wants_the_exact_pass=True)
+        self._standing = yield from self._auditor.answer(request, m.AuditStanding)
+        exact = self._standing.exact_pass
+        if exact is None or exact.version != self.gate.fleet.version or self._has_summed_again:
             return self._decide(Verdict("auditor_refused"))
+        self._has_summed_again = True
+        self._search.take_up(exact.ladder, next(each.price for each in self._standing.openings if each.exact))
         return ClearingPhase.SUMMING
 
     def _sum(self) -> Work[ClearingPhase]:

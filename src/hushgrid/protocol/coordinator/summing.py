@@ -167,6 +167,8 @@ class Summing:
         running = self._gate.running if self._own_passes == 1 and self.passes - 1 > newest_opened else None
         if running and running == replace(self.announce, number=self.passes - 1, pass_id=running.pass_id):
             self.announce, self.passes = running, running.number
+        if exact := standing.exact_pass:  # no other can be opened
+            self.announce, self.passes = exact, exact.number
         return self.announce
 
     def _ask(self, announce: m.Announce) -> None:

@@ -65,6 +65,8 @@ class Workers(BaseMessage, frozen=True, tag="Workers"):
 class AskStanding(ToAuditor, frozen=True, tag="AskStanding"):
     """Begins an interval, or asks how far it has come."""
 
+    wants_the_exact_pass: bool = False
+
 
 class OpenedPrice(msgspec.Struct, frozen=True, array_like=True):
     pass_number: Count
@@ -85,6 +87,8 @@ class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     """If not, the interval's pass must sum the whole grid."""
     fixed_search_from: Price | None = None
     """Unless it is None, only the fixed search from that price is allowed."""
+    exact_pass: Announce | None = None
+    """The one that has been opened exactly, if this process of the auditor has seen it."""
 
 
 class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):
