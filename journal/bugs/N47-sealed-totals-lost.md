@@ -13,6 +13,6 @@ What is left is a store that loses the totals, or fails all three times. The sav
 **Failed attempt.** The auditor opened a second pass of the very same set, with the old prices free, and the successor summed once more. With no home lost, the test's interval was fresh. But it took 26 exact openings, where 24 are promised in all, and the simulator's judge found three of the auditor's rules broken.
 With one home lost it was stale as before, and a fleet of any size loses some home between two passes. So it was left out.
 
-**Test.** `test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals` and `test_sealed_totals_that_the_store_fails_to_take_are_saved_again` show the part that is fixed. `test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened`, in `tests/protocol/simulated/test_auditor.py`, is expected to fail.
+**Test.** `test_nothing_is_opened_until_a_slow_disk_has_the_sealed_totals` and `test_sealed_totals_that_the_store_fails_to_take_are_saved_again` show the part that is fixed. `test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_out_since_they_were_opened`, in `tests/protocol/simulated/test_auditor.py`, has passed since [K56](K56-sealed-totals-lost-with-the-leader.md).
 
 An independent attack killed the leader soon after the gate seven times, on real processes, and each interval was fresh. It did not make a real store fail.

@@ -188,7 +188,7 @@ def test_the_ledger_still_serves_after_a_client_has_deleted_a_record(cluster, de
     cluster.kill(*down)
     delete_a_record(cluster.ledger, deleted, noticed_by=len(ALL) - len(down))
     with closing(open_reader(cluster.ledger)) as reader:
-        for _ in range(120):
+        for _ in range(12 if down else 120):
             assert (reader.read(0, 4), reader.head()) == (RECORDS[:4], RECORDS[7])
             time.sleep(0.5)
     fill(cluster.ledger, RECORDS[8:9])

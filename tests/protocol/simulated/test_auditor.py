@@ -186,6 +186,11 @@ def test_a_new_leader_without_the_sealed_totals_clears_if_no_home_has_dropped_ou
     assert audit(cluster) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one set may be opened exactly")
+def test_and_even_if_one_has():
+    assert reasons(losing_the_leader_and_its_sealed_totals("AskSealsShown", 1)) == [None]
+
+
 @pytest.mark.parametrize("down_s", [3, 25])
 def test_a_generator_that_dies_once_the_openings_have_begun_stays_in_the_record(down_s):
     cluster = small_fleet()
