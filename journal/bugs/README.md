@@ -97,6 +97,7 @@ They also list some faults that have no file here.
 | [K16](K16-a-gateways-envelope.md) | a gateway's home passes its envelope with what it bids at any price | open |
 | [K22](K22-a-frozen-machine.md) | a frozen machine acts on an old record, if no clock shows the freeze | open |
 | [K23](K23-a-flip-as-a-bid-is-read.md) | a fault in memory, as a bid was read, was cleared | partly fixed |
+| [N1010](N1010-a-revocation-after-a-deleted-record.md) | After a deleted record, revoking the culprit stopped the ledger | partly fixed |
 
 ## Closed
 
