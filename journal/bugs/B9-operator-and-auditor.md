@@ -16,4 +16,7 @@ Status: open
 A further handshake would only move that moment. Some message of a home's is the last that the total needs, and it can be late. The market can't wait for it, so it takes the total without the home.
 When the message comes, both totals can be worked out, and only the seals hide their difference. Hiding it from the auditor too takes a secret that several parties share, or several auditors that split the seal. Neither was built.
 
+**Why no fix fits the design.** Whoever holds all servers can run one interval twice on the same bids: once with the home, and once with the home absent. Each other host sees only a second pass after one crash, and must join it, or one crash would cost the interval.
+Both totals are exact. To refuse the second, somebody outside the coalition must know that the first was opened, and so must hold a part of what opens it.
+
 **Test.** `test_the_operator_and_the_auditor_together_read_no_home` in `tests/findings/test_p9_p11_p13_a_chosen_home.py` is expected to fail. So is `read_no_late_home_by_listening` in `tests/testbed/attack/test_trial.py`.

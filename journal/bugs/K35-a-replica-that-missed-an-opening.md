@@ -5,5 +5,9 @@ Status: open
 - **Found by** an attack on the auditor, as what was left of [H11](H11-auditor-put-back.md).
 - **How it showed.** A second exact total shows one home's bid.
 - **Cause.** A replica knows only what it has read.
-- **Failed attempt.** A replica opened nothing new unless etcd could [trace the interval](K51-a-power-cut-at-every-replica.md). But a blackout of the members looks like a restore. In the simulator, one of 2 s then cost the interval at six steps of six, where it now costs none. Replicas that ask each other would avoid that, and were not built. A lone auditor that is put back with its memory is M2.
+- **Failed attempt.** A replica opened nothing new unless etcd could [trace the interval](K51-a-power-cut-at-every-replica.md). But a blackout of the members looks like a restore. In the simulator, one of 2 s then cost the interval at six steps of six, where it now costs none.  A lone auditor that is put back with its memory is M2.
+- **Second attempt.** After a break in its sight of an interval with no exact set, a replica logged its word, and opened nothing until every other had logged theirs after it.
+  That refused the second set, also on a copy with older words. A simulated blackout cost no interval with two or three replicas.
+  But it made the interval stale if one replica was away too, so `test_nothing_is_answered_before_it_is_in_the_log` failed. That can't be avoided: the absent replica may be the one that opened the first set.
+  It was not run on a real etcd, where the loss of one site might count as both faults, and is not in the product. It is the thing to finish.
 - **Test.** `test_a_replica_that_was_never_asked_opens_no_second_set_on_a_copy[False]` is expected to fail.

@@ -25,6 +25,8 @@ We had expected the fee and any unlike envelopes to matter. Only very tight limi
 **Fix.** If over three quarters of the homes may import under 4 kW, `terms` refuses to give any home over a quarter more than they have. It names a home, and the limit that would do.
 A rule by transformer would not help: the board has no network, and the operator's could give the victim a transformer of its own.
 
-**What is left.** A home that joins later has no envelope until the board signs again. And an altered operator can leave out the quarter that has room, as in [P9](P9-chosen-crowd.md).
+A home that joins later gets the widest envelope that hides it. And the homes with room are a kind in [the census](../design/kinds-of-home.md), so the operator can't leave them out.
 
-**Test.** `tests/privacy/test_thin_envelopes.py`.
+**What is left.** The census does not cover homes on shared hosts.
+
+**Test.** `tests/privacy/test_thin_envelopes.py`, and `leave_them_room` in `tests/privacy/test_kinds_of_home.py`.

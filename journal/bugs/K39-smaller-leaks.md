@@ -10,10 +10,13 @@ Status: partly fixed
 
 **Fix.** It is 1,024, which holds about twenty. That costs each home 0.15 MB a day.
 
-**What is left.** None of these was tried.
+Old copies also opened with a key that was stolen later. `join` now puts a secret beside the key, which is hashed forward each day. A thief gets yesterday's and today's copies, about what the journal has anyway.
+Any backup of the folder hashes forward to today's secret, so a home that has lost its `data_dir` still opens its copy.
 
-- Old copies open with a key that is stolen later. A ratchet needs state on the host's disk, and the copy is there for a host that has lost its disk.
-- The time of a proof hints at a home's devices.
+**What is left.** Nothing was built for these.
+
+- A host that joined before, or that the board enrolled, has no such secret. One made later would be missing from the backup of its key, when the copy is needed. A stolen backup opens all copies since it was made.
+- The time of a proof hints at a home's devices, by microseconds. The host already sends only after whole steps of 20 ms.
 - The blur does not hide a member of hundreds of kW.
 
-**Test.** `test_its_size_does_not_tell_that_a_home_has_many_devices` in `tests/services/host/test_setpoints_copy.py`.
+**Test.** `test_its_size_does_not_tell_that_a_home_has_many_devices` in `tests/services/host/test_setpoints_copy.py`, and `tests/privacy/test_stolen_home.py`. Those in `tests/privacy/test_small_leaks.py` are expected to fail.

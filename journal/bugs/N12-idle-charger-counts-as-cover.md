@@ -1,6 +1,6 @@
 # N12: a home with no meter and only an idle charger counts as cover
 
-Status: open
+Status: fixed
 
 **How it showed.** Such a home bids exactly 0 kW whenever its car is away. Anyone can guess that, and yet it counts towards `min_share`.
 
@@ -20,7 +20,9 @@ That is the harm of the second attempt, so it was not kept.
 **What it costs the others.** A home whose bid is known is as good as absent. So a default fleet of 3,000, in which half bid a known zero, hides like one of 1,500. `benchmarks.privacy.week --homes 2100 1500` gave
 at most 0.2 points on consumption in a week, with a bound of 0.37. The default `min_homes` therefore has room for them, which one of 100 had not.
 
-**Test.** `tests/devices/test_household.py`: `only_device_is_an_idle_charger`, expected to fail.
+**Fix.** We then thought that no fix was left, and were wrong. A home now tells the auditor alone that it has no meter, in [its salt](../design/kinds-of-home.md).
+It takes part, but does not count towards `min_homes`, and can't stand in for the share of homes with a meter. A refusal ends the interval, so sets can't be tried as in the third attempt.
 
-**No fix is left to try.** Such a home can be kept out, or be in the set and not count, or count like any other. The first two were tried, and each shows which homes they are.
-With the third, only a higher `min_share` helps. The board can set that now: to `s + u(1 - s)`, for the cover of a share `s` when a share `u` of homes has no meter.
+**What is left.** It takes protocol 11, and a `min_homes` of 3,000. A gateway's homes always count.
+
+**Test.** The first three tests of `tests/privacy/test_kinds_of_home.py`.

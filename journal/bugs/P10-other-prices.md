@@ -28,6 +28,10 @@ The operator needs a legal set in which the victim alone follows it. Making gate
 | 5% | 21 | 36 |
 | 1% | 88 | 163 |
 
+**Built, and mostly undone.** [The census](../design/kinds-of-home.md) counts the homes that follow the outlook, and at first refused a set without `min_share` of them.
+On real processes, 60 such homes that were down then stopped a fleet of 4,100. The attack's set is just what a fault of the boxes' broker leaves, so no rule can refuse only one of the two.
+The rule now holds only against gateways of one home each. And where the victim is the fleet's only such home, no set is wrong at all.
+
 **Test.** `test_a_home_bids_from_the_crowds_outlook_or_is_not_counted` in `tests/findings/test_p10_p12_p14_chosen_home.py`. Beside it, `test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices` is expected to fail.
 
 **Cost.** Announcements and records carry the outlook, and it follows prices an hour or two late.
