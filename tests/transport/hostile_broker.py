@@ -1,6 +1,7 @@
 """`python -m tests.transport.hostile_broker FOLDER SHARE`: a rogue broker with a real server's keys.
 
 It appends all that it carries to `FOLDER/seen`. To `SHARE` of the messages it does one misdeed or another.
+So that even a short run has some, it also forges and repeats the first that is sealed on each path.
 """
 
 import asyncio
@@ -12,6 +13,7 @@ import sys
 from pathlib import Path
 
 from hushgrid.system.addresses import parse_address
+from hushgrid.transport.session import PART
 
 
 class HostileBroker:
@@ -20,6 +22,7 @@ class HostileBroker:
         self._draw = random.Random(1)
         self._inboxes: dict[bytes, asyncio.StreamWriter] = {}
         self._history: list[tuple[bytes, bytes]] = []
+        self._abused: set[bytes] = set()
         self._seen = (folder / "seen").open("ab", buffering=0)
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self._tls.load_cert_chain(folder / "broker.crt", folder / "broker.key")
@@ -44,9 +47,13 @@ class HostileBroker:
         draw = self._draw
         self._seen.write(payload)
         self._history.append((subject, payload))
+        if payload.startswith(PART) and subject not in self._abused:
+            self._abused.add(subject)
+            self._deliver(subject, payload[:-1] + bytes([payload[-1] ^ 1]))
+            self._deliver(subject, payload)
         if draw.random() >= self._share:
             return self._deliver(subject, payload)
-        prefix, receiver, sender = subject.split(b".")
+        prefix, receiver, sender = subject.split(b".", 2)  # a beacon's has one more word
         match draw.choice(["rewrite", "truncate", "delay", "replay", "reflect", "misdirect"]):
             case "rewrite":
                 rewritten = bytearray(payload)
