@@ -99,6 +99,7 @@ They also list some faults that have no file here.
 | [K23](K23-a-flip-as-a-bid-is-read.md) | a fault in memory, as a bid was read, was cleared | partly fixed |
 | [N1010](N1010-a-revocation-after-a-deleted-record.md) | After a deleted record, revoking the culprit stopped the ledger | partly fixed |
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
+| [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
 
 ## Closed
 
@@ -616,6 +617,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1013](N1013-a-backup-names-the-shared-key.md) | a restored authority stopped renewing keys to etcd | fixed |
 | [N1014](N1014-a-revoked-lone-coordinator-goes-on.md) | a revoked lone coordinator went on getting records signed | fixed |
 | [N1020](N1020-a-few-boxes-stop-the-market.md) | a few homes on their own hosts stopped a fleet of gateways | fixed |
+| [N998](N998-the-hostile-brokers-test-failed-now-and-then.md) | the test of a hostile broker failed now and then | fixed |
 
 ## Suspected, and tried without harm
 
