@@ -250,6 +250,17 @@ def test_the_auditor_does_not_wait_for_a_revoked_lone_coordinator_to_bring_the_n
         eventually(lambda: "adopted a directory" in log.read_text(), 60, lambda: next_index(market.grid, ()))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the other to pass the offer on")
+def test_nor_for_one_whose_partner_is_down(tmp_path):
+    etcd = "--ledger=etcd", "--etcd=http://ledger.example:1"
+    market = Enrolled(tmp_path, 1, *etcd, "--coordinator=ops.example:1")
+    auditor = market.membership("auditor-0")
+    market.enroll("revoke coordinator-0")
+    auditor.take_offer((market.grid / "directory.signed").read_bytes())
+    auditor.refresh()
+    assert auditor.revoked_keys
+
+
 def test_the_enrolment_service_answers_no_revoked_coordinator(tmp_path):
     market = Enrolled(tmp_path, 1, broker=True)
     market.enroll("revoke coordinator-0")

@@ -1,0 +1,13 @@
+# N1051: a revoked coordinator that was down gets stale records signed
+
+Status: open
+
+**Found by** an independent test of the fix of [N1014](N1014-a-revoked-lone-coordinator-goes-on.md), on real processes.
+
+**How it showed.** It was down at the hand-over, and the other coordinator was not running. After its restart it got 13 stale records signed in 60 s.
+
+**Cause.** The enrolment service has shut it out of the brokers by then, so nobody tells it. The service of 0.3.0 kept answering it, which was [K41](K41-a-late-or-partial-revocation.md). The auditor waits for the other coordinator to pass its offer on, or for a day.
+
+**No fix yet.** It was found too late to try one. Adopting the offer at once could apply a change that the board holds back. Left to try: the auditor refuses the keys that its offer calls stolen, and adopts nothing.
+
+**Test.** `test_nor_for_one_whose_partner_is_down` is expected to fail.
