@@ -100,6 +100,7 @@ They also list some faults that have no file here.
 | [N1010](N1010-a-revocation-after-a-deleted-record.md) | After a deleted record, revoking the culprit stopped the ledger | partly fixed |
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
 | [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
+| [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | open |
 
 ## Closed
 
