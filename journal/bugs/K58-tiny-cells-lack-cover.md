@@ -19,7 +19,7 @@ Three more causes were traced later:
 
 **Left.** If no other home of its cell is up, one home still makes a fleet of under 200 stale, since it is over 0.5% of it. That test is expected to fail.
 No rule of the leader mends that: as in [K69](K69-many-homes-lose-their-cover.md), promise 5 forbids both a stale record and one without that home.
-Cells are drawn with about 2,500 hosts, and only in fleets of over 4,000.
+Seed 94100172 with `--cells` is such a story. Cells are drawn with about 2,500 hosts, and only in fleets of over 4,000.
 
 At db8e1cb5, seed 93100089 took 20.9 s with three dead hosts in a cell of four, and 93100208 left a home out of a second plan under a deadline of 15 s.
 Both now pass, but may only tell other stories.

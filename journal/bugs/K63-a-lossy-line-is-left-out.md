@@ -14,11 +14,13 @@ While at most two hosts of a cell are missing, none is lost in a plan's first 1.
 A lone death costs its clearing up to 1.1 s more. A cell that loses many homes in each interval pays nothing.
 
 In seed 72000028 with `--cells`, a home's third ask fell while a crowd owed, so its five copies were never sent. They now go with the next ask.
+In 94100187 a home was called absent in the review that sent them, so it now has the time to answer.
 
 **What failed.** Asking again after each echo did not mend that seed. Giving every home a patience of 1.5 s passed it, but a home whose disk hangs then cost
 4.6 s or more where 3.6 are allowed, a chain of dead neighbours broke its limit, and gossip under churn no longer converged.
 Giving a lone home 1.5 s for each debt broke five such limits. Giving it that once, even while others owe, broke one: 5.7 s for 5.5.
 
 **Left.** A first stall of four losses, 3 s, looks like a death, which may cost only 2 s. Beside three or more dead hosts a home still has 0.4 s.
+Seed 94200003 with `--grid` still fails. There a new leader has about 4 s left, so a debt gets 1 s, and a tenth of the messages are lost. Waiting longer risks the interval.
 
 **Test.** `tests/protocol/timing/test_lossy_lines.py`. The first stall of 3 s is expected to fail.

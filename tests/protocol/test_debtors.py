@@ -75,3 +75,18 @@ def test_it_does_not_stand_for_ever_and_asks_do_not_pile_up_meanwhile():
     after_s, asks = given_up(lambda *_: False)
     assert after_s == pytest.approx(1.0 + timeouts.CLOCK_STANDS_S, abs=0.1)
     assert 3 <= asks < 15
+
+
+def test_one_whose_third_ask_fell_while_a_crowd_owed_still_gets_its_copies_and_the_time_to_answer():
+    clock = Clock(0.0)
+    context = Context(clock)
+    debtors = Debtors(context, fleet_of(len(HOSTS)), Pace(1.0, math.inf), lambda _: PATIENCE)
+    copied_at, absent = [], []
+    while not absent:
+        clock.time += TICK_S
+        to_ask, absent = debtors.review({*HOSTS} if clock.time < 1.0 else {0}, HOSTS)
+        copied_at += [clock.time] * (to_ask.count(0) > 1)
+        for peers, echo in context.end_step().send:
+            for peer in filter(lambda peer: peer.number, peers):
+                debtors.clock.hear(peer.number, echo)
+    assert len(copied_at) == 1 and 1.0 <= copied_at[0] < clock.time

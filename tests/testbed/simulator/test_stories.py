@@ -63,6 +63,7 @@ def outcomes(played):
         (300684, ""),
         (8500004, ""),
         (93000092, ""),
+        (94100187, "--cells"),
     ],
 )
 def test_every_promise_is_kept(seed, flags):

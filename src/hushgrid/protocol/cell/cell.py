@@ -459,14 +459,11 @@ class Cell:
             number = cell.host_numbers[host]
             return self.delivery.is_up_to_date(number, interval, cell.version) and not self._is_stuck(number)
 
-        earlier = self._summing if self._summing and self._summing.interval == interval else None
-        if earlier and earlier.fleet is cell:
-            return earlier
+        if self._summing and self._summing.interval == interval and self._summing.fleet is cell:
+            return self._summing
         self._summing = CellSumming(
             self._context, self._membership, cell, interval, self._settings, self._attendance, is_up_to_date
         )
-        if earlier:
-            self._summing.planner.take_over(earlier.planner)
         return self._summing
 
     def _sum(self, request: m.Sum) -> Work[m.Summed]:

@@ -55,6 +55,7 @@ class CellSumming:
         self._grace = Grace(context, fleet, attendance)
         pace = Pace(settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s))
         self.planner = Planner(context, self.roster, pace, is_up_to_date)
+        self.planner.take_over(self._own(self._history.lost), self._own(self._history.still_silent))
         self._gossip: CellGossip | None = None
         self._announce: m.Announce | None = None
         self._result: m.CellTotal | NoTotal | None = None
@@ -71,6 +72,8 @@ class CellSumming:
             watch.hear(host, message)
         if isinstance(message, m.Ready | m.Echo):
             self.planner.preparation.hear(host, message)
+        if isinstance(message, m.Ready) and host in self.planner.preparation.ready:
+            self._history.still_silent.discard(self.fleet.host_numbers[host])
         if self.current and isinstance(message, m.HandIn | m.Refusal | m.Echo):
             self.current.hear(host, message)
         if self._gossip and isinstance(message, m.Estimate | m.Echo):
@@ -132,6 +135,9 @@ class CellSumming:
     def _numbers(self, hosts: set[int]) -> set[int]:
         return {self.fleet.host_numbers[host] for host in hosts}
 
+    def _own(self, numbers: set[int]) -> set[int]:
+        return {self.fleet.own_host[number] for number in numbers if number in self.fleet.own_host}
+
     def _is_worth_a_run(self, request: m.Sum) -> bool:
         ready = self.planner.ready()
         if self._homes_on(ready) < request.homes_needed:
@@ -173,6 +179,8 @@ class CellSumming:
             silent = {host for host in played.lost if self.roster.complaints[host] == "silent"}
             self._history.given_up -= self._numbers(setting.hosts)
             self._history.given_up |= self._numbers(silent)
+            self._history.lost |= self._numbers(played.lost)
+            self._history.still_silent |= self._numbers(silent - self.planner.preparation.ready.keys())
             hurry_at = self._put_off(hurry_at, due_at)
             if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
                 hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again

@@ -93,7 +93,8 @@ class Debt:
     asked_at: float
     asks: int = 0
     """Since it was last heard."""
-    has_had_copies: bool = False
+    copied_at: float | None = None
+    """When it was sent the copies of an ask."""
     repeated_at: float = 0.0
     held_back_s: float = 0.0
     """By how much its first three asks were later than usual. Its silence counts from so much later."""
@@ -232,8 +233,8 @@ class Debtors:
                 continue
             if now >= debt.asked_at + self._pause_s(debt):
                 debt.note_an_ask(now, self._ask_every_s)
-                gets_copies = debt.asks >= _ASKS and not (a_crowd_owes or debt.has_had_copies)
-                debt.has_had_copies |= gets_copies
+                if gets_copies := self._lacks_its_copies(debt):
+                    debt.copied_at = now
                 to_ask += [host] * (_COPIES if gets_copies else 1)
             elif self._may_have_been_lost(debt):
                 debt.repeated_at = now
@@ -277,7 +278,7 @@ class Debtors:
         clock = self.clock
         since, echoes = clock.unanswered.get(host, (0.0, 0))
         if echoes >= ECHOES and (debt.asks < _ASKS or since < debt.heard_at + debt.held_back_s):
-            debt = Debt(min(since, debt.since), since, debt.asked_at, echoes)
+            debt = Debt(min(since, debt.since), since, debt.asked_at, echoes, copied_at=since)
         silence_s, work_s, least_s = self._patience(host)
         lags_s = 0.0 if can_be_spared else min(_LAGS * clock.worst_lag_s(debt.since), self._stands_s)
         if debt.heard_at > debt.since:  # it is alive, so its answer may have been lost
@@ -286,7 +287,12 @@ class Debtors:
             return True
         has_outlasted_its_work = debt.heard_at > debt.since + work_s  # so the next echo is not waited for
         shows = min(clock.now, clock.shows + timeouts.ASK_EVERY_S * has_outlasted_its_work)
+        if self._lacks_its_copies(debt) or (debt.asks > _ASKS and shows <= (debt.copied_at or 0.0)):
+            return False  # its copies were put off, and it has not had the time to answer them
         return is_absent(debt, Patience(max(silence_s, lags_s), work_s), shows, self._queue_ends_at)
+
+    def _lacks_its_copies(self, debt: Debt) -> bool:
+        return debt.asks >= _ASKS and debt.copied_at is None and not self._a_crowd_owes
 
     def _is_in_the_queue(self, debt: Debt) -> bool:
         """Returns whether one of a crowd has been asked, and its answer is probably only waiting its turn."""

@@ -31,6 +31,10 @@ class History:
     def __init__(self) -> None:
         self.given_up: set[int] = set()
         """The hosts that were waited for in vain, and have neither answered a pass nor said hello since."""
+        self.lost: set[int] = set()
+        """Those that a plan of this interval has lost."""
+        self.still_silent: set[int] = set()
+        """Those of them that were silent, and have not been ready since."""
         self._interval = 0
         self._silent: dict[int, tuple[int, float]] = {}
         """By host: the plan in which it has fallen silent, and when."""
@@ -43,6 +47,8 @@ class History:
         """By host: the newest version of the directory that it was sent, and until when that excuses it."""
 
     def begin(self, interval: int) -> None:
+        if interval != self._interval:
+            self.lost, self.still_silent = set(), set()
         self._interval = interval
         oldest = interval - timeouts.STALLS_COUNT_FOR
         self._stalled_in = {host: last for host, last in self._stalled_in.items() if last >= oldest}

@@ -71,16 +71,12 @@ class Planner:
     def ready(self) -> set[int]:
         return {*filter(self._is_up_to_date, self.preparation.ready.keys() & self._roster.hosts())}
 
-    def take_over(self, earlier: "Planner") -> None:
-        """Keeps what the interval has shown under another directory, so as not to wait twice for anyone."""
-
-        def own(hosts: set[int]) -> set[int]:
-            numbers = {earlier._fleet.host_numbers[host] for host in hosts}
-            return {self._fleet.own_host[number] for number in numbers & self._fleet.own_host.keys()}
-
-        self.faltered = own(earlier.faltered)
-        self.tick(at_once=True)
-        for host in own(earlier.were_silent - earlier.preparation.ready.keys()):
+    def take_over(self, faltered: set[int], silent: set[int]) -> None:
+        """Keeps what the interval had shown before it began again, so as not to wait twice for anyone."""
+        self.faltered = faltered
+        if silent:
+            self.tick(at_once=True)
+        for host in silent:
             self.preparation.doubt(host)
 
     def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
