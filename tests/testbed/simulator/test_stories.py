@@ -94,6 +94,7 @@ def known_issue(seed, flags, symptom):
     ("seed", "flags"),
     [
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
+        known_issue(94200003, "--grid", "a pass that begins just before the deadline hurries lossy hosts"),
     ],
 )
 def test_stories_that_still_fail(seed, flags):
