@@ -352,7 +352,8 @@ class Summing:
         """
         election, now = self._resources.election, self._context.now()
         sizes = {cell: self._count(cell, total)[0] for cell, total in self.totals.items()}
-        agents = election.weighted(sum(sizes.values()), sizes.get(0, 0))
+        taken_out = len(self._gate.operator.generators_out)  # no other coordinator would have those either
+        agents = election.weighted(sum(sizes.values()) + taken_out, sizes.get(0, 0) + taken_out)
         needed_s = max(timeouts.LONGEST_HOLD_S, 2 * max(self._summed[cell].took_s for cell in sizes))
         hold_s = min(timeouts.LONGEST_HOLD_S, self._gate.deadline_at - needed_s - now)
         is_thin = agents < _HELD_BELOW_SHARE * self._fleet.agent_count
