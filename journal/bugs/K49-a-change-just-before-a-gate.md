@@ -19,6 +19,10 @@ Status: partly fixed
 **Left.** A directory that reaches the auditor in mid-clearing still makes the pass begin again. Those emulators need 3 s for a pass and 2 s for a
 preparation, so two don't fit a deadline of 8 s. The run with 10,000 homes has not been repeated.
 
+Seed 7200107 with `--grid` shows that too. Its first pass takes 8.1 s, the new term 1.4 s and the preparation 1.3 s. A far host's bid then fails to arrive
+in the 4 s that are left. Not waiting again for a dead host saved 3.1 s, which was not enough. The seed passed until coordinators posted more
+notices ([K70](K70-a-leader-cut-off-from-a-few.md)), which changed its story. Just before that the interval was stale too, but the judge excused it.
+
 **A wrong turn.** The third fix first went by the misnamed reason, and so began again whenever a pass was slow. Two intervals of four were then stale.
 
 **Test.** `tests/protocol/simulated/test_directories_at_a_gate.py`.

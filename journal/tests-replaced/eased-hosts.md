@@ -24,6 +24,6 @@
 | `test_a_hosts_clock_that_is_set_in_mid_clearing_costs_it_that_interval_alone` | The same assertions, for a host that the auditor or its neighbours don't answer |
 | `test_a_host_that_sees_the_jump_in_time_leaves_the_pass_so_that_the_others_balance` | It stays and follows the record, so all balance: X4 |
 | `test_setpoints_that_were_fresh_stay_stale_although_the_clock_is_set_right…` | The same assertions, with the auditor away. The restart comes 6 s later |
-| Seed 7200107, as an xfail | It passes, and must |
+| Seed 7200107, as an xfail | It passed for a while, and is a strict xfail again for another cause: see [K49](../bugs/K49-a-change-just-before-a-gate.md) |
 | The judge's rule for a generator that hears late that it was taken out. It was wrong: seed 63000078 | Beside its last setpoint and zero, it may hold exactly the cut that its own bid made. `tests/testbed/check/test_memory.py` has controls |
 | Seed 300684, as an xfail. It now tells another story, which must pass | `tests/protocol/device/test_generator_lines.py` has its generator of 1.6 W, as a strict xfail |
