@@ -14,6 +14,7 @@ from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
 from tests.protocol.auditor.support import TIMETABLE, Replica, fleet_of, refused
 from tests.protocol.simulated.strikes import PERIODIC, reasons
 from tests.protocol.simulated.support import cluster_for, leader_of, publishing
+from tests.protocol.street import Street
 from tests.protocol.support import play_until, steady
 
 
@@ -75,6 +76,16 @@ def test_nor_do_the_first_of_them_to_start_while_they_lack_cover(monkeypatch):
     cluster = with_a_batch(monkeypatch, 6, 400, starting=range(-400, 0, 140))
     play_until(cluster, 60)
     assert reasons(cluster) == [None] * 2 and 6 <= cluster.ledger.records[-1].homes < 6 + 3
+
+
+def test_a_whole_cell_of_them_is_not_taken_for_an_outage(monkeypatch):
+    street = Street("cells", homes=12, intervals=3, first_gate_s=20.0, fleet={"min_share": 0.75})
+    monkeypatch.setattr(rules, "new_homes", lambda fleet, _: fleet.homes & (fleet.agent_numbers % 2 == 1))
+    play_until(street.cluster, 30)
+    for host in street.cluster.hosts[3::2]:
+        street.cluster.kill(host, down_s=1000)
+    assert [status for status, _ in street.outcomes] == ["fresh"] * 3
+    assert street.clearing_s[-1] < 2  # a pass with half of the fleet first waits a second for pings
 
 
 def test_a_log_that_may_be_an_old_copy_excuses_no_host():

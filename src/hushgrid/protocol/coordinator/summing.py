@@ -308,7 +308,8 @@ class Summing:
     def _mind_an_outage(self, began_at: float) -> None:
         """An outage lasts until the answers that end it. A cell that is still at work shows none."""
         lacking = sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in self._summed)
-        self._lacked_homes |= self._fleet.home_count - lacking < self._fewest_homes()
+        self._cells.enough_homes = self._fewest_homes()
+        self._lacked_homes |= self._fleet.home_count - lacking < self._cells.enough_homes
         if self._lacked_homes and self._context.now() > began_at + timeouts.PAUSE_S:
             self._cells.outage_at = self._context.now()
         self._lacked_homes &= self._shortfall() is not None
