@@ -101,6 +101,7 @@ They also list some faults that have no file here.
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
 | [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | open |
+| [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
 
 ## Closed
 
@@ -619,6 +620,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1014](N1014-a-revoked-lone-coordinator-goes-on.md) | a revoked lone coordinator went on getting records signed | fixed |
 | [N1020](N1020-a-few-boxes-stop-the-market.md) | a few homes on their own hosts stopped a fleet of gateways | fixed |
 | [N998](N998-the-hostile-brokers-test-failed-now-and-then.md) | the test of a hostile broker failed now and then | fixed |
+| [N1050](N1050-new-cells-passed-for-an-outage.md) | cells of homes that had yet to run passed for an outage | fixed |
 
 ## Suspected, and tried without harm
 
