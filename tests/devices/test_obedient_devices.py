@@ -84,6 +84,11 @@ def test_a_car_that_draws_an_amp_less_than_it_is_told_is_not_capped_at_a_cut():
     assert house.run(CHEAP, 2)[1].devices_kw[-1] > 7 and house.over_s <= 2
 
 
+def test_a_battery_is_not_cut_at_the_first_gate_though_the_meter_shows_its_start_first():
+    house = House(battery=battery(reports_every_s=5))
+    assert min(house.run(CHEAP)[0].devices_kw) == 5
+
+
 @pytest.mark.parametrize("cloud_kw", [1.2, 3])
 def test_panels_get_their_room_back_after_a_cloud_though_the_meter_shows_the_sun_first(cloud_kw):
     panels = inverter(6, reports_every_s=2)

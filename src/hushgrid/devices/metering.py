@@ -106,10 +106,16 @@ class Meter:
             likely_kw = self._last_rest_kw
         elif steady and all(device in steady.devices_kw for device in included):
             likely_kw = steady.meter_kw - sum(steady.devices_kw[device] for device in included)
+        elif any(map(self._may_not_show_its_command, included)):
+            likely_kw = self._last_rest_kw
         else:
             likely_kw = self._own.port.fixed_kw() - sum(device.port.fixed_kw() for device in included)
         self._last_rest_kw = min(max(likely_kw, least_kw), most_kw)
         return self._last_rest_kw
+
+    def _may_not_show_its_command(self, device: Appliance) -> bool:
+        last = device.port.powers.last
+        return bool(last and device.told and device.told[-1].at > last.at - self._lag_s)
 
     def rests_kw(self) -> tuple[float, float]:
         """Returns the least and the most that the rest may be."""
