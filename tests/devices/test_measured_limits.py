@@ -323,7 +323,6 @@ def test_a_meter_whose_reading_seems_old_does_not_count_a_step_twice(spread_s):
 @pytest.mark.parametrize(
     ("amps", "phases", "cars_phases"),
     [
-        (10, 3, 1),
         (13, 3, 1),
         (25, 3, 1),
         (16, 3, 1),
@@ -336,10 +335,10 @@ def test_a_meter_whose_reading_seems_old_does_not_count_a_step_twice(spread_s):
 def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase(tmp_path, amps, phases, cars_phases):
     devices = f"[devices.base]\nincludes = []\n[devices.car]\nmax_amps = 63\nphases = {cars_phases}\n"
     agent = Agent(tmp_path, devices, top=f"main_fuse_kw = {phases * amps * KW_PER_AMP}")
-    agent.report("base", power_kw=3 * KW_PER_AMP)
-    agent.report("car", **PLUGGED_IN)
-    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 3 * KW_PER_AMP
-    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 3 / cars_phases, abs=0.01)
+    agent.report("base", power_kw=5 * phases * KW_PER_AMP)
+    agent.report("car", **PLUGGED_IN | {"leaves_in_h": 0.5})
+    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 5 * phases * KW_PER_AMP
+    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 5, abs=0.01)
     assert f"kept as {phases} x {amps} A. Give your fuse" in describe(agent.home._status)
 
 

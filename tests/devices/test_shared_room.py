@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.devices.assumed_fuse import AssumedFuse
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, heat_pump, inverter
 from tests.devices.whole_house import House, wallbox
 
@@ -19,6 +20,50 @@ def test_the_car_that_leaves_first_has_the_room_first():
     home = SimulatedHome(0.5, 9.2, includes=[], van=wallbox(needed_kwh=50, leaves_in_h=7), car=car)
     intervals = home.run(DEAR, 15)
     assert car.readings["needed_kwh"] == 0 and max(max(each.house_kw) for each in intervals) < 9.21
+
+
+def test_one_whose_departure_has_passed_comes_after_one_that_can_be_ready():
+    car = wallbox(needed_kwh=0.5, leaves_in_h=0.1)
+    SimulatedHome(0.5, 9.2, includes=[], van=wallbox(leaves_in_h=0), car=car).run(DEAR, 6)
+    assert car.readings["needed_kwh"] == 0
+
+
+def test_two_cars_whose_least_currents_do_not_both_fit_take_turns():
+    cars = {name: wallbox(16, 3, 1.4, 0.5) for name in ("car", "van")}
+    home = SimulatedHome(5, 12.4, includes=[], **cars)
+    for name in cars:
+        home.choose(name, spare_h=0.05)
+    home.run(DEAR, 30)
+    assert [car.readings["needed_kwh"] for car in cars.values()] == [0, 0]
+
+
+class HomeWithAnAssumedFuse(SimulatedHome):
+    fuse = AssumedFuse.of(12, 1)
+
+
+def test_an_assumed_fuse_leaves_a_car_that_is_due_what_an_even_house_would():
+    home = HomeWithAnAssumedFuse(3, includes=[], car=wallbox())
+    assert home.run(DEAR, 2)[1].devices_kw[-1] == pytest.approx(3, abs=0.03)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_it_leaves_the_heating_its_duty_beside_a_car_that_does_not_obey(is_lost):
+    car, pump = wallbox(16, does=lambda _: 3.68), heat_pump(16)
+    home = HomeWithAnAssumedFuse(1.5, includes=[], car=car, pump=pump)
+    car.is_online = not is_lost
+    for _ in range(12):
+        home.run(CHEAP)
+        assert pump.power_kw == pytest.approx(3)
+
+
+def test_panels_that_are_lost_with_their_meter_make_no_room():
+    house = House(25, solar=inverter(5), car=wallbox())
+    house.run(CHEAP)
+    house.devices["solar"].is_online, house.devices["solar"].power_kw, house.meter_every_s = False, 0, 10**6
+    for name in "solar", "base":
+        house.ports[name].lose_link("silent")
+    house.run(CHEAP, 2)
+    assert house.over_s <= 2
 
 
 @pytest.mark.parametrize(("fault", "noticed_after_s"), [(None, 600), ("silent", 0)])

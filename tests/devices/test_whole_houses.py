@@ -89,7 +89,7 @@ class RandomHouse(House):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "seed", [*range(24), *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 6), 1028, 1078, 1088]
+    "seed", [*range(24), *range(WITH_A_GENERATOR, WITH_A_GENERATOR + 6), 1028, 1078, 1088, 1094]
 )
 def test_the_fuse_and_the_envelope_hold_wherever_the_devices_can_keep_them(seed):
     house = RandomHouse(seed, 300)

@@ -356,7 +356,8 @@ class Appliance:
         if isinstance(model, Car):
             for sample in self.port.powers.after(self.stay_peak.at):
                 self.stay_peak = Sample(max(self.stay_peak.value, sample.value), sample.at)
-            self.leaves_in_h = self.port.latest("leaves_in_h") or 0.0
+            left_h = self.port.latest("leaves_in_h") or 0.0
+            self.leaves_in_h = left_h if left_h > 0 else math.inf  # one that can still be ready comes first
         if self.is_an_idle_car or self.stays_judged != self.port.stays_ended:
             self.stays_judged = self.port.stays_ended
             self.response = for_the_next_car(before, self.stay_peak.value)

@@ -91,7 +91,7 @@ class Bidder:
         Nor does one that is lost, unless a meter would show it stopping.
         """
         rooms = self._fuse_rooms(self.rest_kw(), self._phases.limit() if self._phases else None)
-        lost = [each for each in self._unmetered(self.counted) if each.port.silence or each.port.lost_link]
+        lost = [each for each in self._unmetered(self.counted) if each.port.is_lost]
         limits = rooms.with_sum_within(envelope).with_none_made_by(lost).limits
         if self.main_fuse_kw == math.inf or all(meter.is_described for meter in self.meters.values()):
             return Rooms(limits)
@@ -99,8 +99,9 @@ class Bidder:
         return Rooms((Limit(rooms.total, dict.fromkeys(in_doubt, Share(makes_room=False))), *limits))
 
     def _unmetered(self, devices: Iterable[Appliance]) -> list[Appliance]:
-        """Returns those that no meter includes."""
-        included = {device for meter in self.meters.values() for device in meter.included}
+        """Returns those that no meter includes, but for meters that are lost."""
+        meters = (meter for own, meter in self.meters.items() if not own.port.is_lost)
+        included = {device for meter in meters for device in meter.included}
         return [device for device in devices if device not in included]
 
     def metered_rooms(self) -> Rooms:
@@ -232,10 +233,21 @@ class Bidder:
         bid = device.model_bid(outlook)
         if isinstance(device.port.model, Generator):
             return bid
-        if _must_show_its_power(device, outlook):
+        if _must_show_its_power(device, outlook) or (self._takes_turns(device) and limits_kw(bid)[0] > 0):
             bid = [segment._replace(p_min_kw=segment.p_max_kw) for segment in bid]
         floor, cap = self._limits
         return [_given_up_by(segment, floor, cap + outlook.fee) for segment in bid]
+
+    def _takes_turns(self, device: Appliance) -> bool:
+        """Says whether it is one of several cars whose least currents don't all fit, so must fill its turn."""
+        cars = [each for each in self.counted if isinstance(each.port.model, Car)]
+        cars = [car for car in cars if car.port.latest("needed_kwh")]
+        if device not in cars or len(cars) == 1:
+            return False
+        left = self.rooms.for_cars(self.counted)
+        for car in cars:
+            left = left.less(car, car.least_on_kw)
+        return left.left_for(device).import_kw < -SAME_KW
 
     def _to_plan_on_kw(self, car: Appliance, import_kw: float) -> float:
         """Since no duty passes a limit, a car must start in time for the room that it will really get."""

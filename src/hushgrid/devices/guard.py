@@ -18,7 +18,16 @@ from typing import NamedTuple
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
 from hushgrid.devices.following import USUAL_ERROR, is_near
-from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, SIGNS, Claim, Rank, Room, within_room_kw
+from hushgrid.devices.limits import (
+    METER_NOISE_KW,
+    OBEYS_WITHIN_S,
+    SAME_KW,
+    SIGNS,
+    Claim,
+    Rank,
+    Room,
+    within_room_kw,
+)
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.generator import Generator
@@ -30,7 +39,6 @@ from hushgrid.devices.rooms import Limit, Rooms
 from hushgrid.devices.trace import Sample
 
 _EASED_AFTER_S = 60.0
-_OBEYS_WITHIN_S = 10.0
 
 
 class Steering(NamedTuple):
@@ -105,7 +113,7 @@ class Guard:
         self._sun_room_kw = sun_room_kw
         self._mode_within = mode_within
         self._eased_after_s = min(_EASED_AFTER_S, period_s)
-        self._settle_s = min(bidder.settle_s, _OBEYS_WITHIN_S)
+        self._settle_s = min(bidder.settle_s, OBEYS_WITHIN_S)
         self._overloads = Overloads(bidder, self._settle_s, self._eased_after_s)
         self._tightest: dict[Hashable, _Tightest] = {}
         self._stuck: dict[int, list[Appliance]] = {sign: [] for sign in SIGNS}
@@ -233,7 +241,9 @@ class Guard:
         modes = {}
         for device in sorted(batteries, key=lambda each: each.follows_the_house):
             setpoint_kw = powers_kw.pop(device)
-            modes[device] = mode = self._mode_within(device, setpoint_kw, left.left_for(device), now)
+            own = left.without(device, setpoint_kw).left_for(device)
+            spare = Room(own.import_kw - setpoint_kw, own.export_kw + setpoint_kw)
+            modes[device] = mode = self._mode_within(device, setpoint_kw, spare, now)
             house_kw = self._bidder.rest_kw() + sum(powers_kw.values())
             powers_kw[device] = mode_kw = device.modes_kw(house_kw).get(mode, 0.0)
             high_kw, low_kw = (

@@ -20,6 +20,7 @@ from hushgrid.market.rewriting import clipped
 
 SAME_KW = 0.001
 METER_NOISE_KW = 0.1
+OBEYS_WITHIN_S = 10.0
 SIGNS = 1, -1
 """The sign of a power in each direction of a `Room`."""
 

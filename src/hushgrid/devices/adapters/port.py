@@ -186,6 +186,10 @@ class Port:
         sample = self._samples.get("power_kw")
         return self._silence("power_kw", sample) if sample else None
 
+    @property
+    def is_lost(self) -> bool:
+        return bool(self.silence or self.lost_link)
+
     def _silence(self, name: str, sample: Sample) -> str | None:
         is_silent = self._now() - sample.at > self._silent_after_s
         return f"silent: no {name} reading for over {self._silent_after_s:g} s" if is_silent else None
