@@ -27,4 +27,4 @@ They also noted these, without counting them.
 | The last setpoint counts for 0.1 s after a restart | Shown. Setpoints now go first: `test_an_agent_that_starts_ends_its_earlier_setpoint_before_it_says_that_it_is_online` |
 | A charger with no TriggerMessage is not steered after a restart, until it gives a status | Shown. Its power now shows that it is charging: `test_a_charger_that_cannot_be_asked_its_status_shows_its_car_by_charging` |
 | An inverter was held low after a cloud | Shown, for 57 s: the meter saw the sun first, and that was taken for other export. Panels may now have risen to their limit since their reading: `test_panels_get_their_room_back_after_a_cloud_though_the_meter_shows_the_sun_first` |
-| A battery was cut just after the first gate | Not tried |
+| A battery was cut just after the first gate | Shown on real processes, in 4 of 12 runs of 0.3.0. With no steady moment yet, a meter that showed its start first was taken for other load. The rest now stays as it was while a command takes effect: `test_a_battery_is_not_cut_at_the_first_gate_though_the_meter_shows_its_start_first` |

@@ -12,7 +12,8 @@ allow all three, and boxes upgrade themselves. A home that refused to start woul
 | Three phases from 11 kW, with the whole house on one | On 1 × 63 A, a house of 5 kW [stopped the car and the heating](../bugs/N883-an-assumed-fuse-stops-the-heating.md) |
 | Three from 11 kW, but for the usual fuses of one. All but cars are even | 20 A beside 5 A on each of 3 × 25 A. A 3 kW kettle on the car's phase still makes that 34 A, until its owner answers |
 | The whole house on one phase while any car may draw, but for the heating's duty | Safe. But on 14 kW, beside a house of 9, a due car on three phases got nothing, where 0.3.0 promises it 5 kW |
-| **The same, only for a car on fewer phases. Just 3 × 10, 13 or 15 A is three too** | Beside the kettle it gets 12 A. It waits while the house draws over 4.4 kW. A car on three phases still makes 34 A with that kettle |
+| The same, only for a car on fewer phases | Under 12 kW, [a house of 2.8 left a due car nothing](../bugs/N1035-an-assumed-fuse-starves-a-car.md) |
+| **The same, but a duty gets what an even house leaves. Just 3 × 10, 13 or 15 A is three too** | Beside the kettle a car that can wait gets 12 A. One that is due, or on three phases, still makes 34 A with that kettle |
 
 It applies only to a home with a car, since no other device is affected.
 

@@ -11,4 +11,4 @@
 | The xfail `test_a_setpoint_lapses_on_time_by_a_clock_that_is_slow` compared a profile's duration | As its name says | The same name, on the limit that the charger would keep, after three timestamps. One alone may be from its queue |
 | `test_so_it_is_after_the_agent_restarts` had a car that had had nothing | A transaction that was cut off is begun again | The same test. The count must last too |
 | `two_days` in `test_sg_ready.py` reported 0 kW of a pump that ran | The rules of SG-Ready | The same checks. It reports what the pump draws |
-| `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase` gave a one-phase car what an even house of 5 A a phase leaves | As its name says | The same test, which now wants room for the whole house on the car's phase. The house is 3 A, so that the car fits on 3 × 10 A, which is added. 3 × 13 A is no longer expected to fail |
+| `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase` had a car that could wait | As its name says | The same house and figures, with a car that is due. 3 × 13 A now passes. One that can wait gets less, which `test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase` guards. A review found a version with a smaller house weaker, so that was undone |
