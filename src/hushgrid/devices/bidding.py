@@ -239,7 +239,7 @@ class Bidder:
         return [_given_up_by(segment, floor, cap + outlook.fee) for segment in bid]
 
     def _takes_turns(self, device: Appliance) -> bool:
-        """Says whether it is one of several cars whose least currents don't all fit, so must fill its turn."""
+        """Says whether it is one of several cars whose least currents don't all fit, so each fills a turn."""
         cars = [each for each in self.counted if isinstance(each.port.model, Car)]
         cars = [car for car in cars if car.port.latest("needed_kwh")]
         if device not in cars or len(cars) == 1:
