@@ -621,6 +621,12 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1020](N1020-a-few-boxes-stop-the-market.md) | a few homes on their own hosts stopped a fleet of gateways | fixed |
 | [N998](N998-the-hostile-brokers-test-failed-now-and-then.md) | the test of a hostile broker failed now and then | fixed |
 | [N1050](N1050-new-cells-passed-for-an-outage.md) | cells of homes that had yet to run passed for an outage | fixed |
+| [N987](N987-a-mode-overloads-a-phase.md) | a battery with modes went on giving past the fuse of its phase | fixed |
+| [N1035](N1035-an-assumed-fuse-starves-a-car.md) | an assumed fuse gave a car nothing beside an ordinary house | fixed |
+| [N1036](N1036-an-inverter-is-lost-with-its-meter.md) | an inverter that was lost with its meter still made room | fixed |
+| [N1037](N1037-two-least-currents-do-not-fit.md) | of two cars whose least currents did not both fit, one was late | fixed |
+| [N1039](N1039-an-assumed-fuse-beside-a-deaf-car.md) | an assumed fuse cut the heating beside a car that could not be steered | fixed |
+| [N1040](N1040-an-overdue-car-takes-the-room.md) | a car whose departure had passed starved one that could be ready | fixed |
 
 ## Suspected, and tried without harm
 
