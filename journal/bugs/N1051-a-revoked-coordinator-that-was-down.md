@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The enrolment service has shut it out of the brokers by then, so nobody tells it. The service of 0.3.0 kept answering it, which was [K41](K41-a-late-or-partial-revocation.md). The auditor waits for the other coordinator to pass its offer on, or for a day.
 
-**No fix yet.** It was found too late to try one. Adopting the offer at once could apply a change that the board holds back. Left to try: the auditor refuses the keys that its offer calls stolen, and adopts nothing.
+**Tried.** The auditor adopted at once any offer that revokes a coordinator, unless it also changed the auditor, the chain, the concentrators or the brokers. The test passed. But the board also holds back `hosts` and `move`, which that rule would have applied early, so it was taken out. Left to try: the auditor refuses the keys that its offer calls stolen, and adopts nothing.
 
 **Test.** `test_nor_for_one_whose_partner_is_down` is expected to fail.
