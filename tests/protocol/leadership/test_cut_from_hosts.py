@@ -51,6 +51,15 @@ def test_one_host_is_reason_enough(hosts):
     assert [len(record.left_out) for record in story.finish()][1:] == [0, 0]
 
 
+def test_but_a_few_homes_are_no_reason_to_lose_a_generator():
+    story = Story(60)
+    for follower in story.followers:
+        story.cut(follower, story.hosts[:1])
+        story.network.reset(story.hosts[0], follower, 0.1)
+    story.cut(story.leaders[0], story.hosts[-2:])
+    assert not any(0 in record.left_out for record in story.finish()) and len(story.leaders) == 1
+
+
 @pytest.mark.slow
 def test_the_lead_comes_back_if_the_successor_is_cut_off_in_turn():
     story = Story()

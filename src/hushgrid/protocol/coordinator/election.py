@@ -14,7 +14,7 @@ Coordinators have no links to each other, so they share one *notice*, which the 
 3. The leader resigns. For a few seconds, only the follower that made the offer may take the lead.
 
 On direct links one more agent is clearly more, once that has lasted for longer than a host needs to dial.
-Behind brokers a host that the leader can't reach moves by itself.
+The follower must then reach every generator. Behind brokers a host that is cut off moves by itself.
 
 Hosts and auditors that are down or stalled answer nobody, so they move nothing. A follower that can't use the
 ledger can't make an offer. And a healthy cluster writes nothing and pings nobody.
@@ -181,7 +181,7 @@ class Election:
         notice = self._notice()
         leaders_reach = notice.agents if notice else 0  # a revoked leader's notice can't be read
         agents = self._reach_with_the_ledger()
-        is_ahead = agents > leaders_reach and self._route() == DIRECT
+        is_ahead = agents > leaders_reach and self._route() == DIRECT and self._reaches_every_generator()
         self._ahead_since = min(self._ahead_since, self._context.now()) if is_ahead else math.inf
         margin = _FAR_MORE if has_just_led else _margin(self._has_long_been_ahead())
         if not self._posted or agents <= margin * leaders_reach:
@@ -191,6 +191,12 @@ class Election:
             self.ping("host", "auditor", "concentrator")
         elif self._context.now() >= self._better_since + timeouts.PING_ANSWER_S:
             self._post(offer=True)
+
+    def _reaches_every_generator(self) -> bool:
+        """A few homes are no gain if a generator is lost for them. Cell 0 has the generators."""
+        cell = self._membership.fleet.cell(0)
+        hosts = cell.host[cell.generator & cell.active].tolist()
+        return {cell.host_numbers[host] for host in hosts} <= self._answering("host")
 
     def _has_long_been_ahead(self) -> bool:
         return self._context.now() > self._ahead_since + timeouts.REDIAL_S + timeouts.OFFER_STANDS_S
