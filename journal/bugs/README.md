@@ -627,6 +627,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1037](N1037-two-least-currents-do-not-fit.md) | of two cars whose least currents did not both fit, one was late | fixed |
 | [N1039](N1039-an-assumed-fuse-beside-a-deaf-car.md) | an assumed fuse cut the heating beside a car that could not be steered | fixed |
 | [N1040](N1040-an-overdue-car-takes-the-room.md) | a car whose departure had passed starved one that could be ready | fixed |
+| [N1052](N1052-the-lead-left-a-generator.md) | the lead moved away from a generator, for two homes | fixed |
 
 ## Suspected, and tried without harm
 
