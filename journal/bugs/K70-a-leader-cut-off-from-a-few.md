@@ -1,6 +1,6 @@
 # K70: hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a review of the runbook, which admitted both.
 
@@ -14,5 +14,7 @@ and checking every small gap would cost each home pings.
 
 **What it costs.** On direct links a leader posts each change of its reach, at most every 3 s. A coordinator that has just handed over still needs
 twice the reach for five minutes, so two with different gaps don't take turns.
+
+**Left.** While a generator is down, [a small gap moves nothing](N1052-the-lead-left-a-generator.md).
 
 **Test.** `test_one_host_is_reason_enough`.

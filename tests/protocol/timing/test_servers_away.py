@@ -15,6 +15,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import Nemesis
+from tests.protocol.simulated.support import leader_of
 from tests.protocol.street import (
     A_HOME,
     ALL_IN,
@@ -146,6 +147,19 @@ def test_or_after_those_of_most_hosts_have_until_just_before_the_next_gate(form)
     for host in street.cluster.hosts[:-4]:
         cut_off(street.cluster, host, 72.0 + 6.0 * (host == GENERATOR))
     assert street.outcomes[0][0] == "too_few_homes" and street.outcomes[1] == ALL_IN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last leader knew of the outage")
+def test_a_new_leader_goes_on_waiting_for_them():
+    street = Street(homes=HOMES, deadline_s=DEADLINE_S, first_gate_s=20.0, coordinators=2)
+    play_until(street.cluster, 4.0)
+    for host in street.cluster.hosts:
+        cut_off(street.cluster, host, 64.0 + 11.0 * (host == GENERATOR))
+        for coordinator in street.cluster.coordinators:
+            street.cluster.network.reset(host, coordinator, 0.1)
+    play_until(street.cluster, 70.0)
+    street.cluster.kill(leader_of(street.cluster), 1e6)
+    assert_as_without_the_fault(street)
 
 
 def test_a_home_that_is_not_back_after_such_an_outage_holds_up_one_clearing():
