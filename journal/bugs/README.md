@@ -102,6 +102,7 @@ They also list some faults that have no file here.
 | [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | open |
 | [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
+| [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
 
 ## Closed
 
