@@ -1,6 +1,6 @@
 # N1051: a revoked coordinator that was down gets stale records signed
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent test of the fix of [N1014](N1014-a-revoked-lone-coordinator-goes-on.md), on real processes.
 
@@ -10,4 +10,6 @@ Status: open
 
 **Tried.** The auditor adopted at once any offer that revokes a coordinator, unless it also changed the auditor, the chain, the concentrators or the brokers. The test passed. But the board also holds back `hosts` and `move`, which that rule would have applied early, so it was taken out. Left to try: the auditor refuses the keys that its offer calls stolen, and adopts nothing.
 
-**Test.** `test_nor_for_one_whose_partner_is_down` is expected to fail.
+**Fix.** The service goes on answering it, and tells no guard, until every auditor in reach uses the directory that revokes it. With no service, or an altered coordinator, the auditor still waits, as in 0.3.0.
+
+**Test.** `test_the_service_goes_on_telling_a_revoked_coordinator_while_the_auditor_trusts_it`. `test_nor_for_one_whose_partner_is_down` is expected to fail.

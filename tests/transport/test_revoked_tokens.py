@@ -5,6 +5,7 @@ import subprocess
 import time
 from contextlib import closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -261,11 +262,23 @@ def test_nor_for_one_whose_partner_is_down(tmp_path):
     assert auditor.revoked_keys
 
 
+def test_the_service_goes_on_telling_a_revoked_coordinator_while_the_auditor_trusts_it(tmp_path, monkeypatch):
+    market = Enrolled(tmp_path, 1, broker=True)
+    market.enroll("revoke coordinator-0")
+    for in_use, told in (1, ["coordinator-0"]), (99, []):
+        answers = Mock(return_value={Peer("auditor", 0): in_use})
+        monkeypatch.setattr("hushgrid.authority.deployment.Deployment.tell_auditor", answers)
+        for _ in range(3):
+            next_index(market.grid, ())
+        assert read_layout(market.grid).coordinators == told
+
+
 def test_the_enrolment_service_answers_no_revoked_coordinator(tmp_path):
     market = Enrolled(tmp_path, 1, broker=True)
     market.enroll("revoke coordinator-0")
     assert read_layout(market.grid).coordinators == ["coordinator-0"]  # until it has been told
     next_index(market.grid, ())
+    next_index(market.grid, ())  # which finds no auditor that lacks the last
     assert read_layout(market.grid).coordinators == []
     market.enroll("renew coordinator-0 --new-key")
     assert read_layout(market.grid).coordinators == ["coordinator-0"]

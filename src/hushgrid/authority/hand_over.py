@@ -18,20 +18,20 @@ _HAND_OVER_EVERY_S = 5.0  # with no period
 class Layout(NamedTuple):
     timetable: Timetable
     coordinators: list[str]
-    """Their names, but for revoked ones that have been handed the index that says so."""
+    """Their names, but for those that the index in force revokes."""
     brokers: tuple[tuple[str, ...], ...]
     waiting_pairs: tuple[int, ...]
     last_command: bytes | None
     """It changes with each command that is saved, and with no join."""
-    handed_over: bytes | None
-    """The signed index that the coordinators were given last."""
+    in_force: bytes | None
+    """The newest signed index that was handed over, and that no auditor in reach lacked."""
 
 
 def read_layout(folder: Path) -> Layout:
     with opened(folder) as deployment:
         servers = deployment.register.servers
-        handed_over = deployment.register.store.fact("handed_over")
-        ends = unchecked_index(handed_over).keys_expire_at if handed_over else ()
+        in_force = deployment.register.store.fact("in_force")
+        ends = unchecked_index(in_force).keys_expire_at if in_force else ()
         told = {Peer("coordinator", number) for number, end in enumerate(ends) if not end}
         revoked = told & deployment.register.revoked_servers()
         return Layout(
@@ -40,7 +40,7 @@ def read_layout(folder: Path) -> Layout:
             servers.index.brokers,
             servers.notes.waiting_pairs,
             deployment.register.store.fact("last_command"),
-            handed_over,
+            in_force,
         )
 
 
@@ -59,7 +59,10 @@ def next_index(folder: Path, reached: Collection[str]) -> bytes | None:
             for pair in ready:
                 register.place_pair(pair, pairs[pair], is_waiting=False)
             register.save(deployment.authority_folder)
-        deployment.tell_auditor()
+        in_use, last = deployment.tell_auditor().values(), store.fact("handed_over")
+        if last != store.fact("in_force") and all(each >= unchecked_index(last).version for each in in_use):
+            store.note("in_force", last)
+            store.commit(deployment.authority_folder)
         if deployment.held_back:
             return None
         if store.fact("handed_over") != register.signed_index:

@@ -4,7 +4,7 @@ It also hands the newest index to the coordinators, which then ask it for the pa
 once an interval and between two clearings, so however many homes join, a cell gets one roll an interval and
 no pass is repeated for it.
 
-An interval later it shows the brokers' guards the tokens that this index revokes, as the coordinators do.
+Once the auditor uses that index, it shows the brokers' guards the revoked tokens, as the coordinators do.
 A command that comes after that is handed over at once, to be in force by the next gate.
 """
 
@@ -242,7 +242,7 @@ class _Service:
     def _shut_out_the_revoked(self) -> None:
         """A revoked leader is first given the time to learn of that, since nobody else may tell it."""
         self._listen_to(self._layout.coordinators)
-        if signed_index := self._layout.handed_over:
+        if signed_index := self._layout.in_force:
             with contextlib.closing(Store.open(authority_folder(self._folder))) as store:
                 self._revoked.follow(unchecked_index(signed_index), store.part)
 

@@ -23,7 +23,8 @@ REGISTER_FILE = "register.db"
 LOCK_WAIT_S = 60.0
 
 Fact = Literal[
-    "index", "handed_over", "last_command", "held_back", "was_served", "was_recovered", "accounts_lack_from",
+    "index", "handed_over", "in_force", "last_command", "held_back", "was_served", "was_recovered",
+    "accounts_lack_from",
     "whole_accounts", "backed_up_version", "backed_up_at", "settled_months",
 ]  # fmt: skip
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
