@@ -2,6 +2,36 @@
 
 [The outside check](../../tools/outside-check/README.md) holds a real deployment against [the promises](../../docs/promise-list.md).
 
+## 2027-01-09, seeds 60109, 71233 and 84127
+
+By a model that had written none of the product. Other work kept the load between 20 and 160 on 32 cores, so **this is not a whole run on one commit**, and a lane that ended as `ERROR` has not passed.
+No lane lost or forked a record, and each `BROKEN` was traced to the check. Storms took 240 s, but 540 s at db8e1cb5.
+
+| commit, seed | result | lanes |
+|---|---|---|
+| db8e1cb5, 60109 | kept | `access`, `archive`, `boots`, `chargers`, `event`, `failover`, `limits`, `lost_ledger`, `lying_members`, `operations`, `outage`, `rot`, `same_answer`, `stolen_keys`, `storm_grid`, `twin` |
+| | BROKEN | `storm_brief`, `storm_brief_sqlite`, `storm_clocks` (D5), `readings` (D1, D2) |
+| 48fad38d, 71233 | kept | `auditor`, `forged_history`, `lost_members`, `moved_back`, `old_snapshot`, `power_cut`, `power_cut_sqlite`, `sites`, `two_stores`, `unseen_record`, `workers`. Also `storm_big:60109` and `storm_brief:55117`, which had failed before |
+| | BROKEN | `etcd_thief` (D19), `stolen_worker` |
+| | `ERROR` for full cores, with nothing broken | `storm_cells`, `storm_commit` |
+| ebaf0ce2, 84127 | kept | `bad_broker`, `boot_clock`, `chargers`, `clocks`, `cut_files`, `etcd_thief`, `flood`, `hold_full_disk`, `hold_limits`, `hold_power_cut`, `idlers`, `limits`, `long_shortage`, `lossy`, `lying_members`, `operations`, `readings`, `rot`, `slow_consumer`, `stolen_keys`, `storm`, `storm_cells`, `storm_commit`, `storm_sqlite`, `thin`, `twin`, `two_brokers`, `two_stores`, `unproved`, `unproved_at_workers`, `vote`, `weak`, `workers`, `wrong_prefix`, `wrong_timetable`. All three controls were caught |
+| | BROKEN | `greedy`, `stolen_worker`, `watched` |
+| | `ERROR` for full cores, with nothing broken | `bad_files`, `colluders`, `event`, `failover`, `forged`, `late_holders`, `lying_concentrator`, `same_answer`, `shortage`, `storm_changes`, `storm_clocks`, `storm_gossip`, `storm_grid` |
+| d86d6337, 84127 | kept, with the altered nodes mended | `bad_files`, `greedy`, `late_holders`, `shortage`, `watched` |
+| | `ERROR` for full cores, with nothing broken | `stolen_worker` |
+
+| what was `BROKEN` | cause |
+|---|---|
+| The three storms | A host marked an interval's own setpoints stale once it was over, after a boot or a step of its clock. The check wanted those of the interval before |
+| `readings` | The check took a status from 28 ms before the gate for the home's bid |
+| `etcd_thief` | A console's health showed the middle of a restore, with its alarm, 0.15 s after the market was back |
+| `greedy`, `stolen_worker`, `watched` | Their altered nodes raised, since the code that they patch had changed. With that mended, the auditor's new rule refused the greedy leader, which cost an interval |
+
+The histories of the first three rows pass [the mended rules](../tests-replaced/outside.md#since-ead538d1). Those three storms were judged again, and not played again with that seed.
+
+The two brief storms also showed a small fault of the product, which is open. A host that had followed a record and then booted logged "no record" for it at the next gate, and left `hash` empty in its stale rows.
+Its setpoints were right. By the code, that takes a deadline within 2 s of the period.
+
 ## 2027-01-08, seed 60617
 
 The first whole run on the prepared pass, by a model that had written none of it. The product was 7e4d56c4. Up to 20 lanes ran at once, with storms of 540 s, beside other work: 1,773 intervals and 905 faults.

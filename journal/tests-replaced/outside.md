@@ -6,7 +6,7 @@
 
 ## Since ead538d1
 
-No lane's faults, timing, workload or seed changed. The lane `control_doctored` plants the breaches of the first three rows, and ends as `ERROR` unless each is caught by its own rule.
+No lane's faults, timing or seed changed. The lane `control_doctored` plants the breaches of the first three rows, and ends as `ERROR` unless each is caught by its own rule.
 
 | rule | it was | it is | why | still caught |
 |---|---|---|---|---|
@@ -14,6 +14,13 @@ No lane's faults, timing, workload or seed changed. The lane `control_doctored` 
 | D1, D2, what a real home bid | Its first status from 50 ms before the gate | Its first status from the gate | A home that has just started shows its present limits. In `readings` one did so 28 ms before a gate, and that was taken for its bid. Its commands followed the bid that it showed after the gate | A command that is 0.01 kW off |
 | D19, a console never goes back | Excused until the market is back from a lost ledger | `/api/health` is excused for 1 s more, but only in an answer that itself raises `ledger_diverged`. **That second is less strict** | Health is up to two polls old, as D20 already allows. In `etcd_thief` it showed the middle of a restore, with that alarm, 0.15 s after the market was back | Going back 0.1 s after, with no alarm; and 1.1 s after, with it |
 | D2, the residual follows the meter | Exact, or held | From 3,000 homes, a fresh record may round it to 100 kW. B2 then solves with the exact one | [grid.md](../../docs/grid.md#its-bid). No earlier lane has a connection and so many homes, so this applies only to the new `rounded_residual` | |
+
+Two altered nodes had fallen behind the code. The rules of their lanes are the same.
+
+| lanes | change | why |
+|---|---|---|
+| `stolen_worker` | The thief reads the same secret from its new place | It raised `AttributeError`, and never signed |
+| `greedy`, `watched` | The leader asks for each needless price that the auditor will open. It asked for each from the lowest up. It must still reach 24 prices, draw a warning, and cost no interval | Exact openings must now close in on a price. So the auditor rightly refused the old leader, and the lane took that stale interval for a breach of D10. No lane plays that refusal now |
 
 ## With the prepared pass
 

@@ -140,10 +140,17 @@ for server in servers:
 
 OPENS_ALL_EXACT_PRICES = """
 from hushgrid.market.crossing import Crossing
+from hushgrid.protocol.auditor import rules
+from types import SimpleNamespace as Some
 real = Crossing.next_price
-def greedy(s, left):
+def is_granted(s, price):
+    log = Some(exact_prices=[float(s.probes[rung]) for rung in s.totals_kw])
+    try: rules.check_closes_in(log, Some(price=price, exact=True))
+    except rules.Refused: return False
+    return True
+def greedy(s, left, *more):
     spare = (float(price) for rung, price in enumerate(s.probes) if rung not in s.totals_kw)
-    return real(s, left) or (next(spare) if left > 0 else None)
+    return real(s, left, *more) or (next((p for p in spare if is_granted(s, p)), None) if left > 0 else None)
 Crossing.next_price = greedy
 """
 
@@ -197,7 +204,8 @@ WORKER_MODULE = "hushgrid.services.auditor.worker"
 SIGNS_WITH_A_WORKERS_SECRET = """
 from hushgrid.transport import auditor_keys as k
 def countersign(s, data):
-    return k.Ed25519PrivateKey.from_private_bytes(s._exchange.secret).sign(k.COUNTERSIGNATURE_CONTEXT + data)
+    key = k.Ed25519PrivateKey.from_private_bytes(s._seals.exchange.secret)
+    return key.sign(k.COUNTERSIGNATURE_CONTEXT + data)
 k.FileAuditorKeys.countersign = countersign
 """
 
