@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -19,10 +20,10 @@ _ZERO = np.zeros(1, np.int32)
 SETPOINTS = Setpoints(1, "ab" * 32, 80.0, ("car",), _ZERO, _ZERO, _ZERO + 7.25, _ZERO, _ZERO > 0, _ZERO + 0.0)
 
 
-def copier(grid, day):
-    """Returns that of the host, as it starts on that day."""
-    context = SimpleNamespace(entropy=os.urandom, wall=lambda: JOINED_AT + day * DAY_S)
-    return SetpointsCopy(context, grid.membership("host-0"), Timetable())
+def copier(grid):
+    """Returns that of the host, as it starts. An interval lasts a day, and its clock is a year ahead."""
+    context = SimpleNamespace(entropy=os.urandom, wall=lambda: JOINED_AT + 365 * DAY_S)
+    return SetpointsCopy(context, grid.membership("host-0"), Timetable(DAY_S, JOINED_AT))
 
 
 @pytest.mark.parametrize(
@@ -32,8 +33,8 @@ def test_a_stolen_key_opens_no_copy_from_before_yesterday(tmp_path, has_joined):
     grid = Enrolled(tmp_path, 1)
     if has_joined:
         DailySecret(grid.machine("host-0")).begin(JOINED_AT)
-    copies = [copier(grid, day).sealed(SETPOINTS, 1) for day in range(4)]
-    opened = [any(copier(grid, day).opened(copy) for day in range(4)) for copy in copies]
+    copies = [copier(grid).sealed(replace(SETPOINTS, interval=day), 1) for day in range(4)]
+    opened = [copier(grid).opened(copy) is not None for copy in copies]
     assert opened[2:] == [True, True]
     if any(opened[:2]):
         raise HomeRead("an old copy opens")
@@ -43,6 +44,6 @@ def test_a_home_that_is_restored_from_an_old_backup_opens_its_newest_copy(tmp_pa
     grid = Enrolled(tmp_path, 1)
     DailySecret(machine := grid.machine("host-0")).begin(JOINED_AT)
     backup = shutil.copytree(machine, tmp_path / "backup")
-    copy = copier(grid, 200).sealed(SETPOINTS, 1)
+    copy = copier(grid).sealed(newest := replace(SETPOINTS, interval=200), 1)
     shutil.copytree(backup, machine, dirs_exist_ok=True)
-    assert copier(grid, 201).opened(copy).to_bytes() == SETPOINTS.to_bytes()
+    assert copier(grid).opened(copy).to_bytes() == newest.to_bytes()

@@ -1,6 +1,6 @@
 """A home's secret that is hashed forward each day, so whoever steals it can't work out those of earlier days.
 
-It lies beside the home's key. Any backup of the two gives today's secret, however old it is.
+It lies beside the home's key. An old backup of the two still gives today's secret.
 """
 
 import hashlib
@@ -41,12 +41,12 @@ class DailySecret:
             return []
         if self._day < _yesterday(now):
             while self._day < _yesterday(now):
-                self._day, self._secret = self._day + 1, _next(self._secret)
+                self._day, self._secret = self._day + 1, next_secret(self._secret)
             try:
                 self._save()
             except OSError as error:
                 log.warning("%s can't be renewed, so it still opens old copies: %s", self._path, error)
-        return [_next(self._secret), self._secret]
+        return [next_secret(self._secret), self._secret]
 
     def _save(self) -> None:
         replace_file(self._path, _STORED.pack(self._day, self._secret), private=True)
@@ -56,5 +56,5 @@ def _yesterday(now: float) -> int:
     return min(max(0, int(now // _DAY_S) - 1), _LAST_DAY)
 
 
-def _next(secret: bytes) -> bytes:
+def next_secret(secret: bytes) -> bytes:
     return hashlib.sha256(b"hushgrid next day" + secret).digest()

@@ -8,12 +8,14 @@ in its size.
 
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import accumulate
 
 import msgspec
 import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from hushgrid.fleet.daily_secret import next_secret
 from hushgrid.fleet.exchange import derive_key
 from hushgrid.market.device_names import UNSTEERED, shared_names
 from hushgrid.market.setpoints import Setpoints
@@ -26,12 +28,14 @@ _PURPOSE = b"hushgrid copy of the setpoints"
 _NONCE_BYTES = 12
 _TAG_BYTES = 16
 _LENGTH_BYTES = 4
+_OLDEST_BACKUP_DAYS = 732
 
 
 class SetpointsCopy:
     def __init__(self, context: Context, membership: Membership, timetable: Timetable) -> None:
         self._context = context
         self._membership = membership
+        self._timetable = timetable
         self._chain = msgspec.msgpack.encode([timetable.first_gate_at, timetable.period_s])
         self._key: tuple[bytes, bytes] | None = None
         """The certificate under which it was derived, and the key."""
@@ -46,11 +50,13 @@ class SetpointsCopy:
             return b""
         nonce = self._context.entropy(_NONCE_BYTES)
         padded = len(data).to_bytes(_LENGTH_BYTES) + (data + marks).ljust(size - spare, b"\0")
-        return nonce + next(self._ciphers()).encrypt(nonce, padded, self._chain)
+        gate_at = self._timetable.gate_at(setpoints.interval) or 0.0  # the host's own clock may be wrong
+        secret, *_ = *self._membership.daily_secrets(gate_at), b""
+        return nonce + self._cipher(secret).encrypt(nonce, padded, self._chain)
 
     def opened(self, copy: bytes) -> Setpoints | None:
         """Returns None unless this host sealed it, on this chain and under its present key."""
-        for cipher in self._ciphers():
+        for cipher in map(self._cipher, self._secrets_to_try()):
             try:
                 padded = cipher.decrypt(copy[:_NONCE_BYTES], copy[_NONCE_BYTES:], self._chain)
             except (InvalidTag, ValueError):
@@ -59,17 +65,20 @@ class SetpointsCopy:
             return _marked(Setpoints.from_bytes(padded[_LENGTH_BYTES:end]), padded[end:])
         return None
 
-    def _ciphers(self) -> Iterator[AESGCM]:
-        """Yields today's and yesterday's, if the host has a daily secret, and then that of its key alone.
+    def _secrets_to_try(self) -> Iterator[bytes]:
+        """Yields none, and then each from the oldest that the host has, which may be a backup's."""
+        yield b""
+        if kept := self._membership.daily_secrets(0.0):
+            yield from accumulate(
+                range(_OLDEST_BACKUP_DAYS), lambda last, _: next_secret(last), initial=kept[-1]
+            )
 
-        An Ed25519 signature is the same each time, so one that is never sent is a secret of the key's.
-        """
+    def _cipher(self, secret: bytes) -> AESGCM:
+        """An Ed25519 signature is the same each time, so one that is never sent is a secret of the key's."""
         certificate = self._membership.certificate
         if self._key is None or self._key[0] != certificate:
             self._key = certificate, derive_key(self._membership.sign(_PURPOSE), _PURPOSE)
-        for secret in self._membership.daily_secrets(self._context.wall()):
-            yield AESGCM(derive_key(self._key[1] + secret, _PURPOSE))
-        yield AESGCM(self._key[1])
+        return AESGCM(derive_key(self._key[1] + secret, _PURPOSE) if secret else self._key[1])
 
 
 def _unmarked(setpoints: Setpoints) -> tuple[Setpoints, bytes]:
