@@ -58,6 +58,16 @@ def test_in_a_quiet_fleet_the_victim_is_named_at_its_fifteenth_drop(attack, inte
     ]
 
 
+@still_open("homes that share hosts have no kind")
+def test_a_home_is_not_read_in_a_set_without_the_other_owners_of_its_device():
+    auditor, owners = Replica(FLEET), FLEET.homes & (np.arange(FLEET.agents) % 5 == VICTIM % 5)
+    chosen, announce, response = EVERYONE & ~without(owners, VICTIM), auditor.announce(), POWER * owners
+    low_kw, high_kw = (
+        total_kw(auditor, announce, chosen, column, power=POWER - column * response) for column in (0, 1)
+    )
+    check_not_read(low_kw - high_kw, response)
+
+
 @still_open("exact totals of two intervals can differ by one home")
 def test_a_home_is_not_read_by_leaving_it_out_of_the_next_interval_of_a_steady_fleet():
     auditor = Replica(FLEET)

@@ -12,7 +12,7 @@ from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.traits import traits_of
-from hushgrid.fleet.fleet import LoweredShare
+from hushgrid.fleet.fleet import NEW_PROTOCOLS, LoweredShare, Protocols
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.traits import Traits
 from hushgrid.proof import Row
@@ -29,7 +29,8 @@ from tests.protocol.support import steady
 
 MIN_HOMES, VICTIM = 400, 10
 AGENT = np.arange(602, dtype=np.int32)
-FLEET = dataclasses.replace(fleet_of(600, min_share=0.75), hosts=len(AGENT), host=AGENT, min_homes=MIN_HOMES)
+RULES = {"min_homes": MIN_HOMES, "protocols": NEW_PROTOCOLS}
+FLEET = dataclasses.replace(fleet_of(600, min_share=0.75), hosts=len(AGENT), host=AGENT, **RULES)
 EVERYONE, A_FIFTH = FLEET.active, AGENT % 5 == 0
 THE_VICTIM_ALONE = ~A_FIFTH | (AGENT == VICTIM)
 """Of that fifth."""
@@ -107,6 +108,8 @@ def test_nor_without_the_others_whose_envelopes_leave_them_room():
     limits_kw = np.where(A_FIFTH, 11.0, 2.0)
     fleet = dataclasses.replace(FLEET, terms=(HomeTerms(1).with_envelopes(limits_kw, limits_kw),))
     assert Market(np.full(len(AGENT), HOUSE), fleet).refusal(THE_VICTIM_ALONE) == REFUSED
+    may_go_back = dataclasses.replace(fleet, protocols=Protocols())  # 0.3.0 can't read a refusal
+    assert Market(np.full(len(AGENT), HOUSE), may_go_back).refusal(THE_VICTIM_ALONE) is None
 
 
 def test_the_operators_own_homes_cannot_take_their_place_by_claiming_that_kind():
@@ -142,7 +145,7 @@ def test_the_largest_outage_that_min_share_allows_is_never_refused_if_it_strikes
 def test_nor_is_an_outage_of_the_homes_with_hosts_of_their_own_beside_a_large_gateway(left):
     agents = np.arange(1002, dtype=np.int32)
     fleet = dataclasses.replace(
-        fleet_of(1000, min_share=0.75), hosts=203, host=np.minimum(agents, 202), min_homes=MIN_HOMES
+        fleet_of(1000, min_share=0.75), hosts=203, host=np.minimum(agents, 202), **RULES
     )
     market = Market(np.full(203, HOUSE), fleet)
     assert market.refusal(fleet.active) is None

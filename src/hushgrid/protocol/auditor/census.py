@@ -17,7 +17,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from numpy.typing import NDArray
 
-from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
+from hushgrid.fleet.fleet import FIRST_PROTOCOL, PRIVATE_HOMES, Fleet
 from hushgrid.market.terms import ROOM_TO_HIDE_KW
 from hushgrid.market.traits import Traits
 from hushgrid.market.units import Flags, Floats
@@ -92,9 +92,13 @@ class Census:
         return (self._traits & trait.value).astype(np.bool_)
 
 
-def is_taken_in(fleet: Fleet) -> bool:
-    """A board that has chosen a smaller fleet has given up the promise that this rule keeps."""
-    return fleet.min_homes >= PRIVATE_HOMES
+def is_taken_in(fleet: Fleet, interval: int) -> bool:
+    """A board that has chosen a smaller fleet has given up the promise that this rule keeps.
+
+    Under the first protocol no home tells its kind, and 0.3.0 must be able to read the log.
+    """
+    protocols = (fleet.cell(cell).protocols.at(interval) for cell in fleet.cells)
+    return fleet.min_homes >= PRIVATE_HOMES and max(protocols) > FIRST_PROTOCOL
 
 
 def _draws(secret: bytes, purpose: bytes, count: int) -> Floats:
