@@ -78,6 +78,6 @@ def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board
 @pytest.mark.processes
 def test_nor_to_one_that_a_coordinator_does_not_speak(board):
     board.start("coordinator-0")
-    eventually(lambda: "no node answered" not in board.enroll("protocol"))
+    eventually(board.health)
     code, printed = hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)
     assert code == 2 and "coordinator-0 runs release" in printed
