@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** A refusal is a new kind of entry, and it was written under any protocol.
 
 **Fix.** No census is taken while every cell speaks protocol 10, as they must before a server goes back. The old `auditor-log` still can't read a refusal from under protocol 11.
-The same test suspected that `enroll protocol` switches cells while a coordinator is too old. It now asks those too.
+The same test suspected that `enroll protocol` switches cells while a coordinator is too old. It does, and asking them failed: behind a broker the authority can't call one. The board must wait until `status` calls the cells ready.
 
-**Test.** `leave_them_room` in `tests/privacy/test_kinds_of_home.py`, and `a_coordinator_does_not_speak` in `tests/upgrades/test_switching.py`.
+**Test.** `leave_them_room` in `tests/privacy/test_kinds_of_home.py`.

@@ -73,11 +73,3 @@ def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board
     code, printed = hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)
     assert code == 2 and "auditor-0 runs release" in printed
     assert spoken(board, 1) == [PROTOCOL] * 4
-
-
-@pytest.mark.processes
-def test_nor_to_one_that_a_coordinator_does_not_speak(board):
-    board.start("coordinator-0")
-    eventually(board.health)
-    code, printed = hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)
-    assert code == 2 and "coordinator-0 runs release" in printed

@@ -22,9 +22,8 @@ def protocols_of(deployment: Deployment) -> list[int]:
 def switch(deployment: Deployment, cells: Iterable[int], protocol: int) -> int:
     """Returns the first interval in which they speak it. A cell that already does is left as it is."""
     _require_speaker("this machine", own_software(), protocol)
-    servers = [*deployment.nodes("auditor"), *deployment.nodes("coordinator")]
-    for server, software in deployment.enquiry(servers).software().items():
-        _require_speaker(peer_name(server), software, protocol)
+    for replica, software in deployment.enquiry(deployment.nodes("auditor")).software().items():
+        _require_speaker(peer_name(replica), software, protocol)
     if doubt := deployment.clock_problem(if_unconfirmed=None):
         raise BadInput(f"nothing was signed. Set this machine's clock: {doubt}")
     members = deployment.register.hosts.cells
