@@ -3,12 +3,12 @@
 It lies beside the home's key. An old backup of the two still gives today's secret.
 """
 
-import hashlib
 import logging
 import os
 import struct
 from pathlib import Path
 
+from hushgrid.fleet.exchange import next_secret
 from hushgrid.system.files import replace_file
 
 DAILY_SECRET_FILE = "daily.key"
@@ -54,7 +54,3 @@ class DailySecret:
 
 def _yesterday(now: float) -> int:
     return min(max(0, int(now // _DAY_S) - 1), _LAST_DAY)
-
-
-def next_secret(secret: bytes) -> bytes:
-    return hashlib.sha256(b"hushgrid next day" + secret).digest()

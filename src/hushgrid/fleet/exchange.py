@@ -55,5 +55,10 @@ def derive_key(secret: bytes, purpose: bytes) -> bytes:
     return HKDF(SHA256(), KEY_BYTES, salt=None, info=purpose).derive(secret)
 
 
+def next_secret(secret: bytes) -> bytes:
+    """Returns the daily secret that follows this one."""
+    return derive_key(secret, b"hushgrid next day")
+
+
 def derived_key(key: Ed25519PrivateKey, purpose: bytes) -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(derive_key(key.private_bytes_raw(), b"hushgrid " + purpose))

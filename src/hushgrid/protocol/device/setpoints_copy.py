@@ -15,8 +15,7 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from hushgrid.fleet.daily_secret import next_secret
-from hushgrid.fleet.exchange import derive_key
+from hushgrid.fleet.exchange import derive_key, next_secret
 from hushgrid.market.device_names import UNSTEERED, shared_names
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
