@@ -629,6 +629,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1039](N1039-an-assumed-fuse-beside-a-deaf-car.md) | an assumed fuse cut the heating beside a car that could not be steered | fixed |
 | [N1040](N1040-an-overdue-car-takes-the-room.md) | a car whose departure had passed starved one that could be ready | fixed |
 | [N1052](N1052-the-lead-left-a-generator.md) | the lead moved away from a generator, for two homes | fixed |
+| [N1024](N1024-a-refusal-bars-the-way-back.md) | after a refused set, 0.3.0 could not read the auditor's log | fixed |
+| [N1025](N1025-a-fast-clock-freezes-the-daily-secret.md) | a clock that was once ahead froze a home's daily secret | fixed |
 
 ## Suspected, and tried without harm
 
