@@ -167,3 +167,9 @@ def test_no_set_is_opened_without_the_other_owners_of_a_rare_device():
     market = after_a_full_set(np.where(owners, WITH_A_BATTERY, HOUSE))
     if market.refusal(~owners | (AGENT == VICTIM)) is None:
         raise HomeRead("only the victim's battery responds in that set")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such an outage looks like a chosen set")
+def test_an_outage_of_half_the_homes_of_one_kind_costs_no_interval():
+    market = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE))
+    assert market.refusal((AGENT % 10 > 0) | (AGENT >= 600)) is None

@@ -1,9 +1,13 @@
 """`hushgrid enroll DIR protocol`, with no market running."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.register import Register
 from hushgrid.fleet.fleet import PROTOCOL
+from hushgrid.protocol.releases import Software
 from tests.authority.enrolled import Enrolled, hushgrid
 from tests.support import eventually
 
@@ -73,3 +77,13 @@ def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board
     code, printed = hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)
     assert code == 2 and "auditor-0 runs release" in printed
     assert spoken(board, 1) == [PROTOCOL] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the authority asks only the auditor")
+def test_nor_to_one_that_a_coordinator_does_not_speak(board, monkeypatch):
+    def enquiry(_, servers):
+        running = {each: Software("0.3.0", (PROTOCOL,)) for each in servers if each.role == "coordinator"}
+        return SimpleNamespace(software=lambda: running, ask=dict, offer=lambda *_: {}, clocks=list)
+
+    monkeypatch.setattr(Deployment, "enquiry", enquiry)
+    assert hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)[0] == 2
