@@ -21,7 +21,6 @@ They also list some faults that have no file here.
 | [S16](S16-dawdling-home.md) | one home that dawdles in each open round adds 10 s to every interval | partly fixed |
 | [S26](S26-lossy-links.md) | healthy hosts are given up on when links lose packets | partly fixed |
 | [N11](N11-subscriptions.md) | one small message to each home swamps the brokers with subscriptions | partly fixed |
-| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | open |
 | [N45](N45-stall-costs-every-interval.md) | a host that keeps stalling costs its wait in every interval | open |
 | [N46](N46-longer-ladders.md) | the search needs longer ladders than it did, and two passes for a shortage | open |
 | [N47](N47-sealed-totals-lost.md) | a leader that dies after an exact opening, and whose sealed totals are lost, costs the interval | partly fixed |
@@ -35,22 +34,12 @@ They also list some faults that have no file here.
 | [K13](K13-a-home-passes-its-fuse.md) | a home passed its fuse while its readings were ambiguous | partly fixed |
 | [K14](K14-a-word-that-comes-too-late.md) | a home that acted, and whose word was lost, is not paid | partly fixed |
 | [K19](K19-odd-devices-are-misread.md) | odd devices were misread | partly fixed |
-| [K20](K20-a-fresh-record-is-not-followed.md) | a fresh record is not followed, so supply and demand differ | open |
+| [K20](K20-a-fresh-record-is-not-followed.md) | a fresh record is not followed, so supply and demand differ | partly fixed |
 | [K21](K21-the-cells-copy-was-only-in-memory.md) | a host that lost its disk got no setpoints, if its cell's process had restarted too | partly fixed |
-| [K50](K50-a-gate-before-the-auditors-first-start.md) | a gate that closed before the auditor first started is stale | open |
-| [K71](K71-a-chargers-wrong-clock.md) | a charger's wrong clock defeats its setpoint | open |
+| [K71](K71-a-chargers-wrong-clock.md) | a charger's wrong clock defeats its setpoint | partly fixed |
 | [N745](N745-number-given-twice.md) | after the board's machine was lost, two homes got one number | partly fixed |
-| [N749](N749-new-chain-forgets-events.md) | A new chain forgets its month's events | open |
-| [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | partly fixed |
-| [N770](N770-sheets-given-again-undo-a-kw.md) | Giving the sheets again after a restore undoes a member's kW | open |
-| [N777](N777-a-hold-is-lost-in-a-restore.md) | After a restore, a held change of the auditor's key stops the market | open |
-| [N778](N778-a-second-new-chain-starts-terms-early.md) | Correcting a new chain's first gate starts pending terms early | open |
-| [N760](N760-later-prices-hide-a-loss.md) | a post of later prices hides the loss of those that wait | open |
-| [N761](N761-hang-up-ends-prices-lost.md) | a closed connection to the auditor ends `prices_lost` | open |
-| [N704](N704-a-fork-past-records-under-an-ended-key.md) | After the auditor's key was ended, the ledger forked past a host in reach | open |
-| [N705](N705-a-true-ledger-taken-for-forged.md) | A true ledger under an ended key was taken for forged | open |
-| [N790](N790-heating-waits-for-a-reading.md) | the heating is off until a car that was cut reports | open |
-| [N800](N800-a-member-that-slept-hides-a-restore.md) | a plain etcd that is put back behind a paused member gets a thief a second record | open |
+| [N749](N749-new-chain-forgets-events.md) | A new chain forgets its month's events | partly fixed |
+| [N790](N790-heating-waits-for-a-reading.md) | the heating is off until a car that was cut reports | partly fixed |
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | partly fixed |
 | [K10](K10-unsealed-bids-are-cleared.md) | a bid file with no checks was cleared though it was cut or damaged | partly fixed |
 | [K2](K2-a-fork-after-a-lost-past.md) | A wiped log beside a restored ledger forked past absent hosts | partly fixed |
@@ -59,7 +48,6 @@ They also list some faults that have no file here.
 | [K27](K27-the-residual-shows-who-was-left-out.md) | the residual showed what the homes that were left out draw | partly fixed |
 | [K36](K36-needless-openings.md) | needless openings hastened the slow leak | partly fixed |
 | [K37](K37-envelopes-thin-a-homes-cover.md) | envelopes could thin one home's cover | partly fixed |
-| [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | open |
 | [K39](K39-smaller-leaks.md) | a copy's size hinted at a home's devices, and other small leaks | partly fixed |
 | [K47](K47-new-homes-and-opt-outs-count-as-missing.md) | new homes, and homes that opted out, counted as missing | partly fixed |
 | [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
@@ -69,18 +57,16 @@ They also list some faults that have no file here.
 | [K51](K51-a-power-cut-at-every-replica.md) | A power cut at the auditor in mid-clearing costs the interval | partly fixed |
 | [K54](K54-a-founding-waits-for-every-member.md) | With one member down, a second's restart stops the ledger | open |
 | [K55](K55-clocks-that-are-ahead.md) | Clocks that are ahead use up the future | open |
-| [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | open |
+| [K62](K62-a-writer-in-etcd-stops-the-market.md) | Whoever can write to etcd stops the market | partly fixed |
 | [K35](K35-a-replica-that-missed-an-opening.md) | A log that is put back opens a second set at a replica that missed the first | open |
-| [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | open |
+| [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | partly fixed |
 | [K49](K49-a-change-just-before-a-gate.md) | a change just before a gate cost homes, or the interval | partly fixed |
 | [K58](K58-tiny-cells-lack-cover.md) | a tiny cell was stale with `too_little_cover`, although two of its homes were up | partly fixed |
 | [K63](K63-a-lossy-line-is-left-out.md) | a healthy host on a lossy line was left out again and again | partly fixed |
 | [K64](K64-one-slow-host-delays-all.md) | one host that never bids delayed every interval | partly fixed |
-| [N906](N906-a-change-that-no-node-took.md) | a kW that no node had taken is lost with the authority | open |
-| [N907](N907-killed-between-act-and-save.md) | a host that is killed just after its act never claims it | open |
-| [Modes](a-battery-with-modes-beside-other-sources.md) | the ledger stays off beside a battery with modes and another source | open |
-| [N921](N921-all-lines-cut-with-the-broker-up.md) | a generator's grace ran out while every host's line was cut | open |
-| [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate leaves out a host with a slow disk | open |
+| [N906](N906-a-change-that-no-node-took.md) | a kW that no node had taken is lost with the authority | partly fixed |
+| [N907](N907-killed-between-act-and-save.md) | a host that is killed just after its act never claims it | partly fixed |
+| [Modes](a-battery-with-modes-beside-other-sources.md) | the ledger stays off beside a battery with modes and another source | partly fixed |
 | [K40](K40-a-revoked-coordinator-gets-into-etcd.md) | a revoked coordinator could still get into etcd | partly fixed |
 | [K42](K42-a-token-closes-the-route.md) | a server's token closed the route between two brokers | partly fixed |
 | [K48](K48-a-flat-market-within-rounding.md) | a flat market is stale if its margin is within rounding | open |
@@ -100,7 +86,7 @@ They also list some faults that have no file here.
 | [N1010](N1010-a-revocation-after-a-deleted-record.md) | After a deleted record, revoking the culprit stopped the ledger | partly fixed |
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
 | [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
-| [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | open |
+| [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | partly fixed |
 | [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
 | [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
 
@@ -406,7 +392,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [A3](A3-share-0-gives-it-to-all.md) | taking a release back could give it to all boxes | fixed |
 | [A4](A4-leaver-unpaid-after-a-restore.md) | after a restore, a leaver lost their credit (also E10) | fixed |
 | [A5](A5-release-init-cut-short.md) | a `release init` that was killed could not be finished | fixed |
-| [E2](E2-earlier-chain-cut-short.md) | `settle` paid from an earlier chain's export that ended early | fixed |
 | [E6](E6-kw-from-undone.md) | the unchanged sheet undid `--kw-from` | fixed |
 | [E7](E7-new-kw-on-the-first.md) | a kW that was changed on the 1st, east of UTC, changed last month's pay (also U5) | fixed |
 | [E9](E9-backup-lacks-earlier-chain.md) | after a restore, `settle` knew of no earlier chain | fixed |
@@ -534,7 +519,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | fixed |
 | [K60](K60-a-running-copy-of-a-coordinator.md) | A running copy of a coordinator made every interval stale | fixed |
 | [K61](K61-a-new-key-in-mid-clearing.md) | An auditor that restarted with a new key after the exact opening cost the interval | fixed |
-| [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | fixed |
 | [K72](K72-a-start-by-a-wrong-clock.md) | the README said that a host which starts by a wrong clock misses gates | fixed |
 | [K17](K17-an-island-with-a-connection.md) | an island from an early plain `init` cleared against a connection | fixed |
 | [N768](N768-a-backup-settles-unconfirmed.md) | a restored backup settled, and signed without end, while no node answered | fixed |
@@ -596,7 +580,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K53](K53-a-cut-off-concentrator.md) | a concentrator that was cut off cost its cells an interval, and never got them back | fixed |
 | [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | fixed |
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | fixed |
-| [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | fixed |
 | [N941](N941-an-empty-charger-hurries-the-next-car.md) | a departure that passed while an empty charger was offline hurried the next car | fixed |
 | [N942](N942-charge-now-outlasts-the-stay.md) | "Charge now" outlasted an unplugging that was told late | fixed |
 | [N943](N943-a-car-plans-on-the-heatings-room.md) | a car planned on the room that the heating must take | fixed |
