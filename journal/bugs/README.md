@@ -89,6 +89,10 @@ They also list some faults that have no file here.
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | partly fixed |
 | [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
 | [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
+| [E2](E2-earlier-chain-cut-short.md) | `settle` paid from an earlier chain's export that ended early | partly fixed |
+| [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | partly fixed |
+| [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | partly fixed |
+| [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol is signed while the leader can't speak it | open |
 
 ## Closed
 
@@ -614,6 +618,20 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1052](N1052-the-lead-left-a-generator.md) | the lead moved away from a generator, for two homes | fixed |
 | [N1024](N1024-a-refusal-bars-the-way-back.md) | after a refused set, 0.3.0 could not read the auditor's log | fixed |
 | [N1025](N1025-a-fast-clock-freezes-the-daily-secret.md) | a clock that was once ahead froze a home's daily secret | fixed |
+| [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | fixed |
+| [K50](K50-a-gate-before-the-auditors-first-start.md) | A gate that closed before the auditor first started was stale | fixed |
+| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | fixed |
+| [N704](N704-a-fork-past-records-under-an-ended-key.md) | After the auditor's key was ended, the ledger forked past a host in reach | fixed |
+| [N705](N705-a-true-ledger-taken-for-forged.md) | A true ledger under an ended key was taken for forged | fixed |
+| [N760](N760-later-prices-hide-a-loss.md) | a post of later prices hides the loss of those that wait | fixed |
+| [N761](N761-hang-up-ends-prices-lost.md) | a closed connection to the auditor ends `prices_lost` | fixed |
+| [N770](N770-sheets-given-again-undo-a-kw.md) | sheets that were given again after a restore undid a kW | fixed |
+| [N777](N777-a-hold-is-lost-in-a-restore.md) | after a restore, a change of the auditor's key was not held | fixed |
+| [N778](N778-a-second-new-chain-starts-terms-early.md) | correcting a new chain's first gate started pending terms early | fixed |
+| [N800](N800-a-member-that-slept-hides-a-restore.md) | A plain etcd that is put back behind a paused member got a thief a second record | fixed |
+| [N921](N921-all-lines-cut-with-the-broker-up.md) | a generator's grace ran out while every host's line was cut | fixed |
+| [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate left out a host with a slow disk | fixed |
+| [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | fixed |
 
 ## Suspected, and tried without harm
 
