@@ -1,6 +1,6 @@
 # K52. With SQLite, a paused leader blocked the others
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** a reading of the manual.
 - **How it showed.** No record was written until the leader woke or died.

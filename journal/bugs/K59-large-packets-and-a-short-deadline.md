@@ -1,6 +1,6 @@
 # K59. Lost large packets to etcd cost an interval with a short deadline
 
-Status: fixed
+Status: partly fixed
 
 - **Found by** an independent test, as what was left of [N401](N401-large-packets-to-the-ledger.md).
 - **How it showed.** The lead moved 21 s after the gate.

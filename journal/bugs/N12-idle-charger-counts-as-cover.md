@@ -1,6 +1,6 @@
 # N12: a home with no meter and only an idle charger counts as cover
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Such a home bids exactly 0 kW whenever its car is away. Anyone can guess that, and yet it counts towards `min_share`.
 

@@ -1,6 +1,6 @@
 # N894: a huge batch of new homes left the others with no cover
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** An independent test of the privacy fixes, on real processes.
 

@@ -520,7 +520,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N793](N793-a-cut-reverses-a-battery.md) | a small cut made a charging battery discharge | fixed |
 | [N692](N692-silent-while-it-makes-its-evidence.md) | a host was silent while it made its evidence, and honest homes were left out beside a liar | fixed |
 | [N693](N693-a-wait-failed-as-the-page-changed.md) | a browser test failed if the page was replaced just as it looked | fixed |
-| [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | fixed |
 | [K60](K60-a-running-copy-of-a-coordinator.md) | A running copy of a coordinator made every interval stale | fixed |
 | [K61](K61-a-new-key-in-mid-clearing.md) | An auditor that restarted with a new key after the exact opening cost the interval | fixed |
 | [K72](K72-a-start-by-a-wrong-clock.md) | the README said that a host which starts by a wrong clock misses gates | fixed |
@@ -543,7 +542,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N853](N853-a-kw-lost-with-the-boards-machine.md) | a kW was lost with the authority and the auditor, unnoticed | fixed |
 | [N854](N854-zone-leaves-an-event-unpaid.md) | after `zone`, an event at the turn of a month was paid never, or twice | fixed |
 | [N856](N856-drop-unknown-voids-posts.md) | `recover --drop-unknown` voided confirmed prices | fixed |
-| [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | fixed |
 | [N812](N812-a-leader-with-no-broker.md) | A leader that had lost its brokers kept the lead | fixed |
 | [N870](N870-a-standby-had-watched-nothing.md) | A standby that kept running forked a restored ledger beside a wiped log | fixed |
 | [N872](N872-two-slow-clocks-end-the-wait.md) | Two slow clocks ended the wait for every host | fixed |
@@ -583,7 +581,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N996](N996-tables-lacked-late-receipts.md) | CSV and Parquet exports lacked late receipts | fixed |
 | [K53](K53-a-cut-off-concentrator.md) | a concentrator that was cut off cost its cells an interval, and never got them back | fixed |
 | [N892](N892-no-price-beside-a-fresh-one.md) | `status` said that no price could be set, beside a fresh one | fixed |
-| [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | fixed |
 | [N941](N941-an-empty-charger-hurries-the-next-car.md) | a departure that passed while an empty charger was offline hurried the next car | fixed |
 | [N942](N942-charge-now-outlasts-the-stay.md) | "Charge now" outlasted an unplugging that was told late | fixed |
 | [N943](N943-a-car-plans-on-the-heatings-room.md) | a car planned on the room that the heating must take | fixed |
@@ -620,7 +617,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1025](N1025-a-fast-clock-freezes-the-daily-secret.md) | a clock that was once ahead froze a home's daily secret | fixed |
 | [K38](K38-two-copies-use-one-seal.md) | two copies of a home's machine put two bids under one seal | fixed |
 | [K50](K50-a-gate-before-the-auditors-first-start.md) | A gate that closed before the auditor first started was stale | fixed |
-| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | fixed |
 | [N704](N704-a-fork-past-records-under-an-ended-key.md) | After the auditor's key was ended, the ledger forked past a host in reach | fixed |
 | [N705](N705-a-true-ledger-taken-for-forged.md) | A true ledger under an ended key was taken for forged | fixed |
 | [N760](N760-later-prices-hide-a-loss.md) | a post of later prices hides the loss of those that wait | fixed |

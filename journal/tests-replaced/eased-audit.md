@@ -7,7 +7,7 @@
 | 2e780451, 437b4355 | `a_failover_with_no_auditor_goes_on`, and others | Stale records come only once the auditor is back | `test_stale_records_are_on_time_while_the_auditor_is_away`, with and without a failover, is a strict xfail. So is `test_stale_records_come_within_31_s…`, for a kill, a stall and a cut. A second way to commit is what [forked](../design/commit.md) |
 | 2e780451 | The xfails of F2 and N240 | One expected the fork, and the other skipped the first day | Both strict xfails are back. Where a server can tell its loss, `test_lost_past.py` passes |
 | 8292dccf | `test_a_slow_auditor_signs_every_record_and_a_slow_disk_costs_no_leader` | Stalls could move the lead | The limit is back. It held with no change to the system, on six seeds |
-| ad64a7d2 | `test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it` | The record got a second wait | The record must have been committed by the moment at which the override has taken effect |
+| ad64a7d2 | `test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it` | The record got a second wait | The record must have been committed by the moment at which the override has taken effect. That is still weaker: the auditor now has a record before the ledger does, so the ledger gets a second wait |
 
 Two more tests were changed by the fixes.
 
