@@ -93,6 +93,10 @@ They also list some faults that have no file here.
 | [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | partly fixed |
 | [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | partly fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol is signed while the leader can't speak it | open |
+| [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | partly fixed |
+| [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | partly fixed |
+| [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
+| [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | partly fixed |
 
 ## Closed
 
