@@ -19,6 +19,15 @@ has acted. All 24 intervals were fresh, and `check` was clean in every run.
 **A run's slowest interval takes a quarter longer:** 13.7 s for 11.0, as medians of three. Memory rose by 11%, and CPU time did not.
 Fewer homes are left out, which suggests that cells now wait for some that have crashed. The cause was not traced.
 
+The same comparison at f5ed1f58, with salted seals and seed 93411, had 24 fresh intervals and six clean checks too.
+
+| commit | each run's slowest interval, s | its median interval, s | peak GB | the auditor's CPU for a home and a pass, ms |
+|---|---|---|---|---|
+| ead538d1 | 10.86, 10.18, 10.96 | 9.61, 9.55, 10.01 | 8.7 to 8.8 | 0.10 |
+| f5ed1f58 | 11.66, 11.53, 13.16 | 9.32, 10.58, 11.17 | 9.7 | 0.14 |
+
+There the slowest takes 11.7 s for 10.9, as medians, and a fifth longer in the worst run. The seeds differ, so that shows no gain over 2c9661a2.
+
 ## Availability
 
 - A dead generator delays one clearing by up to 30 s, where it took 5.
@@ -26,3 +35,7 @@ Fewer homes are left out, which suggests that cells now wait for some that have 
 - After the auditor's log is lost, a leader may wait for every host or for an override, where it could fork the ledger.
 - A console that may be behind answers 424.
 - The auditor must be upgraded before the coordinators, where any order did.
+- An outage that takes a third of one common kind of home, and few others, is stale, where it could show a home's response.
+- A lone dead home delays a clearing by up to 1.1 s more.
+- An empty etcd cluster needs a list of keys from the last day.
+- After a restore of the authority, `settle` wants the newest sheet again if the auditor has restarted since the backup.
