@@ -220,6 +220,19 @@ def test_a_car_that_draws_less_than_its_file_says_is_ready_at_its_first_stay():
     assert car.readings["needed_kwh"] == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is planned at the power of the car before")
+def test_so_is_one_that_is_slower_than_the_one_before():
+    share = [1.0]
+    car = simulated_home.charger(0.5, leaves_in_h=0.1, does=lambda kw: kw * share[0])
+    home = SimulatedHome(includes=[], car=car)
+    home.choose("car", spare_h=0.02)
+    home.run(DEAR, 6)
+    share[0] = 1 / 3
+    car.readings |= {"needed_kwh": 2, "leaves_in_h": 0.6}
+    home.run(DEAR, 36)
+    assert car.readings["needed_kwh"] == 0
+
+
 @pytest.mark.parametrize("most_kw", [7.4, 11.04])
 def test_a_faster_one_shows_its_power_once_and_then_waits(most_kw):
     car = simulated_home.charger(20, leaves_in_h=5, does=lambda kw: min(kw, most_kw))

@@ -38,8 +38,7 @@ def test_so_it_is_after_a_short_one(monkeypatch, who):
     play_a_suspension(Machines(monkeypatch, 6), who, 0.9, 7.0)
 
 
-def test_if_no_clock_shows_the_suspension_only_the_time_in_the_file_tells_a_device(monkeypatch, tmp_path):
-    """The host is as it would be had it not slept, so it acts. Its rows say that they have run out."""
+def after_a_suspension_that_no_clock_shows(monkeypatch) -> Machines:
     machines = Machines(monkeypatch, 4)
 
     def strike():
@@ -48,6 +47,17 @@ def test_if_no_clock_shows_the_suspension_only_the_time_in_the_file_tells_a_devi
 
     once_at(machines.cluster, "sending Commit", 2, strike)
     machines.play_to(gate_s(3.9))
+    return machines
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it that it has slept")
+def test_even_a_suspension_that_no_clock_shows_makes_no_old_record_fresh(monkeypatch):
+    assert after_a_suspension_that_no_clock_shows(monkeypatch).taken_too_late == []
+
+
+def test_if_no_clock_shows_the_suspension_only_the_time_in_the_file_tells_a_device(monkeypatch, tmp_path):
+    """The host is as it would be had it not slept, so it acts. Its rows say that they have run out."""
+    machines = after_a_suspension_that_no_clock_shows(monkeypatch)
     assert machines.taken_too_late == [(HOST.number, 1)]
     assert machines.last_told(HOST).stale_for.all()
 
