@@ -101,7 +101,7 @@ def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
 
 def test_nor_is_a_reading_confirmed_then(tmp_path):
     answer = as_the_gate_closes(tmp_path, "/api/meter", {"import_kw": 220})
-    assert answer.status_code == 424 and "gate of interval 3" in answer.text
+    assert answer.json() == {"interval": 2, "plausible": True, "late": True}
 
 
 @pytest.mark.parametrize("leads", [True, False])

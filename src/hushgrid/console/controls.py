@@ -113,7 +113,7 @@ class FiledReading(View):
     plausible: bool
     """False if it is beyond `meter_range_kw`. Unless a better one follows, the residual is then held."""
     late: bool = False
-    """Only given if it is true. The next gate had closed, or a newer reading stands, so it does not count."""
+    """Only given if it is true. The next gate closed before it was stored, or a newer reading stands."""
 
 
 class Intervals(View):
@@ -227,9 +227,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             return None if is_late else Post(reading=reading)
 
         next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
-        if not answer.late and next_gate > answer.interval + 1:
-            raise _too_close(answer.interval + 1)
-        return answer
+        return answer.model_copy(update={"late": answer.late or next_gate > answer.interval + 1})
 
     @router.get("/prices", responses=refusals(409, 424))
     async def posted_prices() -> list[PostedPrice]:
@@ -275,18 +273,14 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         if (firsts[-1].first + 1 if first is None else first) >= spans[-1].end:
             raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
         if first is None:
-            raise _too_close(firsts[-1].first)
+            raise HTTPException(
+                424,
+                f"The gate of interval {firsts[-1].first} closed as these prices were stored, so only its "
+                "record can say whether they reached it. Send them again.",
+            )
         return FiledPrices(
             first_interval=first, last_interval=spans[-1].end - 1, at_auditor=filed.is_at_auditor
         )
-
-
-def _too_close(interval: int) -> HTTPException:
-    return HTTPException(
-        424,
-        f"The gate of interval {interval} closed as this was stored, so only its record can say whether it "
-        "came in time. Send it again.",
-    )
 
 
 async def _first_reached(board: Board, span: Span, next_gate: int) -> int | None:
