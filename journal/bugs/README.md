@@ -632,6 +632,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N921](N921-all-lines-cut-with-the-broker-up.md) | a generator's grace ran out while every host's line was cut | fixed |
 | [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate left out a host with a slow disk | fixed |
 | [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | fixed |
+| [N1065](N1065-a-clock-that-is-set-right.md) | a host whose clock was set right held, since its neighbours were down | fixed |
 
 ## Suspected, and tried without harm
 

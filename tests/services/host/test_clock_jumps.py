@@ -75,6 +75,19 @@ def test_a_jump_that_only_the_cell_explains_costs_the_host_that_interval_alone(m
     assert_that_it_costs_that_interval_alone(machines)
 
 
+def test_a_wrong_clock_that_is_set_right_costs_nothing_though_no_neighbour_answers(monkeypatch):
+    def send(world, peer, message):
+        if not isinstance(message, m.AskClock):
+            world.send([peer], message)
+
+    machines = Machines(monkeypatch, 3, wrap=sending_through(HOST, send))
+    machines.play_to(gate_s(0.5))
+    machines.step([HOST], 3600.0)
+    once_at(machines.cluster, "sending Branch", 1, lambda: machines.step([HOST], 0.0))
+    assert machines.finish() == []
+    assert fresh_intervals(machines) == [0, 1, 2]
+
+
 def assert_that_it_costs_that_interval_alone(machines):
     assert machines.finish() == []
     assert fresh_intervals(machines) == [0, 2]

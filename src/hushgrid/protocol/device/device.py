@@ -155,8 +155,11 @@ class Device:
         return wake_in_s
 
     def _notice_a_jump(self) -> bool:
+        """A wall clock that comes back to the time that the host has kept is a witness, as neighbours are."""
         if has_jumped := self.clock.notice_a_jump():
-            self._time_check = TimeCheck(self._context, self._membership, self.clock, self.wiring.neighbours)
+            is_set_right = abs(self._context.wall() - self.clock.own()) <= self.clock.slack_s
+            witnesses = [] if is_set_right and not self._time_check else self.wiring.neighbours
+            self._time_check = TimeCheck(self._context, self._membership, self.clock, witnesses)
         return has_jumped
 
     def _review_the_time_check(self) -> None:
