@@ -5,17 +5,16 @@ because a thousand hosts may be starting at once.
 """
 
 import argparse
-import contextlib
 import importlib
 import importlib.util
 import os
-import select
 import signal
 import sys
 from types import ModuleType
 from typing import Literal, NamedTuple
 
 import hushgrid
+from hushgrid.cli import output
 from hushgrid.system.errors import BadInput
 from hushgrid.system.release import needs_extra
 
@@ -55,7 +54,6 @@ COMMANDS = {
 _SIGN_OF_EXTRA = {"operator": "httpx", "broker": "httpx", "testbed": "scipy", "network": "pandapower"}
 """Of its extra, a ledger member needs only httpx, and benchmarks/machines ships it no more.
 A broker may use a NATS server that was installed in another way."""
-_OUTPUTS = 1, 2
 
 
 def module_of(name: str) -> ModuleType:
@@ -69,35 +67,19 @@ def module_of(name: str) -> ModuleType:
 def main() -> int:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # nodes are many, and none multiplies matrices
     try:
-        return _run()
+        with output.checked():
+            return _run()
     except BadInput as error:
         print(f"hushgrid {sys.argv[1]}: {error}", file=sys.stderr)
         return 2
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
     except BrokenPipeError:
-        if not _unread_outputs():
+        if not output.unread():
             raise
         return 128 + signal.SIGPIPE
     finally:
-        _finish_output()
-
-
-def _unread_outputs() -> list[int]:
-    """Returns those of stdout and stderr whose reader has left, as `head` does."""
-    outputs = select.poll()
-    for output in _OUTPUTS:
-        outputs.register(output, 0)
-    return [output for output, events in outputs.poll(0) if events & (select.POLLERR | select.POLLHUP)]
-
-
-def _finish_output() -> None:
-    """Discards what nobody will read. Otherwise Python would complain of it as it exits."""
-    if sys.stdout:
-        with contextlib.suppress(OSError):  # any other failure recurs at the exit, and is reported then
-            sys.stdout.flush()
-    for output in _unread_outputs():
-        os.dup2(os.open(os.devnull, os.O_WRONLY), output)
+        output.discard(*output.unread())
 
 
 def _run() -> int:
