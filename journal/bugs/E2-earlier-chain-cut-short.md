@@ -1,6 +1,6 @@
 # E2: `settle` paid from an earlier chain's export that ended early
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of events and pay, on real processes.
 
@@ -11,7 +11,10 @@ Status: partly fixed
 **Fix.** `new-chain` notes the old chain's last gate in the directory, and `chain-end` its last record. `settle` refuses a ledger
 that falls short. See [the design](../design/restoring.md).
 
-**What is left.** With no `chain-end`, an event that was called and begun in a chain's last hour is missed if the export is from before the call.
-That export is the same, byte for byte, as the whole ledger of a market that stopped then, and the servers are stopped. To refuse both would refuse the runbook's steps of 0.3.0. `settle` notes the gap.
+With no `chain-end`, our first fix took any export that ended in the chain's last hour and listed no event for the gap. It missed an event that was
+called after the export. `settle` now asks the rules of events whether one *could* have run in the gap, and refuses if so.
+
+**Cost.** If an hour begins between the servers' stop and `new-chain`, the board must run `chain-end` before it settles.
+A gap with no event can still hide a late receipt, as the end of any export can. `settle` notes that gap.
 
 **Test.** `tests/authority/test_pay_across_chains.py`.

@@ -38,9 +38,15 @@ The runbook stops every server before `new-chain`, so the authority can't ask fo
 would break the documented steps, and a chain is also given up when its ledger is lost. So `new-chain` notes the last gate, and
 `chain-end` notes the last record, from the board's own auditor. A chain has one genuine record for an interval, so no hash is needed.
 
-Without `chain-end`, a ledger passes if it ends under an hour before that gate and lists no event for the gap. That leaves one way to be
-wrong: an event that was called and began within that hour, in an export that was cut before the call. `settle` prints the gap whenever
-it relies on this.
+Without `chain-end`, a whole ledger lacks a few gates, as a cut one does:
+
+| rule for that gap | verdict |
+|---|---|
+| Under an hour, and the last record lists no event for it | Our first. An event can be called and begun in the gap, and was then not paid |
+| Refuse any gap | Right, but no month with a new chain could be settled by the runbook of 0.3.0 |
+| Refuse if the rules let any event run in it | Chosen. Events begin on the hour, so a stop of ten minutes passes about five times in six |
+
+The hours are those of the zone at the chain's end, which is noted with it.
 
 ## The cost
 

@@ -40,14 +40,28 @@ def test_an_earlier_chain_is_refused_wherever_a_cut_would_change_the_pay(board, 
     assert credits == {"A": 50} and "12 event intervals" in printed and "2 gates before" in printed
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only `chain-end` says where a chain ended, to the interval"
-)
 def test_a_cut_in_a_chains_last_hour_is_noticed_though_the_board_has_not_said_where_it_ended(board):
     old = export(board, "old", 28, range(24, 36))
     with at_gate(28):
         board.enroll(f"new-chain --first-gate-at {moment('2026-01-31T23:50', 'UTC')}")
     assert settled(board.grid, MONTH, [cut(old, 20), export(board, "new", 5)])[0] is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("zone", "first"), [("UTC", 24), ("Australia/Adelaide", 30), ("Asia/Kathmandu", 27)])
+def test_wherever_an_export_ends_the_pay_is_right_or_refused(board, zone, first):
+    """The chain ends in mid-event. The zone's hours count as they were then, though it changes afterwards."""
+    board.enroll(f"zone {zone}")
+    old = export(board, "old", first + 2, range(first, first + 12))
+    with at_gate(first + 1):
+        board.enroll(f"new-chain --first-gate-at {moment('2026-01-31T23:50', 'UTC')}")
+        board.enroll("zone UTC")
+    new = export(board, "new", 5)
+    for records in range(first - 12, first + 2):
+        credits, printed = settled(board.grid, MONTH, [cut(old, records), new])
+        assert credits is None and "may lack the end of chain 0" in printed
+    credits, printed = settled(board.grid, MONTH, [old, new])
+    assert credits == {"A": 50} and "the 2 event intervals" in printed
 
 
 def test_after_a_long_stop_the_board_says_where_the_chain_ended_and_no_record_may_then_be_missing(board):

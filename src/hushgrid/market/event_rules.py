@@ -117,6 +117,14 @@ class EventRules(NamedTuple):
         if not self.allows(recorded, events, interval):
             raise ValueError("its hours have already changed at this gate, so this must wait for the next")
 
+    def may_run_in(self, events: Events, intervals: range) -> bool:
+        """Returns whether any programme lets an event run in these intervals, if the first has that list."""
+        ran = [event.intervals for event in events if event.intervals and event.first < intervals.stop]
+        if any(intervals.start < each.stop for each in ran):
+            return True
+        free_from = max([intervals.start + 1, *(each.stop + HOUR for each in ran)])
+        return any(map(self._is_on_the_hour, range(free_from, intervals.stop)))
+
     def _replayed(self, before: Events, after: Events, interval: int) -> Events:
         """Returns what the changes that the second list seems to show would make of the first."""
         known = set(map(_identity, before))
