@@ -89,7 +89,7 @@ They also list some faults that have no file here.
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | partly fixed |
 | [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
 | [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
-| [E2](E2-earlier-chain-cut-short.md) | `settle` paid from an earlier chain's export that ended early | partly fixed |
+| [K1](K1-restored-authority-forgets.md) | a restored authority forgot confirmed changes | partly fixed |
 | [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | partly fixed |
 | [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | partly fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol is signed while the leader can't speak it | open |
@@ -406,7 +406,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [E13, and E8 = C3 = Y3](E13-posts-reach-closed-gates.md) | posts reached gates that had closed | fixed |
 | [G4](G4-box-stays-on-a-failing-release.md) | a box went back to a release that can't run, and stayed there | fixed |
 | [G7](G7-stale-market-blocks-the-way-back.md) | a bad release could not be taken back while the market was stale | fixed |
-| [K1](K1-restored-authority-forgets.md) | a restored authority forgot confirmed changes | fixed |
+| [E2](E2-earlier-chain-cut-short.md) | `settle` paid from an earlier chain's export that ended early | fixed |
+| [N1500](N1500-output-that-cannot-be-written.md) | a command printed a traceback if its output was full or closed | fixed |
 | [N690](N690-replaced-box-says-two-things.md) | a replaced box gave one of two reasons, by a race | fixed |
 | [N691](N691-tests-read-a-page-too-early.md) | browser tests read one part of a page after waiting for another | fixed |
 | [R1](R1-later-terms-start-tonight.md) | terms that were signed for a later day began tonight | fixed |

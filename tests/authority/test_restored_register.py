@@ -289,7 +289,10 @@ def test_a_backup_settles_nothing_until_a_node_has_shown_that_it_lacks_nothing(b
     assert paid(board, "2026-01")[0] == {"A": 80}
 
 
-def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board):
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board, is_plain):
+    if is_plain:
+        board.backup = shutil.copytree(board.grid / "authority", board.grid.with_name("copy"))
     board.enroll("rules --min-share 0.5")
     board.copy("directory.signed")
     coordinator, board.auditor.is_up = board.membership(COORDINATOR), False
@@ -388,14 +391,40 @@ def test_a_sheet_that_was_cut_short_reaches_the_auditor_when_it_is_given_again(b
     assert paid(board)[0] == {"A": 90}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing marks a plain copy as one")
-def test_a_plain_copy_that_no_node_has_answered_pays_no_older_kw(board):
+@pytest.mark.parametrize("copied", ["authority", "."])
+def test_a_plain_copy_that_no_node_has_answered_pays_no_older_kw(board, tmp_path, copied):
     enter(board, "A,2,1")
-    copy = shutil.copytree(board.grid / "authority", board.grid.with_name("copy"))
+    copy = shutil.copytree(board.grid / copied, tmp_path / "copy")
     enter(board, "A,9,1")
-    restore(board.grid, copy)
+    shutil.rmtree(board.grid)
+    shutil.copytree(copy, board.grid / copied)
+    board.auditor.is_up = False
+    board.enroll("currency EUR")
+    credits, printed = paid(board)
+    assert credits is None and "recover" in printed
+    board.auditor.is_up = True
+    board.enroll("recover")
+    board.auditor.is_up = False
+    assert paid(board)[0] == {"A": 90}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an image of a disk keeps its files' dates")
+def test_nor_does_a_disk_that_is_put_back_to_an_image(board):
+    enter(board, "A,2,1")
+    image = {name: (board.grid / name).read_bytes() for name in ("authority/register.db", "directory.signed")}
+    enter(board, "A,9,1")
+    for name, data in image.items():
+        (board.grid / name).write_bytes(data)
     board.auditor.is_up = False
     assert paid(board)[0] in (None, {"A": 90})
+
+
+def test_an_authority_on_a_new_machine_needs_a_nodes_answer_only_once(board, tmp_path):
+    enter(board, "A,2,1")
+    board.grid = shutil.copytree(board.grid, tmp_path / "new")
+    assert paid(board)[0] == {"A": 20}
+    board.auditor.is_up, board.grid = False, board.grid.rename(tmp_path / "renamed")
+    assert paid(board)[0] == {"A": 20}
 
 
 def test_an_agent_that_was_named_by_mistake_can_be_taken_back_for_good(board):

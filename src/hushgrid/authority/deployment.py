@@ -160,9 +160,11 @@ class Deployment:
                     f"{problem}. Restore a newer backup, or run: hushgrid enroll {self.folder} recover"
                 )
         store = self.register.store
+        self.notice_a_copy()
         if answers and self.may_be_behind:
             store.note("backed_up_version", None)
-            store.note("was_recovered", True)
+            if store.fact("backed_up_at"):
+                store.note("was_recovered", True)
         elif (
             self.may_be_behind
             and self.register.version - store.fact("backed_up_version") >= _MOST_UNCONFIRMED
@@ -170,16 +172,25 @@ class Deployment:
             raise BadInput(f"{outcome}, because {self.why_it_may_be_behind}")
         return [*answers]
 
+    def notice_a_copy(self) -> None:
+        """Marks a register that was copied here as `backup` marks its own, since it may be just as old."""
+        store = self.register.store
+        placed_at = (self.authority_folder / AUTHORITY_KEY_FILE).stat().st_ctime_ns
+        if (noted := store.fact("key_placed_at")) != placed_at:
+            store.note("key_placed_at", placed_at)
+            if noted is not None and not self.may_be_behind:
+                store.note("backed_up_version", self.register.version)
+
     @property
     def may_be_behind(self) -> bool:
-        """Returns whether this register came from a backup, and no node has answered it since."""
+        """Returns whether this register came from a backup or a copy, and no node has answered it since."""
         return self.register.store.fact("backed_up_version") is not None
 
     @property
     def why_it_may_be_behind(self) -> str:
         return (
-            "this authority came from a backup, and no node has said whether that lacks a change. Start the "
-            f"auditor, or run: hushgrid enroll {self.folder} recover"
+            "this authority was copied or came from a backup, and no node has said whether that lacks a "
+            f"change. Start the auditor, or run: hushgrid enroll {self.folder} recover"
         )
 
     def _problem_with(self, peer: Peer, held: Held) -> str | None:

@@ -162,6 +162,7 @@ def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None
     lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until, merged)
     if lost_from is not None:
         _note_lost_accounts(register, lost_from)
+    deployment.notice_a_copy()
     store.note("was_recovered", True)
     store.note("backed_up_version", None)
 

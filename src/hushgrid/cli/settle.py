@@ -111,6 +111,7 @@ def _require_whole_books(deployment: Deployment) -> None:
         raise BadInput(f"nothing was written, because {deployment.why_it_may_be_behind}")
     if lacking := what_accounts_lack(deployment):
         raise BadInput(lacking)
+    deployment.register.store.commit(deployment.authority_folder)  # a node need answer a copy only once
 
 
 def _parse_rate(text: str) -> Decimal:
