@@ -5,7 +5,6 @@ from unittest import mock
 import numpy as np
 
 from hushgrid.market.bids import Bids, Row
-from hushgrid_testbed.scenario.markets import Market
 from tests.privacy.support import (
     EVERYONE,
     FLEET,
@@ -18,7 +17,6 @@ from tests.privacy.support import (
     total_kw,
 )
 from tests.protocol.auditor.support import LADDER, LIMITS, Replica
-from tests.protocol.simulated.support import cluster_for
 
 
 @still_open("the blur follows from the number of homes, and not from their ratings")
@@ -40,14 +38,3 @@ def test_a_home_does_the_same_work_however_many_devices_it_has():
 
     if rows_worked_through(1) != rows_worked_through(8):
         raise HomeRead("its time hints at its devices")
-
-
-@still_open("a host refuses a gateway's bid whole if it passes the rating")
-def test_the_ledger_does_not_show_when_a_gateways_home_bids_over_its_rating():
-    rows = [Row(0, "unit", 0, -10, 0, 100), *(Row(home, "base", 1, 1, 0, 0) for home in range(1, 8))]
-    market = Market(("generator",) + ("home",) * 7, [rows, [*rows, Row(1, "ev", 11, 0, 5, 10)]])
-    cluster = cluster_for(market, fleet={"rating_kw": np.full(8, 10.0)})
-    cluster.run()
-    assert [record.status for record in cluster.ledger.records] == ["fresh"] * 2
-    if [record.left_out.tolist() for record in cluster.ledger.records] == [[], [1]]:
-        raise HomeRead("it is left out just while its car is plugged in")

@@ -73,7 +73,7 @@ def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):
     with Enrolled(tmp_path, 6, "--period-s", 2) as enrolled:
         gateway, home = enrolled.machine("host-1") / "bids", enrolled.machine("host-5")
         with (gateway / "bids.csv").open("a") as bids:
-            bids.write("6,base,50000,50000,0,0\n")
+            bids.write("6,base,50000,50000,0,0\n7,ev,150,0,-900,-900\n")
         enrolled.enroll("retire 27-30")
         for machine in home.parent.iterdir():
             (machine / "directory.signed").write_bytes((enrolled.grid / "directory.signed").read_bytes())
@@ -89,6 +89,7 @@ def test_homes_that_bid_beyond_their_rating_are_left_out_and_told(tmp_path):
             "agent 6 is left out: its rows add up to over its rating of 100 kW"
             in (gateway / "problems.txt").read_text()
         )
+        assert "agent 7 has its bid cut" in (gateway / "problems.txt").read_text()
         eventually(
             lambda: "beyond its rating of 100 kW" in hushgrid("home", home / "home.toml", "--status")[1]
         )

@@ -8,8 +8,11 @@ from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.protocol.clocks import NO_DEADLINE
 from hushgrid.services.host.journal import FileJournal
+from hushgrid_testbed.scenario.markets import Market
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.devices.support import MqttPeer, mosquitto
+from tests.privacy.support import HomeRead, still_open
+from tests.protocol.simulated.support import cluster_for
 from tests.services.host.support import worker_of
 from tests.support import eventually, free_port
 
@@ -39,10 +42,52 @@ def test_the_verdict_is_fixed_when_the_bid_is_frozen(tmp_path, first_kw, later_k
     equipment = mock.Mock(**{"bids.return_value": bids_of((5, 0))})
     membership = mock.Mock(**{"fleet.limits": (-10, 100), "fleet.terms_at.return_value": NO_TERMS})
     membership.fleet.active, membership.fleet.agent_numbers = np.ones(2, bool), np.arange(2)
+    membership.fleet.generator_numbers = np.arange(1)
     bidding, _ = worker_of(FileJournal(tmp_path, None), equipment, membership.fleet)
     for rating_kw in (first_kw, later_kw):
         membership.fleet.rating_of = np.full(2, rating_kw).take
         assert bidding.freeze(0, np.array([1], np.int32), NO_DEADLINE, None).unsound.tolist() == unsound
+
+
+def second_record(*more_rows):
+    """Seven homes rated 10 kW draw 1 kW each. In the second interval there are more rows."""
+    rows = [Row(0, "unit", 0, -100, 0, 100), *(Row(home, "base", 1, 1, 0, 0) for home in range(1, 8))]
+    market = Market(("generator",) + ("home",) * 7, [rows, [*rows, *more_rows]])
+    cluster = cluster_for(market, fleet={"rating_kw": np.array([100.0] + [10.0] * 7)})
+    cluster.run()
+    first, second = cluster.ledger.records
+    assert (first.status, second.status, first.left_out.tolist()) == ("fresh", "fresh", [])
+    return second
+
+
+@pytest.mark.parametrize(
+    ("rows", "home_kw"),
+    [
+        ([Row(1, "ev", 11, 0, 1, 2)], 1),
+        ([Row(1, "ev", 11, 0, 50, 60)], 10),
+        ([Row(1, "ev (on or off)", 11, 0, 50, 50)], 1),
+        ([Row(1, "solar", 0, -15, 0, 0), Row(0, "pump", 9, 9, 0, 0)], -10),
+        ([Row(1, "base", 11, 11, 0, 0), Row(1, "battery", 5, -5, 50, 60)], 10),
+    ],
+)
+def test_the_ledger_does_not_show_when_a_gateways_home_bids_over_its_rating(rows, home_kw):
+    record = second_record(*rows)
+    assert (record.left_out.tolist(), record.homes_kw) == ([], pytest.approx(6 + home_kw))
+
+
+@pytest.mark.parametrize(
+    "row",
+    [Row(1, "ev", 11_000, 0, 50, 60), Row(1, "ev", 11, 11, 0, 0), Row(0, "spare", 0, -1, 0, 100)],
+    ids=["in watts", "at any price", "a generator's"],
+)
+def test_a_bid_that_would_be_false_if_it_were_cut_is_left_out(row):
+    assert second_record(row, Row(2, "battery", 0, -9, 200, 300)).left_out.tolist() == [row.agent]
+
+
+@still_open("a host can't cut what is bid at any price")
+def test_nor_does_the_ledger_show_when_a_home_passes_its_rating_at_any_price():
+    if len(second_record(Row(1, "base", 11, 11, 0, 0)).left_out):
+        raise HomeRead("it is left out just while its oven is on")
 
 
 HOME = "host-5"

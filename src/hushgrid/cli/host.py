@@ -14,6 +14,7 @@ from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.last_told import LastTold, note_for
 from hushgrid.services.host.past_envelopes import past_envelopes
+from hushgrid.services.host.past_ratings import past_ratings
 from hushgrid.services.host.service import serve
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid.system.errors import BadInput
@@ -65,12 +66,12 @@ def _take_outlook(config: HostConfig, equipment: Equipment) -> TakeOutlook | Non
 
 def _equipment(config: HostConfig, membership: Membership) -> Equipment:
     def objections(interval: int, bids: Bids) -> Iterable[str]:
-        return past_envelopes(bids, membership.fleet.terms_at(interval), membership.fleet.limits).values()
+        fleet = membership.fleet
+        yield from past_ratings(bids, fleet)
+        yield from past_envelopes(bids, fleet.terms_at(interval), fleet.limits).values()
 
     if config.bids is not None and config.equipment is None:
-        return FileGateway(
-            config.bids, lambda agents: membership.fleet.rating_of(agents), config.timetable, objections
-        )
+        return FileGateway(config.bids, config.timetable, objections)
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

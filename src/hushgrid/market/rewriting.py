@@ -1,10 +1,11 @@
-"""How a home rewrites its rows at the gate, for its envelope and for the fee on imports.
+"""How a home rewrites its rows at the gate, for its rating, its envelope and the fee on imports.
 
-So the pass knows nothing of either. Each cuts the rows at the home's *own price*: the one at which they add
+So the pass knows nothing of these. Each cuts the rows at the home's *own price*: the one at which they add
 up to a limit, or to zero. That price never leaves the home. The steps taken depend on how many rows a home
 has, and never on their numbers.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -16,6 +17,8 @@ from hushgrid.market.units import Flags, Floats, Index, Ints, Limits, among
 ON_OR_OFF = " (on or off)"
 """Ends the name of a device that can run only at either end of its row, a step that is never cut."""
 _NOISE_KW = 1e-9
+_MOST_OVER_A_RATING = 4
+"""A bid of over so many times its rating is a mistake, such as watts for kW. Cut, it would still be false."""
 _NUDGE = 1e-13  # of a price: enough to part two steps, and far less than any market tells apart
 
 
@@ -26,6 +29,30 @@ def under_terms(bids: Bids, terms: HomeTerms, generators: Index, limits: Limits)
     if len(terms.agent):
         bids = clipped(bids, *terms.envelopes_of(bids.agent), limits)
     return bids
+
+
+def within_ratings(
+    bids: Bids, rating_of: Callable[[Index], Floats], generators: Index, limits: Limits
+) -> Bids:
+    """Cuts each home's bid to its rating, since being left out would show when its car is plugged in.
+
+    A bid stays beyond its rating if it is a generator's or a mistake, or passes it at every price.
+    """
+    if not len(over := bids.unsound_agents(rating_of)):
+        return bids
+    mistaken = bids.unsound_agents(lambda agents: _MOST_OVER_A_RATING * rating_of(agents))
+    is_cut = among(bids.agent, np.setdiff1d(over, np.union1d(mistaken, generators)))
+    return clipped(bids, *room_beside_base(bids, np.where(is_cut, rating_of(bids.agent), np.inf)), limits)
+
+
+def room_beside_base(bids: Bids, rating_kw: Floats) -> tuple[Floats, Floats]:
+    """Returns, by row, how much its home's other devices may draw and give within that rating."""
+    home = np.unique(bids.agent, return_inverse=True)[1]
+    most_kw, least_kw = (
+        np.bincount(home, np.where(is_base(bids) & np.isfinite(row_kw), row_kw, 0.0))[home]
+        for row_kw in (bids.p_max_kw, bids.p_min_kw)
+    )
+    return rating_kw - most_kw, rating_kw + least_kw
 
 
 def is_base(bids: Bids) -> Flags:

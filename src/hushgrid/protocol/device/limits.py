@@ -9,7 +9,7 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import ROUNDING_KW, Bids
 from hushgrid.market.device_names import shared_names
-from hushgrid.market.rewriting import clipped, is_base
+from hushgrid.market.rewriting import clipped, room_beside_base
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import MAX_AGENT_KW, Floats, Index, Ints, among
 from hushgrid.protocol.device.frozen import Frozen
@@ -67,10 +67,8 @@ def _within_rating_and_envelope(rows: Bids, fleet: Fleet, interval: int) -> Bids
     must_pass = (of_its_agent(rows, rows.p_min_kw) > rating_kw) & (rows.p_min_kw > 0)
     must_pass |= (of_its_agent(rows, rows.p_max_kw) < -rating_kw) & (rows.p_max_kw < 0)
     rows = rows.select(~must_pass)
-    rating_kw = fleet.rating_of(rows.agent)
-    import_kw, export_kw = fleet.terms_at(interval).envelopes_of(rows.agent)
-    import_kw = np.minimum(import_kw, rating_kw - of_its_agent(rows, rows.p_max_kw * is_base(rows)))
-    export_kw = np.minimum(export_kw, rating_kw + of_its_agent(rows, rows.p_min_kw * is_base(rows)))
+    envelopes_kw = fleet.terms_at(interval).envelopes_of(rows.agent)
+    import_kw, export_kw = np.minimum(envelopes_kw, room_beside_base(rows, fleet.rating_of(rows.agent)))
     return clipped(rows, import_kw, export_kw, fleet.limits)
 
 

@@ -20,7 +20,7 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import SignedOutlook
-from hushgrid.market.rewriting import under_terms
+from hushgrid.market.rewriting import under_terms, within_ratings
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.frozen import Frozen, past
@@ -210,9 +210,10 @@ class Bidding:
         checksum = read.checksum()
 
         def rewritten() -> Bids:
-            """A bid that is too long or beyond its rating is made nonsense, so that it stays refused."""
+            """A bid that is too long, or can't be cut to its rating, is made nonsense to stay refused."""
             bids = read.refusing(read.agents_with_too_many_rows())
             if fleet.rating_kw is not None:
+                bids = within_ratings(bids, fleet.rating_of, fleet.generator_numbers, fleet.limits)
                 bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
             return under_terms(bids, terms, fleet.generator_numbers, fleet.limits)
 

@@ -23,7 +23,7 @@ import numpy as np
 from hushgrid.market.bids import MAX_ROWS, Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
-from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints, among
+from hushgrid.market.units import MAX_AGENT_KW, Flags, Index, Ints, among
 from hushgrid.services.host.bid_check import CHECK
 from hushgrid.services.host.bid_table import END, NO_NUMBER, BidTable, read_table
 from hushgrid.services.host.last_rows import LastRows
@@ -60,17 +60,15 @@ class FileGateway:
     def __init__(
         self,
         folder: Path,
-        rating_of: Callable[[Index], Floats] | None = None,
         timetable: Timetable | None = None,
         objections: Callable[[int, Bids], Iterable[str]] = lambda *_: (),
     ) -> None:
-        """The host enforces the ratings, and this only says so. `objections` are to bids that take part."""
+        """`objections` says what the host will make of sound bids that pass a rating or an envelope."""
         try:
             folder.mkdir(mode=0o770, parents=True, exist_ok=True)
         except OSError as error:
             raise BadInput(f"{folder}: can't use it as the folder for bids: {error.strerror}") from error
         self._folder = folder
-        self._rating_of = rating_of
         self._objections = objections
         self._has_asked_for_checks = False
         self._last_rows = LastRows(folder / LAST_ROWS_FILE)
@@ -91,9 +89,7 @@ class FileGateway:
         rows, bids = np.flatnonzero(is_read), table.bids.select(is_read)
         faults = _faults(table, rows)
         ours, missing = np.isin(bids.agent, agents), agents[~among(agents, bids.agent)]
-        by_row = left_out(table, rows, bids, ours, faults, self._rating_of) + _ignored(
-            table, rows, bids, ours
-        )
+        by_row = left_out(table, rows, bids, ours, faults) + _ignored(table, rows, bids, ours)
         problems = [f"{path} {table.say(row, what)}" for row, what in sorted(by_row)]
         if found != interval or not len(rows):
             problems, refused = [f"{path}: it has no rows for interval {interval}", *problems], agents
@@ -240,22 +236,14 @@ def _no_agent(table: BidTable, row: int) -> str:
 
 
 def left_out(
-    table: BidTable,
-    rows: Ints,
-    bids: Bids,
-    ours: Flags,
-    faults: dict[str, Flags],
-    rating_of: Callable[[Index], Floats] | None,
+    table: BidTable, rows: Ints, bids: Bids, ours: Flags, faults: dict[str, Flags]
 ) -> list[tuple[int, str]]:
     """Returns the rows of the table for which an agent is left out, and why."""
     explained = bids.agent[np.any(list(faults.values()), axis=0)]
-    too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(rating_of), explained))
+    too_large = np.isin(bids.agent, np.setdiff1d(bids.unsound_agents(), explained))
     found = [(at, table.explain(rows[at], what)) for what, bad in faults.items() for at in _first(bad & ours)]
     for at in _first(too_large & ours):
-        if rating_of and (rating_kw := rating_of(bids.agent[at : at + 1])[0]) < MAX_AGENT_KW:
-            found.append((at, f"its rows add up to over its rating of {rating_kw:g} kW"))
-        else:
-            found.append((at, f"its rows add up to over {MAX_AGENT_KW:g} kW"))
+        found.append((at, f"its rows add up to over {MAX_AGENT_KW:g} kW"))
     for agent in np.intersect1d(bids.agents_with_too_many_rows(), bids.agent[ours])[:_MAX_PROBLEMS]:
         found.append((int(np.argmax(bids.agent == agent)), f"it has over {MAX_ROWS:,} rows; merge some"))
     return [(int(rows[at]), f"agent {bids.agent[at]} is left out: {what}") for at, what in found]

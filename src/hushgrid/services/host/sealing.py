@@ -70,6 +70,6 @@ def _warnings(path: Path, table: BidTable, standing: range | None) -> list[str]:
     for interval in np.unique(intervals):
         own = intervals == interval
         own_faults = {what: bad[own] for what, bad in faults.items()}
-        found = left_out(table, np.flatnonzero(own), table.bids.select(own), own[own], own_faults, None)
+        found = left_out(table, np.flatnonzero(own), table.bids.select(own), own[own], own_faults)
         warnings += [f"{path} {table.say(row, what)}" for row, what in sorted(found)]
     return warnings[:_MAX_WARNINGS]
