@@ -3,6 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from hushgrid.fleet.fleet import Protocols
 from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges
 from hushgrid.fleet.wiring import Wiring, host_edges
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -68,6 +69,21 @@ def test_shutting_hosts_out_gives_a_home_no_neighbour_beyond_a_short_list():
         edges = draw_edges(fleet, np.flatnonzero(draw.random(399) < share) + 1)
         neighbours |= {*edges.dst[edges.src == 0].tolist()}
     assert LAYERS < len(neighbours) <= LAYERS * (1 + BACKUPS)
+
+
+def test_in_a_fleet_that_has_grown_it_has_a_short_list_of_earlier_homes_for_each_tripling():
+    fleet, draw = fleet_of([1] * 400, cohort=np.arange(400, dtype=np.int32)), np.random.default_rng(1)
+    neighbours = set()
+    for share in np.linspace(0.8, 1, 200):
+        edges = draw_edges(fleet, np.flatnonzero(draw.random(399) < share))
+        neighbours |= {*edges.dst[(edges.src == 399) & (edges.dst >= 400 // 3)].tolist()}
+    assert LAYERS < len(neighbours) <= LAYERS * (1 + BACKUPS)
+
+
+def test_under_the_first_protocol_a_batch_adds_no_edge_that_the_last_release_lacks():
+    fleet = fleet_of([1] * 512, cohort=(np.arange(512) >= 4).astype(np.int32))
+    assert len(draw_edges(fleet, range(4, 512)).src) == 4 * LAYERS
+    assert not len(draw_edges(replace(fleet, protocols=Protocols()), range(4, 512)).src)
 
 
 def test_imposed_links_are_the_only_ones_used():

@@ -6,8 +6,10 @@ hosts need no special case. A later cohort is spliced in, and an agent that has 
 joining or leaving moves only that agent's own edges. An agent's *backup neighbours* are the next agents along
 each ring, one on each of `BACKUPS` hosts: they are used when a pass steps over absent hosts.
 The list is short, or the operator could choose a home's neighbours by shutting out all in between.
-A huge batch of new agents can fill that list before they run. So two earlier agents that both find nobody
-on it fall back on the lists that they had before the batch.
+
+New agents can fill that list before they run. So an agent also has a list in each *era* that it belongs to:
+the fleet as it was at a third of its size, at a ninth, and so on. Absent hosts that came later take no place
+on that list. An edge needs only one of its ends to allow it, so the first new agents to run get edges too.
 
 Where the fleet names its own host links, each link gets drawn matchings instead.
 """
@@ -21,12 +23,12 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import FIRST_PROTOCOL, Fleet
 from hushgrid.market.units import Flags, Index, Ints
 
 LAYERS = 6
 BACKUPS = 7
-_HUGE_BATCH = 2  # it has over so many times the agents that came before it
+_GROWTH_AN_ERA = 3
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,8 +80,10 @@ def possible_neighbours(fleet: Fleet, host: int) -> set[int]:
     if fleet.links is not None:
         return set(fleet.links[(fleet.links == host).any(axis=1)].ravel().tolist())
     found: set[int] = set()
-    for ring, era in itertools.product(_rings(fleet), _eras(fleet)):
-        src, ahead = np.flatnonzero(era), _ring_of(era, ring)
+    src, rings = np.flatnonzero(fleet.active), _rings(fleet)
+    both_ways = [*rings, *(np.argsort(ring).astype(np.int32) for ring in rings)]
+    for ring, era in itertools.product(both_ways, _eras(fleet)):
+        ahead = _ring_of(era, ring)
         next_host = _stepping_over(ahead, lambda ahead: fleet.host[ahead] == fleet.host)
         dst = ahead[src]
         for _ in range(1 + BACKUPS):
@@ -92,22 +96,25 @@ def possible_neighbours(fleet: Fleet, host: int) -> set[int]:
 def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index, int]]:
     eras = _eras(fleet)
     for layer, ring in enumerate(_rings(fleet)):
-        sends_to, receives = np.full(fleet.agents, -1, np.int32), np.zeros(fleet.agents, np.bool_)
+        sends_to = np.full(fleet.agents, -1, np.int32)
         for era in eras:
-            if len(src := np.flatnonzero(era & taking_part & (sends_to < 0))):
-                dst = _past_the_absent(fleet, _ring_of(era, ring), src, era & ~taking_part)
-                is_free = taking_part[dst] & ~receives[dst]
-                sends_to[src[is_free]] = dst[is_free]
-                receives[dst[is_free]] = True
+            if len(src := np.flatnonzero(taking_part & (sends_to < 0))):
+                dst = _past_the_absent(fleet, _ring_of(era | taking_part, ring), src, era & ~taking_part)
+                is_allowed = taking_part[dst] & (era[src] | era[dst])
+                sends_to[src[is_allowed]] = dst[is_allowed]
         senders = np.flatnonzero(sends_to >= 0).astype(np.int32)
         yield senders, sends_to[senders], layer
 
 
 def _eras(fleet: Fleet) -> list[Flags]:
-    """Returns the active agents, and then those from before each huge batch, the latest first."""
-    starts = np.flatnonzero(np.diff(fleet.cohort)) + 1
-    huge = starts[np.diff(starts, append=fleet.agents) > _HUGE_BATCH * starts]
-    eras = (fleet.active & (np.arange(fleet.agents) < end) for end in (fleet.agents, *huge[::-1]))
+    """Returns the active agents, and then those of each earlier era. The first protocol knows none."""
+    ends = [fleet.agents]
+    if fleet.protocols.current > FIRST_PROTOCOL:
+        so_far = np.cumsum(fleet.active)
+        lasts = np.flatnonzero(np.diff(fleet.cohort))
+        while len(lasts := lasts[_GROWTH_AN_ERA * so_far[lasts] < so_far[: ends[-1]].max(initial=0)]):
+            ends.append(int(lasts[-1]) + 1)
+    eras = (fleet.active & (np.arange(fleet.agents) < end) for end in ends)
     return [era for era in eras if era.any()]
 
 

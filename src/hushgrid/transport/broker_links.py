@@ -201,6 +201,8 @@ class BrokerLinks:
         """Keep sessions with the hosts that this one sends to, and hears from. Replaces the last call's."""
         self._prepared = set(peers)
         self._callers = set(callers)
+        if self._names_senders:  # its token may not have had room for every possible neighbour
+            self._review_at = -math.inf
         for contact in filter(None, map(self._contact, {*self._contacts, *self._prepared, *self._callers})):
             contact.retry()
         self._tick_soon()

@@ -41,11 +41,12 @@ def test_new_homes_whose_boxes_have_yet_to_start_cost_no_interval(monkeypatch, r
     assert not [*participation_problems(cluster.ledger.records[-1], homes_needed=15, new_homes=20)]
 
 
-def with_a_batch(monkeypatch, running, new, starting=(), **setup):
+def with_a_batch(monkeypatch, running, new, starting=(), batch=1000, **setup):
     """Returns a cluster of single homes after its first interval. The last are down, and pass for new."""
     market = one_after_another([HARD_MARKETS["range_of_prices"](running + new)] * 3)
     agents = np.arange(len(market.roles))
-    fleet = {"min_share": 0.75, "cohort": (agents >= len(agents) - new).astype(np.int32)}
+    cohort = np.maximum(0, 1 + (agents - len(agents) + new) // batch)
+    fleet = {"min_share": 0.75, "cohort": cohort.astype(np.int32)}
     setup |= {"host": agents, "fleet": fleet, "timetable": replace(PERIODIC, intervals=3)}
     monkeypatch.setattr(rules, "new_homes", lambda fleet, _: fleet.agent_numbers >= len(agents) - new)
     cluster = cluster_for(market, **setup)
@@ -63,19 +64,51 @@ def test_nor_do_they_when_a_leader_restarts_beside_two_replicas(monkeypatch, new
     assert reasons(cluster) == [None] * 3
 
 
+MAY_BE_A_COPY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they may hold that gate's record"
+)
+
+
+@pytest.mark.parametrize("down_s", [1, pytest.param(12, marks=MAY_BE_A_COPY)])
+def test_nor_when_a_lone_auditor_reboots(monkeypatch, down_s):
+    cluster = with_a_batch(monkeypatch, 14, 20)
+    cluster.kill(cluster.auditors[0], down_s, power_loss=True)
+    play_until(cluster, 90)
+    assert reasons(cluster)[2:] == [None]
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("new", [20, 200])
-def test_nor_if_they_outnumber_the_others(monkeypatch, new):
-    cluster = with_a_batch(monkeypatch, 14, new)
+@pytest.mark.parametrize(("new", "batch"), [(20, 20), (200, 200), (200, 20), (200, 1)])
+def test_nor_if_they_outnumber_the_others(monkeypatch, new, batch):
+    cluster = with_a_batch(monkeypatch, 14, new, batch=batch)
     play_until(cluster, 60)
     assert reasons(cluster) == [None] * 2
 
 
 @pytest.mark.slow
-def test_nor_do_the_first_of_them_to_start_while_they_lack_cover(monkeypatch):
-    cluster = with_a_batch(monkeypatch, 6, 400, starting=range(-400, 0, 140))
+@pytest.mark.parametrize("batch", [400, 1])
+def test_the_first_of_them_to_start_take_part(monkeypatch, batch):
+    cluster = with_a_batch(monkeypatch, 6, 400, starting=range(-400, 0, 140), batch=batch)
     play_until(cluster, 60)
-    assert reasons(cluster) == [None] * 2 and 6 <= cluster.ledger.records[-1].homes < 6 + 3
+    assert reasons(cluster) == [None] * 2 and cluster.ledger.records[-1].homes == 6 + 3
+
+
+def with_one_home_running_in_a_new_cell(monkeypatch):
+    """Hosts 3, 5, 7, 9, 11 and 13 are that cell."""
+    street = Street("cells", homes=12, fleet={"min_share": 0.75})
+    monkeypatch.setattr(rules, "new_homes", lambda fleet, _: fleet.homes & (fleet.agent_numbers % 2 == 1))
+    for host in street.cluster.hosts[5::2]:
+        street.cluster.kill(host, down_s=1000)
+    return street.record
+
+
+def test_one_that_is_alone_in_its_cell_costs_no_interval(monkeypatch):
+    assert with_one_home_running_in_a_new_cell(monkeypatch).status == "fresh"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a home of its own cell can hide it")
+def test_and_takes_part_too(monkeypatch):
+    assert 3 not in with_one_home_running_in_a_new_cell(monkeypatch).left_out
 
 
 def test_a_whole_cell_of_them_is_not_taken_for_an_outage(monkeypatch):

@@ -14,10 +14,15 @@ class Newcomers(NamedTuple):
     """Those of the sample whose word a new leader can do without."""
 
 
-def newcomers(fleet: Fleet, newest: Newest) -> Newcomers:
-    """A log that may be an old copy excuses no host, since any may have started since."""
+def newcomers(fleet: Fleet, newest: Newest, started_in: int | None = None) -> Newcomers:
+    """A log that may lack a record excuses no host, since any may have started and hold that record.
+
+    `started_in` is the interval in which a lone auditor started. If that has its record, none can be lacking.
+    """
     found = _newcomers(fleet, newest.log.begun.counted if newest.log else b"")
-    return found if newest.end.is_whole else found._replace(hosts=[])
+    has_missed_no_gate = started_in is not None and 0 <= started_in < newest.end.proved.next_interval
+    is_whole = newest.end.is_whole or (has_missed_no_gate and not newest.end.unproved)
+    return found if is_whole else found._replace(hosts=[])
 
 
 @lru_cache(maxsize=1)  # each renewal of a term asks
