@@ -8,10 +8,11 @@ Status: partly fixed
 
 **Cause.** New homes are spliced into every ring, and a pass steps over only seven absent hosts.
 
-**Fix.** Two homes that both find nobody among their backups fall back on those that they had before a batch of over twice the cell. A new home that lacks cover sits out, and no longer makes the interval stale: the first to start would have done that next. With 14 homes and 200 new ones, real processes cleared every interval.
+**First fix.** Two homes that both found nobody among their backups fell back on those that they had before a batch of over twice the cell. A new home that lacks cover sits out, and makes no interval stale.
+That missed many small batches, and homes that join one by one. It also left the first new homes to start with no neighbour.
 
-**Not chosen.** A longer list for all, or a fall-back past any later home, would widen the operator's choice of neighbours in every fleet.
+**Fix.** There is now a list for each tripling of the cell, however it grew, and an edge needs only one end's list. [The design](../design/backups-in-a-growing-cell.md) has the options and the cost.
 
-**Cost.** A home from before such a batch has up to eight more possible neighbours each way in each ring, all of whom it had before. Hosts of 0.3.0 lack the new edges, and fare as they did. Many batches that are each under twice the cell, none of them started, can still fill the lists.
+**Left.** Protocol 10 has none of this, since hosts of 0.3.0 must draw the same graph. In a cell with hardly any running home from before the batch, the first to start still sit out.
 
-**Test.** `outnumber_the_others` and `first_of_them_to_start`, in `tests/protocol/simulated/test_new_homes.py`.
+**Test.** `outnumber_the_others` and `first_of_them_to_start`, in `tests/protocol/simulated/test_new_homes.py`. `and_takes_part_too` and `under_the_first_protocol` there are expected to fail.

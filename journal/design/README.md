@@ -153,6 +153,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Whose word counts once the servers have lost their past](a-lost-past.md) | | |
 | [After a jump of its clock, a host asks three others for the time](time-after-a-jump.md) | | |
 | [Budgets for openings, which cost no interval](budgets.md) | | |
+| [Backup neighbours in a cell that grows](backups-in-a-growing-cell.md) | A list of backups for each tripling | |
 | [A coarse residual, where it changes nothing](coarse-residual.md) | | |
 | [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | | |
 | [A review of eight claims that no fix is possible](review-of-what-has-no-fix.md) | | |
