@@ -149,7 +149,7 @@ class Bridge:
             topics = device.wiring.topics.items()
             sums = {reading: Sum(len(parts)) for reading, parts in topics if isinstance(parts, tuple)}
             if more := [("power_kw", source) for source in device.more_power]:
-                sums["power_kw"] = Sum(optional=device.more_power)
+                sums["power_kw"] = Sum(optional=device.more_power, kept_s=device.wiring.silent_after_s)
             for reading, source in (*device.sources, *more, *_own_sources(config, device)):
                 listener = device.port, reading, source, sums.get(reading, Sum())
                 self._listeners.setdefault(source.topic, []).append(listener)

@@ -1,5 +1,6 @@
 """Where a reading comes from over MQTT, and how to turn what is published there into our unit and sign."""
 
+import math
 from collections.abc import Container, Sequence
 from typing import Literal
 
@@ -58,10 +59,11 @@ def check_parts(parts: Sequence[Source], reading: str) -> None:
 class Sum:
     """A reading that a device gives in parts, such as one for each phase, or its import and its export."""
 
-    def __init__(self, parts: int = 1, optional: Container[Source] = ()) -> None:
-        """The `optional` parts count once they are heard, and are never waited for."""
+    def __init__(self, parts: int = 1, optional: Container[Source] = (), kept_s: float = math.inf) -> None:
+        """The `optional` parts are never waited for. Each counts for `kept_s`, if it is a number."""
         self._parts = parts
         self._optional = optional
+        self._kept_s = kept_s
         self._latest: dict[Source, Sample] = {}
         self._extras: dict[Source, Sample] = {}
 
@@ -71,7 +73,8 @@ class Sum:
         if len(self._latest) < self._parts:
             return None
         values, times = zip(*self._latest.values(), strict=True)
-        return Sample(sum(values) + sum(each.value for each in self._extras.values()), min(times))
+        extras = (each.value for each in self._extras.values() if each.at >= max(times) - self._kept_s)
+        return Sample(sum(values) + sum(filter(math.isfinite, extras)), min(times))
 
 
 def evcc_sources(root: str) -> dict[str, list[tuple[str, Source]]]:
