@@ -89,9 +89,6 @@ def test_a_battery_that_keeps_to_its_homes_own_use_is_let_go_while_the_meter_is_
     assert home.run(DEAR, 2)[1].devices_kw[-1] <= -4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its last reading stands until it counts as silent"
-)
 def test_panels_that_trip_unannounced_make_no_room_either():
     house = House(25, inside=[], solar=inverter(5), car=wallbox())
     house.run(CHEAP)

@@ -6,6 +6,7 @@ Rules:
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
+- While a meter's readings have stopped, nobody sees the fuse. So devices draw only their duties.
 - They keep the home's rating too. Otherwise the home would be left out, and the ledger would show when.
 - A car that has never shown its power draws all that it can, once the slowest car could wait no longer.
 - Batteries bid last, since one may be kept to what the rest of its home spares or uses (`own_power`).
@@ -26,7 +27,17 @@ import numpy as np
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import SLOWEST_CAR_KW, Appliance, Switched
 from hushgrid.devices.assumed_fuse import AssumedFuse, AssumedPhases
-from hushgrid.devices.limits import SAME_KW, Claim, Rank, Room, Share, capped, granted_duties_kw, rows_within
+from hushgrid.devices.limits import (
+    OBEYS_WITHIN_S,
+    SAME_KW,
+    Claim,
+    Rank,
+    Room,
+    Share,
+    capped,
+    granted_duties_kw,
+    rows_within,
+)
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -49,6 +60,8 @@ FUSE_SHARE_TO_PLAN_ON = 0.6
 """The rest is for the load that nobody steers."""
 _LEAST_SETTLE_S = 1.5
 _LONGEST_LAG_S = 10.0
+_METER_STOPPED_AFTER_S = 30.0
+"""At the soonest. A broker's restart takes less, and should switch nothing off."""
 
 log = logging.getLogger(__name__)
 
@@ -88,10 +101,10 @@ class Bidder:
     def present_rooms(self, envelope: Room) -> Rooms:
         """A device that a meter may include makes no room under the fuse: the meter may show that already.
 
-        Nor does one that is lost, unless a meter would show it stopping.
+        Nor does one that is lost or overdue, unless a meter would show it stopping.
         """
         rooms = self._fuse_rooms(self.rest_kw(), self._phases.limit() if self._phases else None)
-        lost = [each for each in self._unmetered(self.counted) if each.port.is_lost]
+        lost = [each for each in self._unmetered(self.counted) if _is_unheard(each)]
         limits = rooms.with_sum_within(envelope).with_none_made_by(lost).limits
         if self.main_fuse_kw == math.inf or all(meter.is_described for meter in self.meters.values()):
             return Rooms(limits)
@@ -100,9 +113,20 @@ class Bidder:
 
     def _unmetered(self, devices: Iterable[Appliance]) -> list[Appliance]:
         """Returns those that no meter includes, but for meters that are lost."""
-        meters = (meter for own, meter in self.meters.items() if not own.port.is_lost)
+        meters = (meter for own, meter in self.meters.items() if not _is_unheard(own))
         included = {device for meter in meters for device in meter.included}
         return [device for device in devices if device not in included]
+
+    def stopped_meters(self) -> list[Appliance]:
+        """Returns those whose readings have stopped, and whose load no other meter shows."""
+        stopped = (
+            own for own in self.meters if own.port.silence or own.port.is_overdue(_METER_STOPPED_AFTER_S)
+        )
+        return self._unmetered(stopped)
+
+    def blind_meters(self) -> list[Appliance]:
+        """Returns those without which the fuse is not seen. After an hour, the file's figure stands in."""
+        return [own for own in self.stopped_meters() if own.port.knows_power and self.main_fuse_kw < math.inf]
 
     def metered_rooms(self) -> Rooms:
         """Returns what is left of the fuse, by the readings of the meters and of devices outside them."""
@@ -221,14 +245,17 @@ class Bidder:
             return [fixed(meter.rest_kw())]
         if device.is_unsteered:
             return [fixed(device.port.fixed_kw())]
-        return capped(bid, *device.response.limits_kw(*device.tellable_kw(bid)))
+        least_kw, most_kw = device.response.limits_kw(*device.tellable_kw(bid))
+        if self.blind_meters():
+            most_kw = min(most_kw, max(0.0, float(limits_kw(bid)[0])))
+        return capped(bid, least_kw, most_kw)
 
     def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
         if isinstance(device.port.model, Car):
             outlook = outlook._replace(import_kw=self._to_plan_on_kw(device, float(outlook.import_kw)))
         if isinstance(device.port.model, Battery):
-            check_its_meters(device, self._unmetered(self.meters))
+            check_its_meters(device, self.stopped_meters())
             outlook = with_own_power(outlook, device, self.counted, self.rest_kw())
         bid = device.model_bid(outlook)
         if isinstance(device.port.model, Generator):
@@ -338,6 +365,10 @@ class Bidder:
                 room_kw = max(0.0, self.rooms.left_for(device).import_kw)
                 device.may_hold_kw = device.claim.within(device.claim.most_kw, room_kw)
                 device.bid = [segment._replace(p_max_kw=segment.p_min_kw) for segment in device.bid]
+
+
+def _is_unheard(device: Appliance) -> bool:
+    return device.port.is_lost or device.port.is_overdue(OBEYS_WITHIN_S)
 
 
 def _kind_of(problem: str) -> str:

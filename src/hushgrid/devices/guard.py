@@ -138,7 +138,7 @@ class Guard:
         rooms = self._bidder.present_rooms(envelope)
         for device in own_kw:
             rooms = rooms.less(device, device.port.fixed_kw())
-        plan = self._within_own_power(steered, wanted_kw)
+        plan = self._uncut_plan(steered, wanted_kw)
         left = _with_room_for_a_probe(plan, self._cut(plan, rooms, loose_kw, now))
         modes, left = self._choose_modes(plan, left, now)
         steerings = {meter: Steering(wanted_kw[meter]) for meter in self._bidder.meters if meter in wanted_kw}
@@ -153,15 +153,19 @@ class Guard:
             )
         return _with_a_probe_of_the_sun(steerings, left)
 
-    def _within_own_power(self, steered: list[Appliance], wanted_kw: Mapping[Appliance, float]) -> _Plan:
-        """Returns each device's claim and power. Only a battery's can differ from those that it has."""
+    def _uncut_plan(self, steered: list[Appliance], wanted_kw: Mapping[Appliance, float]) -> _Plan:
+        """Returns each device's claim and power, within what is known of the rest of the house."""
         spans_kw = {device: [device.port.fixed_kw()] for device in self._bidder.counted}
         for device in steered:
             spans_kw[device] = [wanted_kw[device], *([] if device.follows_the_house else spans_kw[device])]
-        claims, powers_kw, rest_kw = {}, {}, self._bidder.rest_kw()
+        rests_kw = [-math.inf, math.inf] if self._bidder.stopped_meters() else [self._bidder.rest_kw()]
+        is_blind = bool(self._bidder.blind_meters())
+        claims, powers_kw = {}, {}
         for device in steered:
-            claims[device] = claim = present_claim(device, spans_kw, rest_kw)
+            claims[device] = claim = present_claim(device, spans_kw, rests_kw)
             least_kw, most_kw = (-math.inf, math.inf) if claim == device.claim else claim[:2]
+            if is_blind:
+                most_kw = min(most_kw, max(0.0, claim.least_kw))
             powers_kw[device] = min(max(wanted_kw[device], least_kw), most_kw)
         return _Plan(claims, powers_kw)
 

@@ -40,7 +40,15 @@ from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, po
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.phases import Fuse
 from hushgrid.devices.plans import plan_kw
-from hushgrid.devices.reports import Gaps, HouseholdStatus, LateCars, status_of, why_cut, why_not_charged
+from hushgrid.devices.reports import (
+    BLIND,
+    Gaps,
+    HouseholdStatus,
+    LateCars,
+    status_of,
+    why_cut,
+    why_not_charged,
+)
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.rewriting import held_within
@@ -459,7 +467,8 @@ class Household:
         uncharged = why_not_charged(device, self._envelope(), self._bidder.main_fuse_kw)
         finding = meter.finding if meter else None
         late, lost = self._late_cars.warnings.get(device), None if device.problem else device.port.lost_link
-        return [lost, late, cut, uncharged, self._gaps.note(device), finding]
+        blind = BLIND if device in self._bidder.blind_meters() else None
+        return [lost, blind, late, cut, uncharged, self._gaps.note(device), finding]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

@@ -30,17 +30,16 @@ def batteries_in_turn(devices: Sequence[Appliance]) -> list[Appliance]:
     return sorted(batteries, key=lambda device: not isinstance(device.port.model, ModalBattery))
 
 
-def check_its_meters(battery: Appliance, meters: Sequence[Appliance]) -> None:
+def check_its_meters(battery: Appliance, stopped: Sequence[Appliance]) -> None:
     """Raises `DeviceProblem` if its owner keeps it to the home's own power, and that is not known."""
     model = battery.port.model
     if (
-        isinstance(model, Battery)
+        stopped
+        and isinstance(model, Battery)
         and not isinstance(model, ModalBattery)
         and not (model.grid_charge and model.export)
     ):
-        for meter in meters:
-            if meter.port.silence:
-                raise DeviceProblem(f"it can't be kept to your home's own power while {meter.name} is silent")
+        raise DeviceProblem(f"it can't be kept to your home's own power while {stopped[0].name} is silent")
 
 
 def with_own_power(
@@ -72,19 +71,22 @@ def keep_the_sun_for_batteries(devices: Sequence[Appliance], rest_kw: float) -> 
         needed_kw -= given_kw
 
 
-def present_claim(device: Appliance, spans_kw: Mapping[Appliance, Sequence[float]], rest_kw: float) -> Claim:
+def present_claim(
+    device: Appliance, spans_kw: Mapping[Appliance, Sequence[float]], rests_kw: Sequence[float]
+) -> Claim:
     """Returns its claim, within what its home can spare or use now. A battery with modes sees to that itself.
 
     `spans_kw` has the powers that each device may be at: the one that it was told, and its reading.
+    `rests_kw` has those that the rest of the house may be at.
     """
     claim, model = device.claim, device.measured_model
     if not isinstance(model, Battery) or isinstance(model, ModalBattery):
         return claim
     others_kw = [span_kw for each, span_kw in spans_kw.items() if each is not device]
-    surplus_kw = max(0.0, -rest_kw - sum(map(max, others_kw)))
+    surplus_kw = max(0.0, -max(rests_kw) - sum(map(max, others_kw)))
     if not model.grid_charge and surplus_kw + _METER_NOISE_KW < claim.most_kw:
         claim = claim._replace(most_kw=surplus_kw)
-    own_use_kw = max(0.0, rest_kw + sum(map(min, others_kw)))
+    own_use_kw = max(0.0, min(rests_kw) + sum(map(min, others_kw)))
     if not model.export and own_use_kw + _METER_NOISE_KW < -claim.least_kw:
         claim = claim._replace(least_kw=-own_use_kw)
     return claim

@@ -18,6 +18,7 @@ from hushgrid.devices.rooms import Rooms
 
 CUT = "it is held back for now, to keep the main fuse or the envelope"
 CUT_TO_OWN_POWER = "it is held back for now, to keep to your home's own power and to its limits"
+BLIND = "its readings have stopped, so whatever can wait is held back, to keep the main fuse"
 LATE = "as things stand it will be late"
 """The warning of a late car starts with this."""
 _SHORT_KWH = 0.05

@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.sunlight import Sunlight
@@ -26,6 +27,12 @@ PHASE_AMPS, PHASE_KW = ("l1_amps", "l2_amps", "l3_amps"), ("l1_kw", "l2_kw", "l3
 _LAST_POWER_KEPT_S = 3600.0
 _PHASES_KEPT_S = 60.0
 """A phase's reading counts for this long, while the meter's power goes on being reported."""
+_REPORTS_WITHIN_S = 60.0
+"""The manual asks for a reading this often."""
+_OVERDUE_AFTER_GAPS = 2.5
+"""So one reading may be lost."""
+_NEWER_BY_S = 1.9
+"""Readings that are closer count as one towards a device's pace, so that a trace holds an hour of them."""
 _CLOCK_NOISE_S = 0.1
 _AT_REST_KW = 0.05
 """The meter of a device that only draws may show this much below zero."""
@@ -130,6 +137,8 @@ class Port:
         self._silent_after_s, self._fallback_kw = silent_after_s, fallback_kw
         self._now: Callable[[], float] = lambda: now() + self.slept_s
         self._samples: dict[str, Sample] = {}
+        self._arrivals = Trace()
+        """When each new reading of power came. Its value is the time at which it was taken."""
 
     @property
     def paused(self) -> bool:
@@ -190,6 +199,18 @@ class Port:
     def is_lost(self) -> bool:
         return bool(self.silence or self.lost_link)
 
+    def is_overdue(self, least_s: float) -> bool:
+        """Says whether its readings of power have stopped, for that long and by its own pace of late.
+
+        One gap of over a minute may have been an outage, so it takes two to show so slow a pace.
+        """
+        if (last := self._arrivals.last) is None or (waited_s := self._now() - last.at) <= least_s:
+            return False
+        arrivals = self._arrivals.around(last.at - max(_LAST_POWER_KEPT_S, self._silent_after_s), last.at)
+        gaps_s = sorted(after.at - before.at for before, after in pairwise(arrivals))
+        pace_s = max(gaps_s[-2], min(gaps_s[-1], _REPORTS_WITHIN_S)) if len(gaps_s) > 1 else math.inf
+        return waited_s > min(_OVERDUE_AFTER_GAPS * pace_s, self._silent_after_s)
+
     def _silence(self, name: str, sample: Sample) -> str | None:
         is_silent = self._now() - sample.at > self._silent_after_s
         return f"silent: no {name} reading for over {self._silent_after_s:g} s" if is_silent else None
@@ -225,6 +246,8 @@ class Port:
         self._samples[name] = sample = Sample(value, self._now() - age_s)
         if name == "power_kw" and self._could_be_drawn(value):
             self.powers.add(Sample(value, sample.at + spread_s * (age_s <= self._silent_after_s)))
+            if (last := self._arrivals.last) is None or sample.at > last.value + _NEWER_BY_S:
+                self._arrivals.add(Sample(sample.at, self._now()))
             if self.sun:
                 self.report(
                     "available_kw", self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at), age_s
