@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from hushgrid.devices.adapters.port import PHASE_KW
-from hushgrid.devices.phases import Fuse
 from hushgrid.services.home.status import describe
 from tests.devices.homes import AGENT, BATTERY, PLUGGED_IN, Agent, envelope
 from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, battery, charger, inverter
@@ -62,9 +61,6 @@ def test_a_fuse_on_one_phase_is_kept_in_amps(volts, power_factor):
     assert house.over_s <= 2 and house.fullest_amps[-1] == pytest.approx(40, abs=0.5)
 
 
-SHOWS_NO_VOLTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a power shows no voltage")
-
-
 class HouseWithPowersByThePhase(House):
     def _read_meter(self):
         for name, amps in zip(PHASE_KW, self._amps(self.behind_meter), strict=True):
@@ -72,15 +68,31 @@ class HouseWithPowersByThePhase(House):
         SimulatedHome._read_meter(self)
 
 
-@pytest.mark.parametrize("fuses_volts", [212, pytest.param(230, marks=SHOWS_NO_VOLTS)])
+@pytest.mark.parametrize("volts", [212, 230])
 @pytest.mark.parametrize("cars_phases", [1, 3])
-def test_powers_by_the_phase_keep_the_fuse_at_a_low_voltage(cars_phases, fuses_volts):
-    car = wallbox(32, cars_phases, does=lambda kw: kw * 212 / 230, reports_every_s=30)
+def test_powers_by_the_phase_keep_the_fuse_at_a_low_voltage(cars_phases, volts):
+    car = wallbox(32, cars_phases, does=lambda kw: kw * volts / 230, reports_every_s=30)
     house = HouseWithPowersByThePhase(phases=3, car=car)
-    house.load_amps[0], house.volts, house.fuse = 22, 212, Fuse(40, 3, fuses_volts)
-    house.restart()
+    house.load_amps[0], house.volts = 22, volts
     house.run(CHEAP, 4)
+    assert house.over_s <= 2 and 0.9 * 40 - 0.1 <= house.fullest_amps[-1] <= 40
+
+
+def test_they_keep_it_beside_a_battery_too():
+    house = HouseWithPowersByThePhase(phases=3, battery=battery())
+    house.load_amps[0], house.volts = 22, 207
+    house.run(CHEAP, 2)
     assert house.over_s <= 2 and house.fullest_amps[-1] == pytest.approx(40, abs=0.5)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a total power is counted at the nominal voltage"
+)
+def test_a_meter_with_only_a_total_keeps_the_fuse_at_a_low_voltage():
+    house = House(shows_amps=False, battery=battery())
+    house.load_amps[0], house.volts = 22, 212
+    house.run(CHEAP)
+    assert house.over_s <= 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device has 10 s to show that it obeys")
@@ -362,6 +374,15 @@ def test_a_fuse_in_kilowatts_holds_a_battery_back_only_while_a_car_may_draw(tmp_
     assert agent.home.bids(0, AGENT).p_max_kw.sum() == pytest.approx(most_kw)
 
 
+def test_a_car_that_is_silent_may_draw(tmp_path):
+    """The meter shows 20 A, which may all be that car's."""
+    devices = f'[devices.base]\nincludes = ["car"]\n[devices.car]\n{BATTERY}'
+    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
+    agent.report("base", power_kw=20 * KW_PER_AMP)
+    agent.report("battery", power_kw=0, soc_percent=50)
+    assert agent.home.bids(0, AGENT).p_max_kw.sum() == pytest.approx(25 * KW_PER_AMP)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="9 kW is also a usual supply on one phase")
 def test_a_small_fuse_whose_sum_is_rounded_is_kept_on_each_phase(tmp_path):
     agent = Agent(tmp_path, "[devices.base]\nincludes = []\n[devices.car]\n", top="main_fuse_kw = 9")
@@ -370,15 +391,18 @@ def test_a_small_fuse_whose_sum_is_rounded_is_kept_on_each_phase(tmp_path):
     assert agent.home.bids(0, AGENT).p_max_kw.sum() <= 13.1 * KW_PER_AMP
 
 
-HAS_THE_SUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has all that the sum leaves")
+HAS_THE_SUM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one that is due has all of the sum"
+)
 
 
-@pytest.mark.parametrize("phases", [1, pytest.param(3, marks=HAS_THE_SUM)])
-def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path, phases):
+@pytest.mark.parametrize("phases", [1, 3])
+@pytest.mark.parametrize("plans", [{}, pytest.param({"leaves_in_h": 0.5}, marks=HAS_THE_SUM)])
+def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path, phases, plans):
     devices = f"[devices.base]\nincludes = []\n[devices.car]\nphases = {phases}\n"
     agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
     agent.report("base", power_kw=3)
-    agent.report("car", **PLUGGED_IN)
+    agent.report("car", **PLUGGED_IN | plans)
     assert 3 + (agent.home.bids(0, AGENT).p_max_kw.sum() - 3) / phases <= 25 * KW_PER_AMP + 0.01
 
 

@@ -69,7 +69,8 @@ def test_a_car_gets_what_its_phase_has_left_on_however_many_phases(chargers, car
     home = PhasedHome([5, 0, 0], {"car": range(cars)}, readings, car=device)
     *_, last = home.run(CHEAP, 18)
     assert max(home.seen) <= MOST_AMPS
-    assert home.seen[-1] == pytest.approx(25, abs=0.2) and last.error_kw < 0.1
+    margin_amps = 2.5 * (readings == PHASE_KW)
+    assert home.seen[-1] == pytest.approx(25 - margin_amps, abs=0.2) and last.error_kw < 0.1
 
 
 @pytest.mark.parametrize(("readings", "car_amps"), [((), 10), (PHASE_AMPS, 20)])

@@ -1,7 +1,7 @@
 """Keeps a car from overloading one phase, in a home whose file gives only the fuse's sum. No I/O.
 
-The likeliest fuse is kept as `phases` keeps a known one. Since it is a guess, it binds only while a car on
-fewer phases may draw. It never cuts the heating's duty, nor a car's to less than an even house would leave.
+The likeliest fuse is kept as `phases` keeps a known one. Since it is a guess, it binds only while a car may
+draw, as a silent one may. It never cuts the heating's duty, nor a car's to less than an even house would leave.
 The sum is kept in any case.
 """
 
@@ -38,7 +38,7 @@ class AssumedPhases(Phases):
     def limit(self) -> Limit:
         limit = super().limit()
         cars = [device for device in self._devices if isinstance(device.port.model, Car)]
-        if all(car.is_an_idle_car or round(1 / limit.share(car).part) >= self.fuse.phases for car in cars):
+        if self.fuse.phases == 1 or all(car.is_an_idle_car for car in cars):
             return limit._replace(room=Room())
         return limit._replace(room=Room(import_kw=max(limit.room.import_kw, self._duties_kw(limit, cars))))
 

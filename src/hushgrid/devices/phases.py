@@ -7,6 +7,7 @@ power that it would carry on one phase, at the fuse's voltage.
 - What a device gives makes room for the others only if it is on every phase.
 - The rest of the house is what a meter's phases show, less the devices that it includes. That is a span,
   since their phases are unknown, and they may have just moved. The rest stays as it was while that fits.
+- Phases that are read as powers show no voltage, so the fuse carries only what it would at the lowest.
 - Without readings by the phase, a meter counts as any other device does.
 """
 
@@ -17,6 +18,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.limits import SIGNS, Room, Share
 from hushgrid.devices.metering import Meter
@@ -28,6 +30,8 @@ from hushgrid.devices.trace import Sample
 _MOST_ON_ONE_PHASE_KW = 7.4
 """A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
 USUAL_VOLTS = 230.0
+_LOWEST_VOLTAGE = 0.9
+"""The mains may be this share of their nominal voltage."""
 _NOISE_KW = 0.5
 _NOISE_PHASES = 0.2
 
@@ -61,9 +65,9 @@ class Phases:
         """The latest that was worked out from readings by the phase, by meter and direction."""
 
     def limit(self) -> Limit:
-        rooms_kw = (
-            self.fuse.phase_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in SIGNS
-        )
+        is_by_powers = any(self._phases_kw(own) and not self._currents_kw(own) for own in self._meters)
+        most_kw = self.fuse.phase_kw * (_LOWEST_VOLTAGE if is_by_powers else 1.0)
+        rooms_kw = (most_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in SIGNS)
         return Limit(Room(*rooms_kw), {device: self.share(device) for device in self._devices})
 
     def metered_limit(self) -> Limit:
@@ -133,12 +137,16 @@ class Phases:
                 least = _Load(least.kw * phases / car.phases, car.phases)
         return least, most
 
+    def _currents_kw(self, own: Appliance) -> list[Sample] | None:
+        return own.port.phases_kw(PHASE_AMPS[: self.fuse.phases], self.fuse.volts / 1000)
+
     def _phases_kw(self, own: Appliance) -> list[Sample] | None:
         """None if the meter does not give them, or if they are too small to make up its total.
 
         Most meters give a current no sign. So the signs are those with which they come nearest to the total.
         """
-        phases, total_kw = own.port.phases_kw(self.fuse.phases, self.fuse.volts), own.port.latest("power_kw")
+        phases = self._currents_kw(own) or own.port.phases_kw(PHASE_KW[: self.fuse.phases], 1.0)
+        total_kw = own.port.latest("power_kw")
         if phases is None or total_kw is None:
             return None
         if METER_SLACK * sum(abs(phase.value) for phase in phases) + _NOISE_KW < abs(total_kw):

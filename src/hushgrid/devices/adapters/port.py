@@ -7,7 +7,7 @@ never waits for a broker or a charger. Each field is replaced whole, which is al
 import datetime
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
@@ -334,20 +334,16 @@ class Port:
             return None
         return sample.value if low <= sample.value <= high else None
 
-    def phases_kw(self, count: int, volts: float) -> list[Sample] | None:
-        """A meter's first so many phases, by current if it gives that. None if one is old or nonsense."""
+    def phases_kw(self, names: Sequence[str], factor: float) -> list[Sample] | None:
+        """Returns those of a meter's readings, times that factor. None if one is old or nonsense."""
         if (power := self.powers.last) is None:
             return None
-        for names, factor in (PHASE_AMPS, volts / 1000), (PHASE_KW, 1.0):
-            samples = filter(None, map(self._samples.get, names[:count]))
-            phases = [
-                Sample(factor * value, at)
-                for value, at in samples
-                if at >= power.at - _PHASES_KEPT_S and abs(factor * value) <= self.ranges["power_kw"][1]
-            ]
-            if len(phases) == count:
-                return phases
-        return None
+        phases = [
+            Sample(factor * value, at)
+            for value, at in filter(None, map(self._samples.get, names))
+            if at >= power.at - _PHASES_KEPT_S and abs(factor * value) <= self.ranges["power_kw"][1]
+        ]
+        return phases if len(phases) == len(names) else None
 
     def fixed_kw(self) -> float:
         """The best guess at what a device with a problem is drawing."""
