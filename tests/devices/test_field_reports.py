@@ -220,9 +220,9 @@ def test_a_car_that_draws_less_than_its_file_says_is_ready_at_its_first_stay():
     assert car.readings["needed_kwh"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is planned at the power of the car before")
-def test_so_is_one_that_is_slower_than_the_one_before():
-    share = [1.0]
+@pytest.mark.parametrize("share_before", [1, 2 / 3])
+def test_so_is_one_that_is_slower_than_the_one_before(share_before):
+    share = [share_before]
     car = simulated_home.charger(0.5, leaves_in_h=0.1, does=lambda kw: kw * share[0])
     home = SimulatedHome(includes=[], car=car)
     home.choose("car", spare_h=0.02)

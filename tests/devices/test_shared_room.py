@@ -4,7 +4,7 @@ import pytest
 
 from hushgrid.devices.assumed_fuse import AssumedFuse
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, heat_pump, inverter
-from tests.devices.whole_house import House, wallbox
+from tests.devices.whole_house import House, tank, wallbox
 
 
 def test_a_car_plans_on_the_room_that_the_heating_leaves():
@@ -13,6 +13,27 @@ def test_a_car_plans_on_the_room_that_the_heating_leaves():
     home.choose("car", spare_h=0.02)
     home.run(DEAR, 30)
     assert car.readings["needed_kwh"] == 0
+
+
+@pytest.mark.parametrize("phases", [1, 3])
+@pytest.mark.parametrize(
+    ("make", "reading", "before_c", "after_c"), [(heat_pump, "indoor_c", 20, 17), (tank, "water_c", 55, 40)]
+)
+def test_and_on_what_it_will_leave_once_it_must_run(make, reading, before_c, after_c, phases):
+    car, heating = wallbox(16, phases, 0.7, 0.4), make(before_c)
+    home = SimulatedHome(1.5, 7, includes=[], car=car, heating=heating)
+    home.choose("car", spare_h=0.02)
+    home.run(DEAR, 12)
+    heating.readings[reading] = after_c
+    home.run(DEAR, 12)
+    assert car.readings["needed_kwh"] == 0
+
+
+@pytest.mark.parametrize(("fuse_kw", "needed_kwh", "leaves_in_h"), [(7, 10, 12), (17, 0.7, 0.6)])
+def test_but_it_still_waits_where_there_is_time_or_room(fuse_kw, needed_kwh, leaves_in_h):
+    car = wallbox(16, 1, needed_kwh, leaves_in_h)
+    home = SimulatedHome(1.5, fuse_kw, includes=[], car=car, pump=heat_pump(), tank=tank(55))
+    assert not any(home.run(DEAR, 2)[1].devices_kw)
 
 
 def test_the_car_that_leaves_first_has_the_room_first():

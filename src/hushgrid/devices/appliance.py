@@ -35,7 +35,7 @@ _COMMANDS_KEPT = 256
 SLOWEST_CAR_KW = 3.68
 """Nearly every car can take 16 A on one phase."""
 _FOLLOWED = "followed at"
-"""Kept by a car's port: the rating under which it has followed a command of more than that."""
+"""Kept by a car's port: the rating under which it has followed a command of more than that, in this stay."""
 _NO_PEAK = Sample(0.0, -math.inf)
 
 Switched = SwitchedHeatPump | WaterHeater
@@ -117,8 +117,8 @@ class Appliance:
 
     @property
     def has_shown_its_power(self) -> bool:
-        """It is a car that has either followed a high command, or shown where it falls short."""
-        return self.response.draws.most_kw < math.inf or self.port.kept.get(_FOLLOWED) == self.port.rated_kw
+        """It is a car that in this stay has either followed a high command, or shown where it falls short."""
+        return self.response.draws.cap_kw < math.inf or self.port.kept.get(_FOLLOWED) == self.port.rated_kw
 
     @property
     def is_let_go(self) -> bool:
@@ -362,6 +362,7 @@ class Appliance:
             self.stays_judged = self.port.stays_ended
             self.response = for_the_next_car(before, self.stay_peak.value)
             self.stay_peak = self.stay_peak._replace(value=0.0)
+            self.port.kept.pop(_FOLLOWED, None)
         else:
             self.response = judged(before, seen := self._seen(settle_s), _build_of(model))
             if (

@@ -8,7 +8,7 @@ Rules:
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
 - While a meter's readings have stopped, nobody sees the fuse. So devices draw only their duties.
 - They keep the home's rating too. Otherwise the home would be left out, and the ledger would show when.
-- A car that has never shown its power draws all that it can, once the slowest car could wait no longer.
+- A car that has not shown its power in this stay draws all it can, once the slowest could wait no longer.
 - Batteries bid last, since one may be kept to what the rest of its home spares or uses (`own_power`).
   They bid again once duties are cut to the limits, so that none offers to supply a duty that is not granted.
 - No price makes a duty: what a device may do without, it gives up by the market's floor or cap.
@@ -27,6 +27,7 @@ import numpy as np
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import SLOWEST_CAR_KW, Appliance, Switched
 from hushgrid.devices.assumed_fuse import AssumedFuse, AssumedPhases
+from hushgrid.devices.crowding import crowded_h
 from hushgrid.devices.limits import (
     OBEYS_WITHIN_S,
     SAME_KW,
@@ -253,7 +254,9 @@ class Bidder:
     def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
         if isinstance(device.port.model, Car):
-            outlook = outlook._replace(import_kw=self._to_plan_on_kw(device, float(outlook.import_kw)))
+            planned_kw = self._to_plan_on_kw(device, float(outlook.import_kw))
+            lost_h = crowded_h(device, planned_kw, self.counted, self.rooms)
+            outlook = outlook._replace(import_kw=planned_kw, crowded_h=lost_h)
         if isinstance(device.port.model, Battery):
             check_its_meters(device, self.stopped_meters())
             outlook = with_own_power(outlook, device, self.counted, self.rest_kw())
@@ -312,14 +315,18 @@ class Bidder:
         """For "charge now", which is no duty. Every car bids again, or timing would show who chose it."""
         for device in self.counted:
             if isinstance(device.port.model, Car) and not device.is_let_go:
-                left, import_kw = self.rooms, float(outlook.import_kw)
-                for each in self.counted:
-                    if not (each is device and each.is_unsteered):
-                        duty_kw = max(0.0, each.claim.least_kw)
-                        left, import_kw = left.less(each, duty_kw), import_kw - duty_kw
-                room_kw = max(0.0, min(left.left_for(device).import_kw, import_kw))
                 with suppress(DeviceProblem):  # it fell silent a moment ago
+                    device.bid = self.bid_of(device, outlook)  # its duty goes by the others' newest
+                    room_kw = self._beyond_duties_kw(device, float(outlook.import_kw))
                     device.bid = self.bid_of(device, outlook._replace(room_kw=room_kw))
+
+    def _beyond_duties_kw(self, car: Appliance, import_kw: float) -> float:
+        left = self.rooms
+        for each in self.counted:
+            if not (each is car and each.is_unsteered):
+                duty_kw = max(0.0, each.claim.least_kw)
+                left, import_kw = left.less(each, duty_kw), import_kw - duty_kw
+        return max(0.0, min(left.left_for(car).import_kw, import_kw))
 
     def _cut_duties(self) -> None:
         for limit in self.rooms.limits:

@@ -54,7 +54,8 @@ class Car(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
         needed_kwh, full_kw = reading["needed_kwh"], self.max_amps * self.kw_per_amp
-        left_h = np.maximum(reading["leaves_in_h"] - outlook.age_h("leaves_in_h") - self.spare_h, 1e-9)
+        spare_h = self.spare_h + outlook.crowded_h
+        left_h = np.maximum(reading["leaves_in_h"] - outlook.age_h("leaves_in_h") - spare_h, 1e-9)
         now_h = np.minimum(outlook.interval_h, left_h)
         most_kw = np.minimum(full_kw, needed_kwh / now_h)
         lowest_on_kw = np.minimum(self.min_amps * self.kw_per_amp, most_kw)

@@ -27,6 +27,8 @@ from hushgrid.devices.models.planning import planned_worth, share_taken
 
 _MARGIN_C = 0.1
 """Kept inside the band, because no house is quite its model."""
+_WORSE_WEATHER_C = 5.0
+_SETBACK_C = 2.0
 
 Celsius = Annotated[Numbers, msgspec.Meta(ge=5, le=35)]
 
@@ -53,6 +55,16 @@ class HeatPump(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         least_kw, most_kw = self._limits_kw(reading, outlook, outlook.interval_h)
         worth = self._worth(reading, outlook)
         return [Segment(most_kw, least_kw, worth - outlook.ramp, worth + outlook.ramp)]
+
+    def may_need(self, reading: Reading, hours: float) -> tuple[float, float]:
+        """Returns the steady power that it may need in that time, and the kWh flat out besides.
+
+        That is if the weather worsens, and the rooms once fall out of their band.
+        """
+        _, outdoor_c, min_c, _ = self._as_heating_c(reading)
+        gap_c = max(0.0, float(min_c - outdoor_c) + _WORSE_WEATHER_C)
+        setback_kwh = min(gap_c, _SETBACK_C) * self.mass_kwh_per_c / self.cop
+        return float(np.minimum(gap_c * self.loss_kw_per_c / self.cop, self.max_kw)), float(setback_kwh)
 
     def _worth(self, reading: Reading, outlook: Outlook) -> Numbers:
         """The weather is taken to stay as it is."""
@@ -111,6 +123,10 @@ class SwitchedHeatPump(HeatPump, frozen=True, forbid_unknown_fields=True):
     def readings(self) -> Ranges:
         """`held` is 1 while it must stay on, -1 while it must stay off, and otherwise 0."""
         return {**super().readings(), "held": (-1, 1)}
+
+    def may_need(self, reading: Reading, hours: float) -> tuple[float, float]:
+        steady_kw, setback_kwh = super().may_need(reading, hours)
+        return 0.0, steady_kw * hours + setback_kwh
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
         least_kw, most_kw = self._limits_kw(reading, outlook, outlook.interval_h + self.least_run_min / 60)

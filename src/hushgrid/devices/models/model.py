@@ -69,6 +69,8 @@ class Outlook(NamedTuple):
     """On imports. A model bids in its home's own price, which includes the fee while the home imports."""
     import_kw: Numbers = math.inf
     """The most that the home's devices may draw together."""
+    crowded_h: float = 0.0
+    """For a car: the hours of charging that the heating may yet cost it."""
     room_kw: Numbers = math.inf
     """The most that this device may insist on beyond its duties, after what the others must draw or give."""
     surplus_kw: Numbers = 0.0

@@ -65,6 +65,10 @@ class WaterHeater(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         most_kw, least_kw = (np.where(water_c < below_c, on_kw, 0.0) for below_c in (full_c, empty_c))
         return [Segment(most_kw, least_kw, worth, worth)]
 
+    def may_need(self, reading: Reading, hours: float) -> tuple[float, float]:
+        """Returns no steady power, and the kWh that it needs if a whole day's water is drawn in that time."""
+        return 0.0, float(self.daily_kwh) * max(1.0, hours / 24)
+
     def _worth(self, level: Numbers, store_kwh: Numbers, outlook: Outlook) -> Numbers:
         if not outlook.forecast:
             return outlook.worth(1 - np.clip(level, 0, 1))

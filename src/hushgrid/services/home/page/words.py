@@ -45,7 +45,7 @@ _VERBS: dict[type, Verbs] = {
         "Charging at",
         resting="Waiting to charge",
         draws="charges",
-        duty="It has to charge now, whatever the price, because you leave soon.",
+        duty="It has to charge now, whatever the price, because you leave soon or it may charge slowly.",
         promise="There is still time to finish before you leave.",
     ),
     HeatPump: Verbs(
