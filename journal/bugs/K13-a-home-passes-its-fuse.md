@@ -9,7 +9,8 @@ Status: partly fixed
 **Cause.** The guard kept its best guess, whatever the meter said.
 
 **Fix.** The meter wins within 10 s, others make room for a slow device, and a device that the meter may include makes no room. Beside a car, `main_fuse_kw` alone is kept as three phases, and the home asks for `main_fuse`.
-A car on fewer phases that can wait shares its phase with the whole house. Left, and only asked: uneven load beside a car that is due or on three phases, and a sum under 11 kW that is rounded, such as 9.
+Any car that can wait shares its phase with the whole house. Left, and only asked: uneven load beside a car that is due, and a sum under 11 kW that is rounded, such as 9.
+The safe case for the first [gave a due car nothing](N1035-an-assumed-fuse-starves-a-car.md). For the second it would hold a car on 1 × 39 A to 13 A less the house.
 See [only measured power counts](../design/only-measured-power.md) and [a safe default for homes](../design/a-safe-default-for-homes.md).
 
 **Test.** `tests/devices/test_whole_houses.py`, and `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase` in `tests/devices/test_measured_limits.py`.

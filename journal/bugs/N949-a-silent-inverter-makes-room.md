@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A lost device counted at its last reading, which is safe only for one that draws.
 
-**Fix.** Unless a meter includes it, it makes no room once its link is lost or it counts as silent. Over MQTT that takes `silent_after_s`.
+**Fix.** Unless a meter includes it, it makes no room once its link is lost or it counts as silent. Over MQTT that took `silent_after_s`, until [N1200](N1200-stopped-readings-count-as-live.md).
 
 **Test.** `test_panels_beside_the_meter_make_no_room_once_they_are_lost`, in `tests/devices/test_shared_room.py`.

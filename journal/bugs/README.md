@@ -477,7 +477,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [Q2](Q2-lost-device-is-cut-in-vain.md) | a device that was off the network was cut in vain | fixed |
 | [Q3](Q3-hybrid-with-a-late-battery.md) | a hybrid's battery that booted late was counted twice | fixed |
 | [Q4](Q4-ceiling-scales-up-a-cut.md) | a car's ceiling was learnt as a share, which doubled a cut | fixed |
-| [Q5](Q5-one-phase-fuse-ignores-amps.md) | a fuse on one phase ignored the meter's current | fixed |
+| [Q5](Q5-one-phase-fuse-ignores-amps.md) | a fuse on one phase ignored the meter's current | partly fixed |
 | [Q6](Q6-hybrid-at-noon.md) | a hybrid's strong sun was silently dropped | fixed |
 | [Q7](Q7-silent-unit-starves-the-rest.md) | one silent Modbus unit starved the others at its address | fixed |
 | [Q9](Q9-pump-draws-more-than-bid.md) | a pump on a relay that drew more than its file said was bid too low | fixed |
@@ -595,6 +595,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N947](N947-a-silent-meter-lets-a-battery-export.md) | beside a silent meter, a battery exported against its setting | fixed |
 | [N949](N949-a-silent-inverter-makes-room.md) | a silent inverter still made room | fixed |
 | [N950](N950-the-next-car-inherits-a-taper.md) | a car that came between two gates was capped at the last one's taper | fixed |
+| [N1200](N1200-stopped-readings-count-as-live.md) | readings that had stopped counted as live for ten minutes | fixed |
+| [N1201](N1201-a-slower-car-is-late.md) | a car that was slower than the one before was late | fixed |
+| [N1202](N1202-heating-takes-a-cars-room-late.md) | heating that began late in a stay left the car short | partly fixed |
+| [N1203](N1203-a-removed-load-point-counts.md) | a load point that was removed from evcc counted for good | fixed |
 | [N985](N985-late-at-the-first-stay.md) | a car that was slower than its file said was late at its first stay | fixed |
 | [N986](N986-one-point-among-commas.md) | one row that was typed with a point left out a whole host | fixed |
 | [N933](N933-no-prices-just-after-a-start.md) | a console read back no prices just after its start | fixed |

@@ -13,7 +13,8 @@ allow all three, and boxes upgrade themselves. A home that refused to start woul
 | Three from 11 kW, but for the usual fuses of one. All but cars are even | 20 A beside 5 A on each of 3 × 25 A. A 3 kW kettle on the car's phase still makes that 34 A, until its owner answers |
 | The whole house on one phase while any car may draw, but for the heating's duty | Safe. But on 14 kW, beside a house of 9, a due car on three phases got nothing, where 0.3.0 promises it 5 kW |
 | The same, only for a car on fewer phases | Under 12 kW, [a house of 2.8 left a due car nothing](../bugs/N1035-an-assumed-fuse-starves-a-car.md) |
-| **The same, but a duty gets what an even house leaves. Just 3 × 10, 13 or 15 A is three too** | Beside the kettle a car that can wait gets 12 A. One that is due, or on three phases, still makes 34 A with that kettle |
+| The same, but a duty gets what an even house leaves. Just 3 × 10, 13 or 15 A is three too | Beside the kettle a car that can wait gets 12 A. One that is due, or on three phases, still makes 34 A with that kettle |
+| **The same, for a car on three phases too** | Now that a duty is spared, that starves none. One that can wait gets 12 A beside the kettle, where it had 20 |
 
 It applies only to a home with a car, since no other device is affected.
 
@@ -26,6 +27,27 @@ It applies only to a home with a car, since no other device is affected.
 | **Believe only an export, and test the rest at once** | Panels are right from the first bid. Three loads are right from the fifth interval |
 
 Before, the first test came in the third interval, and each other device's 24 intervals later.
+
+## Readings that stop
+
+| option | result |
+|---|---|
+| Wait for `silent_after_s` | Ten minutes over the fuse |
+| Shorten its default | Not built. A plug that reports every five minutes would be silent most of the time |
+| Stop every device while no meter shows the fuse | Not built. It alone is sure, but a lost meter would leave rooms cold and a car empty |
+| **2.5 times the longest gap of the last hour, and then only duties** | 10 s for an inverter, and 30 s for a meter, on real processes |
+
+The longest gap, and not the usual one, since many sensors report on change and once a minute besides.
+
+## Heating that has yet to begin
+
+| option | result |
+|---|---|
+| Keep its whole rating free for the whole stay | Not built. On 1 × 25 A beside a 3 kW pump, a car would plan on 1.7 kW all year |
+| Its energy for the stay, drawn flat out | On 5 kW, a car with 20 kWh to get in 12 h was due at once |
+| **A modulating pump's steady need, and the rest flat out** | That car waits. Four that were short beside a pump or a tank are ready |
+
+The loss is taken off the car's time, and not its power. A lower power is spread over the stay, so the margin would be gone by its end.
 
 ## Retries
 

@@ -12,3 +12,5 @@
 | `test_so_it_is_after_the_agent_restarts` had a car that had had nothing | A transaction that was cut off is begun again | The same test. The count must last too |
 | `two_days` in `test_sg_ready.py` reported 0 kW of a pump that ran | The rules of SG-Ready | The same checks. It reports what the pump draws |
 | `test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase` had a car that could wait | As its name says | The same house and figures, with a car that is due. 3 × 13 A now passes. One that can wait gets less, which `test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase` guards. A review found a version with a smaller house weaker, so that was undone |
+| `test_powers_by_the_phase_keep_the_fuse_at_a_low_voltage` passed only with `volts = 212` in the file, and expected 40 A | A phase that is read in kW keeps the fuse, and its room is used | The same name, with the default `volts`, at 212 and 230 V. The limit of 2 s over is the same. It must end between 36 and 40 A, since a tenth is now kept back |
+| `test_a_car_gets_what_its_phase_has_left_on_however_many_phases` expected 25 A from readings in kW | As its name says | The same test expects 22.5 A from those, as closely. Its other cases are as they were |

@@ -29,6 +29,18 @@ def test_and_on_what_it_will_leave_once_it_must_run(make, reading, before_c, aft
     assert car.readings["needed_kwh"] == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no weather foretold that the pump must run")
+def test_even_if_the_heating_needs_far_more_than_the_weather_calls_for():
+    car, pump = wallbox(16, 1, 0.3, 0.2), heat_pump()
+    pump.readings["outdoor_c"] = 25
+    home = SimulatedHome(1.5, 7, includes=[], car=car, pump=pump)
+    home.choose("car", spare_h=0.02)
+    home.run(DEAR, 6)
+    pump.readings["indoor_c"] = 17
+    home.run(DEAR, 6)
+    assert car.readings["needed_kwh"] == 0
+
+
 @pytest.mark.parametrize(("fuse_kw", "needed_kwh", "leaves_in_h"), [(7, 10, 12), (17, 0.7, 0.6)])
 def test_but_it_still_waits_where_there_is_time_or_room(fuse_kw, needed_kwh, leaves_in_h):
     car = wallbox(16, 1, needed_kwh, leaves_in_h)

@@ -1,8 +1,8 @@
 """Keeps a car from overloading one phase, in a home whose file gives only the fuse's sum. No I/O.
 
 The likeliest fuse is kept as `phases` keeps a known one. Since it is a guess, it binds only while a car may
-draw, as a silent one may. It never cuts the heating's duty, nor a car's to less than an even house would leave.
-The sum is kept in any case.
+draw, as a silent one may. It never cuts the heating's duty, nor a car's to less than an even house would
+leave. The sum is kept in any case.
 """
 
 import math
