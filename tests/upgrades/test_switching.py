@@ -1,15 +1,11 @@
 """`hushgrid enroll DIR protocol`, with no market running."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.register import Register
 from hushgrid.fleet.fleet import PROTOCOL
-from hushgrid.protocol.releases import Software
 from tests.authority.enrolled import Enrolled, hushgrid
-from tests.support import eventually
+from tests.support import eventually, free_port
 
 NEXT = PROTOCOL + 1
 
@@ -79,11 +75,43 @@ def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board
     assert spoken(board, 1) == [PROTOCOL] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the authority asks only the auditor")
-def test_nor_to_one_that_a_coordinator_does_not_speak(board, monkeypatch):
-    def enquiry(_, servers):
-        running = {each: Software("0.3.0", (PROTOCOL,)) for each in servers if each.role == "coordinator"}
-        return SimpleNamespace(software=lambda: running, ask=dict, offer=lambda *_: {}, clocks=list)
+ON_THE_LAST_PROTOCOL = (
+    "import sys, hushgrid.protocol.releases as releases; releases.SPOKEN = releases.SPOKEN[:1]; "
+    "from hushgrid.cli.main import main; sys.exit(main())"
+)
 
-    monkeypatch.setattr(Deployment, "enquiry", enquiry)
-    assert hushgrid("enroll", board.grid, "protocol", NEXT, "--cells", 1)[0] == 2
+
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    ("server", "broker"), [("coordinator-0", True), ("coordinator-0", False), ("concentrator-0", True)]
+)
+def test_nor_to_one_that_a_server_of_the_operators_may_not_speak(tmp_path, server, broker):
+    def switch():
+        return hushgrid("enroll", market.grid, "protocol", PROTOCOL, "--cells", "all")
+
+    def start(name, **how):
+        def calls():
+            lines = (market.machine("auditor-0") / "log").read_text().splitlines()
+            return sum('"connected"' in line and name in line for line in lines)
+
+        before = calls()
+        market.run(name, name.split("-")[0], "node.toml", **how)
+        eventually(lambda: calls() > before)
+
+    with Enrolled(tmp_path, 1, "--period-s", 86_400, broker=broker) as market:
+        if server == "concentrator-0":
+            market.enroll(f"concentrator --address 127.0.0.1:{free_port()}")
+            market.hand_out()
+        market.start("auditor-0")
+        eventually(lambda: "using the log" in (market.machine("auditor-0") / "log").read_text())
+        market.enroll(f"protocol {PROTOCOL - 1} --cells all")  # going back waits for nobody
+        if server == "concentrator-0":
+            start("coordinator-0")
+        assert f"nothing was signed, because {server} has not called" in switch()[1]
+        start(server, program=("-c", ON_THE_LAST_PROTOCOL))
+        assert f"protocol {PROTOCOL - 1}, and not {PROTOCOL}" in switch()[1]
+        market.stop(server)
+        assert f"nothing was signed, because {server} spoke protocol {PROTOCOL - 1}" in switch()[1]
+        assert spoken(market, 9) == [PROTOCOL - 1]
+        start(server)
+        assert switch()[0] == 0 and spoken(market, 9) == [PROTOCOL]

@@ -5,6 +5,7 @@ Sessions are never resumed, so each link checks expiry and revocation afresh.
 """
 
 import ssl
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
@@ -27,10 +28,20 @@ AUTHORITY_FILE = "authority.crt"
 AUDITOR_KEY_FILE = "auditor.key"
 HOLDS_RECORDS = "hushgrid-holds-records"
 """A host says this in each handshake, so that even a server whose directory lacks it gets to know."""
+SPEAKS = "hushgrid-speaks-"
+"""A protocol's number follows. A server's handshake with the auditor picks the newest that both speak."""
 
 
 class Identity:
-    def __init__(self, folder: Path, peer: Peer, copy: Path | None = None, *, direct: bool = True) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        peer: Peer,
+        copy: Path | None = None,
+        *,
+        direct: bool = True,
+        protocols: Iterable[int] = (),
+    ) -> None:
         """With a `copy` of some identity's `pem`, the key and the certificate come from that file.
 
         Only a node with `direct` links gets TLS settings, which are larger than all the rest.
@@ -57,7 +68,10 @@ class Identity:
             self.answering = tls_context(ssl.PROTOCOL_TLS_SERVER, *files)
             self.dialling = tls_context(ssl.PROTOCOL_TLS_CLIENT, *files)
             self.answering.num_tickets = 0
-            self.answering.set_alpn_protocols([HOLDS_RECORDS])
+            spoken = [f"{SPEAKS}{each}" for each in sorted(protocols, reverse=True)]
+            self.answering.set_alpn_protocols([HOLDS_RECORDS, *spoken])
+            if peer.runs_cells:
+                self.dialling.set_alpn_protocols(spoken)
 
     def vouched_for(self, certificate: bytes, peer: Peer) -> tuple[Credential, bytes] | None:
         """Another node's credential and raw key, if this node's authority issued it that DER certificate.

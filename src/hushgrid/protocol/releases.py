@@ -20,10 +20,12 @@ class Software(msgspec.Struct, frozen=True, array_like=True):
     release: str
     protocols: tuple[int, ...]
     has_run_s: float = 0.0
+    callers: dict[str, int] = {}
+    """For each server that has dialled it, by name: the newest protocol that both spoke at the last call."""
 
 
-def own_software(has_run_s: float = 0.0) -> Software:
-    return Software(RELEASE, SPOKEN, has_run_s)
+def own_software(has_run_s: float = 0.0, callers: Mapping[str, int] = {}) -> Software:
+    return Software(RELEASE, SPOKEN, has_run_s, dict(callers))
 
 
 def can_join(hello: Hello, cell: Fleet, interval: int) -> bool:

@@ -14,7 +14,9 @@ WHICH_SOFTWARE = b"hushgrid software\n"
 _STARTED_AT = time.monotonic()
 
 
-def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -> None:
+def answer_the_authority(
+    membership: FileMembership, callers: dict[str, int], link: Link, frame: bytes
+) -> None:
     def send(reply: bytes) -> None:
         link.send(reply, MOST_FRAME_BYTES)
 
@@ -32,7 +34,7 @@ def answer_the_authority(membership: FileMembership, link: Link, frame: bytes) -
         send(membership.waiting_offer() or membership.signed)  # it may have adopted that since the call began
         send(int(time.time()).to_bytes(8))
     elif frame == WHICH_SOFTWARE:
-        send(msgspec.msgpack.encode(own_software(time.monotonic() - _STARTED_AT)))
+        send(msgspec.msgpack.encode(own_software(time.monotonic() - _STARTED_AT, callers)))
     elif is_about_parts(frame):
         membership.fetcher.hear(link, frame, send)
     elif hashes := membership.to_fetch(frame):

@@ -18,7 +18,8 @@ import time
 from collections import deque
 from typing import Protocol
 
-from hushgrid.fleet.identity import HOLDS_RECORDS, is_the_authority, read_credential
+from hushgrid.fleet.fleet import FIRST_PROTOCOL
+from hushgrid.fleet.identity import HOLDS_RECORDS, SPEAKS, is_the_authority, read_credential
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
 from hushgrid.system.tcp import silent_for_s
@@ -90,6 +91,12 @@ class Link:
     @property
     def caller_holds_records(self) -> bool:
         return self._tls.selected_alpn_protocol() == HOLDS_RECORDS
+
+    @property
+    def newest_protocol(self) -> int:
+        """Returns the newest that both ends speak. A server of release 0.3.0 names none."""
+        number = (self._tls.selected_alpn_protocol() or "").partition(SPEAKS)[2]
+        return int(number or FIRST_PROTOCOL)
 
     def was_used_within(self, seconds: float) -> bool:
         """Returns whether the peer is still connected, and has sent frames so lately, read or not."""

@@ -79,6 +79,8 @@ class Links:
         self._connecting: dict[Link, asyncio.Task[None]] = {}
         self._ask_at = time.monotonic() + _ASK_EVERY_S
         self._directory_sent_at: dict[Peer, float] = {}
+        self._callers_speak: dict[str, int] = {}
+        """See `Software.callers`."""
         self._closing = False
         self._twin = Twin()
         self.stands_back = False
@@ -168,7 +170,7 @@ class Links:
         return self._membership.signed
 
     def authority_frame(self, link: Link, frame: bytes) -> None:
-        answer_the_authority(self._membership, link, frame)
+        answer_the_authority(self._membership, self._callers_speak, link, frame)
 
     def link_up(self, link: Link) -> None:
         peer = link.peer
@@ -177,6 +179,8 @@ class Links:
             if peer in self._answered:
                 self._answered[peer].close()
             self._answered[peer] = link
+            if peer.runs_cells:
+                self._callers_speak[peer_name(peer)] = link.newest_protocol
         else:
             self._retry_s.pop(peer, None)
             self._twin.note_welcome(peer)

@@ -42,6 +42,7 @@ from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, Identity
 from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.protocol.releases import SPOKEN
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch
 from hushgrid.system.kept_file import KeptFile
@@ -82,7 +83,9 @@ class FileMembership(ListedKeys):
     def __init__(self, config: NodeConfig, *, direct: bool = True) -> None:
         """`direct` is as for `Identity`."""
         self._config = config
-        self._read_identity = functools.partial(Identity, config.keys, config.peer, direct=direct)
+        self._read_identity = functools.partial(
+            Identity, config.keys, config.peer, direct=direct, protocols=SPOKEN
+        )
         self._write = functools.partial(write_bundle, find=self.part)
         self._kept_directory = KeptFile(config.data_dir / KEPT_FILE, write=self._write)
         self._kept_key = KeptFile(config.data_dir / KEPT_KEY_FILE, private=True)
