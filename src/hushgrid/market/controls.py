@@ -330,9 +330,11 @@ class Posted(msgspec.Struct, frozen=True):
 
         `last` is from the record before, and `scheduled_kw` is its net power, or None if it is stale.
         """
-        controls = self.controls_after(last.controls, terms, interval, rules)
+        auditor_is_older = self.price_posts is not None and not self.price_posts.auditor_takes_marks
+        posted = self._without_lists() if auditor_is_older and not _step_of(last.controls).followed else self
+        controls = posted.controls_after(last.controls, terms, interval, rules)
         if terms is None:
-            return AtGate(None, controls)
+            return AtGate(None, controls, auditor_is_older=auditor_is_older)
         price = self.wholesale_price(interval)
         reading = self.reading if self.reading and self.reading.interval == interval - 1 else None
         bid = next_bid(
@@ -343,10 +345,14 @@ class Posted(msgspec.Struct, frozen=True):
             scheduled_kw,
         )
         if self.price_posts is None or terms.island:
-            return AtGate(bid, controls)
+            return AtGate(bid, controls, auditor_is_older=auditor_is_older)
         mark = self.price_posts.mark_after(last.price_mark, interval)
         lacks_its_price = self.price_posts.lacks(last.price_mark, interval)
-        return AtGate(bid, controls, mark, lacks_its_price, not self.price_posts.auditor_takes_marks)
+        return AtGate(bid, controls, mark, lacks_its_price, auditor_is_older)
+
+    def _without_lists(self) -> Self:
+        """A supplier's list would give the record a further field. A VEN then posts plain orders instead."""
+        return msgspec.structs.replace(self, orders=tuple(each for each in self.orders if not each.listing))
 
 
 def _applied(
