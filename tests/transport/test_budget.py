@@ -3,7 +3,7 @@ import pytest
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol.timeouts import SILENCE_S
-from hushgrid.transport.budget import RUBBISH_FINE_S, Budgets
+from hushgrid.transport.budget import RUBBISH_FINE_S, Accusations, Budgets
 
 HOME, STAND_IN = 0, 1
 TURN_S = 0.01
@@ -67,3 +67,12 @@ def test_one_event_never_cuts_a_host_off_but_steady_rubbish_does():
     for second in range(20):
         budgets.charge(HOME, RUBBISH_FINE_S, "sending rubbish", FLEET, 100 + second)
     assert budgets.cut_off(120) == {HOME: "sending rubbish"}
+
+
+def test_a_lone_accuser_is_named_too_and_gets_only_one_neighbour_named():
+    accusations = Accusations()
+    for host in 4, 5:
+        accusations.note(2, host, "flooding", 0.0)
+    assert accusations.named(1.0) == {4: "flooding, says only host 2, so either may be at fault"}
+    accusations.note(3, 4, "flooding", 1.0)
+    assert accusations.named(1.0) == {4: "flooding, say 2 hosts"}

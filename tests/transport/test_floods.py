@@ -1,6 +1,5 @@
 """A home that floods or sends rubbish is named and left out, and the interval is fresh."""
 
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -84,9 +83,10 @@ def test_one_that_floods_only_hosts_is_named_too(tmp_path: Path) -> None:
         argv = [sys.executable, "-m", "tests.transport.flooder", launcher.run.config(NAME), "tiny", "host"]
         with subprocess.Popen(argv, cwd=ROOT) as flooder:
             try:
-                named = re.compile(f"host {ITS_HOST} was cut off: flooding, say . hosts")
-                eventually(
-                    lambda: named.search(hushgrid("status", launcher.run.config("coordinator-0")).stdout), 90
-                )
+                eventually(lambda: any(cuts(launcher, node) for node in HONEST))
+                launcher.poll()
+                launcher.wait_for(len(launcher.records) + 1)
+                status = hushgrid("status", launcher.run.config("coordinator-0")).stdout
             finally:
                 flooder.kill()
+    assert f"host {ITS_HOST} was cut off" in status

@@ -66,10 +66,15 @@ class Accusations:
         return True
 
     def named(self, now: float) -> dict[int, str]:
-        """One accuser is not enough, or any home could have a neighbour named."""
-        standing = [(host, offence) for host, offence, until in self._by_accuser.values() if now < until]
-        accusers = Counter(host for host, _ in standing)
-        return {host: f"{why}, say {accusers[host]} hosts" for host, why in standing if accusers[host] > 1}
+        """Any home can accuse a neighbour, so a lone accuser is named too, and is not taken at its word."""
+        standing = [(by, host, why) for by, (host, why, until) in self._by_accuser.items() if now < until]
+        accusers = Counter(host for _, host, _ in standing)
+        return {
+            host: f"{why}, say {accusers[host]} hosts"
+            if accusers[host] > 1
+            else f"{why}, says only host {by}, so either may be at fault"
+            for by, host, why in standing
+        }
 
 
 class Budgets:
