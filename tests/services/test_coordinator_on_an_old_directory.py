@@ -6,11 +6,13 @@ from contextlib import closing
 
 import pytest
 
+from hushgrid.ledger.audit.location import open_audit_log
 from hushgrid.ledger.location import open_reader
 from hushgrid.ledger.source import records_at
+from hushgrid.protocol.signing import is_genuine
 from hushgrid.transport.membership import SPARE_FILE
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
-from tests.support import eventually, free_port
+from tests.support import PATIENCE_S, eventually, free_port
 
 SERVERS = COORDINATOR, AUDITOR
 
@@ -62,10 +64,15 @@ def test_a_leader_says_whom_it_waits_for_until_the_operator_overrides_it(tmp_pat
         def has_gone_on() -> bool:  # a leader that starts over forgets the order
             return "next interval is" in hushgrid("ledger", "override", config, "--give-up-from", 0)[1]
 
+        give_up_at = time.monotonic() + PATIENCE_S
         eventually(has_gone_on)
-        gone_on_at = time.time()
-        eventually(lambda: records(enrolled))  # the auditor has a record a moment before the ledger does
-        assert records(enrolled)[0].committed_at <= gone_on_at
+        auditor = enrolled.config(AUDITOR)
+        with closing(open_audit_log(auditor.log, auditor.number, auditor.timetable)) as audit_log:
+            committed = audit_log.peek().end.record
+        assert is_genuine(committed, enrolled.membership(COORDINATOR))
+        eventually(
+            lambda: committed.hash in [each.hash for each in records(enrolled)], give_up_at - time.monotonic()
+        )
 
 
 ONE_SITE = AUDITOR, COORDINATOR, "host-0"

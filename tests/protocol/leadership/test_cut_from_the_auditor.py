@@ -66,8 +66,11 @@ def with_the_auditor_away(fault) -> Story:
 @pytest.mark.parametrize("fault", ["kill", "stall", "cut"])
 def test_stale_records_come_within_31_s_of_their_gates_while_the_auditor_is_away(fault):
     story = with_the_auditor_away(fault)
-    story.network.run_until(lambda: False, GATE_S + 31)
-    assert [record.reason for record in story.cluster.ledger.records[1:]] == ["no_auditor"]
+    story.network.run_until(lambda: False, GATE_S + 2 * PERIOD_S + 31)
+    records = story.cluster.ledger.records[1:]
+    assert [record.reason for record in records] == ["no_auditor"] * 3
+    assert all(record.committed_at - record.gate_closed_at < 31 for record in records)
+    assert len(story.leaders) == 1
 
 
 @pytest.mark.parametrize("fault", ["kill", "stall", "cut"])

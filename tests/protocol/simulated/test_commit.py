@@ -39,8 +39,8 @@ def test_stale_records_are_on_time_while_the_auditor_is_away(fails_over):
     story.stop(story.auditors)
     if fails_over:
         story.restart_the_leader()
-    story.play_to(2.95)
-    assert story.statuses == ["fresh", "fresh", "no_auditor"]
+    story.play_to(INTERVALS - 0.1)
+    assert story.statuses == ["fresh"] * 2 + ["no_auditor"] * 6
 
 
 @pytest.mark.slow
