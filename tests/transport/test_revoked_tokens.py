@@ -10,6 +10,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
+from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.hand_over import next_index, read_layout
 from hushgrid.cli.broker import find_server
 from hushgrid.fleet.authority import Authority
@@ -24,11 +25,12 @@ from hushgrid.fleet.broker_access import (
 )
 from hushgrid.fleet.directory.revoked_tokens import PAGE_TOKENS, sign_pages, unchecked_page
 from hushgrid.fleet.names import Peer
+from hushgrid.ledger.source import records_at
 from hushgrid.transport.pairs import Pairs
 from hushgrid.transport.revocations import KEPT_FILE, PAGE, RevokedTokens
 from hushgrid_testbed.cluster.brokers import broker_argv
 from tests.authority.enrolled import Enrolled
-from tests.support import eventually
+from tests.support import eventually, free_port
 from tests.transport.clients import Holder
 from tests.transport.support import COORDINATOR, HOST_0, HOST_1, Brokered, Network, config_of, next_version
 
@@ -251,15 +253,56 @@ def test_the_auditor_does_not_wait_for_a_revoked_lone_coordinator_to_bring_the_n
         eventually(lambda: "adopted a directory" in log.read_text(), 60, lambda: next_index(market.grid, ()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the other to pass the offer on")
-def test_nor_for_one_whose_partner_is_down(tmp_path):
-    etcd = "--ledger=etcd", "--etcd=http://ledger.example:1"
-    market = Enrolled(tmp_path, 1, *etcd, "--coordinator=ops.example:1")
+@pytest.mark.processes
+def test_nor_does_it_sign_for_one_whose_partner_is_down_even_after_a_restart(tmp_path, monkeypatch):
+    def refusals():
+        lines = (market.machine("auditor-0") / "log").read_text().splitlines()
+        return [json.loads(line)["count"] for line in lines if '"dropped"' in line and '"revoked"' in line]
+
+    with Enrolled(tmp_path, 1, "--period-s", 2) as market:
+        with monkeypatch.context() as patch:  # the partner never runs, so a SQLite ledger will do
+            patch.setattr(
+                Deployment, "add_coordinator", lambda self, at: self.register.add_server("coordinator", at)
+            )
+            market.enroll(f"coordinator --address 127.0.0.1:{free_port()}")
+        for name in "coordinator-0", "auditor-0", "host-0":
+            market.copy("directory.signed", name)
+        market.start()
+        market.await_fresh(10.0)
+        market.enroll("revoke coordinator-0")
+        eventually(refusals)
+        refused_at = time.time()
+        for times in 1, 2:
+            eventually(lambda times=times: refusals().count(8) == times)
+            market.stop("auditor-0")
+            market.start("auditor-0")
+        ledger = market.machine("coordinator-0") / "node.toml"
+        assert all(record.committed_at < refused_at for record in records_at(ledger))
+        assert not market.membership("auditor-0").revoked_keys  # the offer may hold a change that must wait
+        market.copy("directory.signed")
+        eventually(lambda: "adopted a directory" in (market.machine("auditor-0") / "log").read_text())
+
+
+def test_an_offer_that_only_supersedes_a_key_stops_no_coordinator(tmp_path):
+    market = Enrolled(tmp_path, 1)
     auditor = market.membership("auditor-0")
-    market.enroll("revoke coordinator-0")
+    market.enroll("renew coordinator-0 --new-key")
+    market.enroll("revoke coordinator-0 --superseded")
     auditor.take_offer((market.grid / "directory.signed").read_bytes())
-    auditor.refresh()
-    assert auditor.revoked_keys
+    assert auditor.waiting_offer() and not auditor.offer_revokes(COORDINATOR)
+
+
+@pytest.mark.processes
+def test_the_service_tells_a_coordinator_that_it_is_revoked_and_gives_it_no_directory(tmp_path):
+    with Enrolled(tmp_path, 1, "--period-s", 5, broker=True) as market:
+        market.start("broker-0", "coordinator-0")
+        market.run("host-0", "enroll", str(market.grid), "serve")
+        log = market.machine("coordinator-0") / "log"
+        market.enroll("rules --min-homes 4")
+        eventually(lambda: "adopted a directory" in log.read_text())
+        market.enroll("revoke coordinator-0")
+        eventually(lambda: "its certificate is revoked" in log.read_text())
+        assert log.read_text().count("adopted a directory") == 1
 
 
 def test_the_service_goes_on_telling_a_revoked_coordinator_while_the_auditor_trusts_it(tmp_path, monkeypatch):
@@ -270,15 +313,12 @@ def test_the_service_goes_on_telling_a_revoked_coordinator_while_the_auditor_tru
         monkeypatch.setattr("hushgrid.authority.deployment.Deployment.tell_auditor", answers)
         for _ in range(3):
             next_index(market.grid, ())
-        assert read_layout(market.grid).coordinators == told
+        assert read_layout(market.grid).newly_revoked == told
 
 
 def test_the_enrolment_service_answers_no_revoked_coordinator(tmp_path):
     market = Enrolled(tmp_path, 1, broker=True)
     market.enroll("revoke coordinator-0")
-    assert read_layout(market.grid).coordinators == ["coordinator-0"]  # until it has been told
-    next_index(market.grid, ())
-    next_index(market.grid, ())  # which finds no auditor that lacks the last
     assert read_layout(market.grid).coordinators == []
     market.enroll("renew coordinator-0 --new-key")
     assert read_layout(market.grid).coordinators == ["coordinator-0"]

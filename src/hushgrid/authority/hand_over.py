@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from hushgrid.authority.deployment import opened
 from hushgrid.fleet.directory.index import unchecked_index
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import peer_name
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.timeouts import PREPARE_AHEAD_S
 
@@ -18,7 +18,9 @@ _HAND_OVER_EVERY_S = 5.0  # with no period
 class Layout(NamedTuple):
     timetable: Timetable
     coordinators: list[str]
-    """Their names, but for those that the index in force revokes."""
+    """The names of those that are not revoked."""
+    newly_revoked: list[str]
+    """Those of the others, until the index in force revokes them. They get the index, and no part."""
     brokers: tuple[tuple[str, ...], ...]
     waiting_pairs: tuple[int, ...]
     last_command: bytes | None
@@ -31,12 +33,12 @@ def read_layout(folder: Path) -> Layout:
     with opened(folder) as deployment:
         servers = deployment.register.servers
         in_force = deployment.register.store.fact("in_force")
-        ends = unchecked_index(in_force).keys_expire_at if in_force else ()
-        told = {Peer("coordinator", number) for number, end in enumerate(ends) if not end}
-        revoked = told & deployment.register.revoked_servers()
+        told = unchecked_index(in_force).revoked_coordinators if in_force else []
+        coordinators, revoked = servers.nodes("coordinator"), deployment.register.revoked_servers()
         return Layout(
             deployment.settings.timetable,
-            [peer_name(peer) for peer in servers.nodes("coordinator") if peer not in revoked],
+            [peer_name(peer) for peer in coordinators if peer not in revoked],
+            [peer_name(peer) for peer in coordinators if peer in revoked and peer.number not in told],
             servers.index.brokers,
             servers.notes.waiting_pairs,
             deployment.register.store.fact("last_command"),

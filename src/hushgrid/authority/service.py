@@ -175,7 +175,7 @@ class _Service:
         listed = {address for pair in layout.brokers for address in pair}
         for address in self._servers.keys() - listed:
             self._servers.pop(address).client.close()
-        self._listen_to({*self._questions.askers, *layout.coordinators})
+        self._listen_to(layout.coordinators)
         for address in listed - self._servers.keys():
             self._servers[address] = _Server(
                 address, self._credentials, self._waiting, self._questions, self._revoked
@@ -230,7 +230,7 @@ class _Service:
         if signed_index and up:
             server = random.choice(up)  # the pieces of two copies would get mixed
             async with self._sending:
-                for name in self._layout.coordinators:
+                for name in (*self._layout.coordinators, *self._layout.newly_revoked):
                     await server.send(subject(ENROLMENT, name), Bundle(signed_index).encode())
 
     def _listen_to(self, coordinators: Iterable[str]) -> None:
@@ -241,7 +241,6 @@ class _Service:
 
     def _shut_out_the_revoked(self) -> None:
         """A revoked leader is first given the time to learn of that, since nobody else may tell it."""
-        self._listen_to(self._layout.coordinators)
         if signed_index := self._layout.in_force:
             with contextlib.closing(Store.open(authority_folder(self._folder))) as store:
                 self._revoked.follow(unchecked_index(signed_index), store.part)

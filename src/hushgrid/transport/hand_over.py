@@ -23,6 +23,7 @@ class HandOver:
         if is_about_parts(whole):
             self._try(lambda: fetcher.hear(ENROLMENT, whole, lambda _: None))  # the service asks nothing
         elif hashes := self._membership.to_fetch(whole):
+            self._membership.note_index(whole)
             fetcher.fetch(ENROLMENT, hashes, self._ask, lambda: self._adopt(whole))
         else:
             self._adopt(whole)

@@ -94,6 +94,7 @@ class FileMembership(ListedKeys):
         self._recent: deque[Mapping[bytes, bytes]] = deque(maxlen=_RECENT_DIRECTORIES)
         """The parts of a server's last few directories, which others may still be fetching."""
         self.holds_records = False
+        self._revoked_by_version = 0
         self._highest_caller = self._highest_holder = -1
         """Of the hosts that were turned away as unlisted, and of those among them that hold records."""
         self._directory_watch = Watch(config.directory)
@@ -187,6 +188,12 @@ class FileMembership(ListedKeys):
             return []
         return [] if all(map(self.part, index.hashes)) else index.hashes
 
+    def note_index(self, signed: bytes) -> None:
+        """Takes one that `to_fetch` has passed. A coordinator that it revokes is given none of its parts."""
+        index = open_index(Bundle.decode(signed).index, self.identity.authority)
+        if self._config.number in index.revoked_coordinators:
+            self._revoked_by_version = max(self._revoked_by_version, index.version)
+
     def note_unlisted(self, caller: Peer, holds_records: bool) -> None:
         if caller.role == "host":
             self._highest_caller = max(self._highest_caller, caller.number)
@@ -204,7 +211,10 @@ class FileMembership(ListedKeys):
     @property
     def key_problem(self) -> str | None:
         copy_keys = f"copy the newest {KEY_FILE} and {CERTIFICATE_FILE} to {self._config.keys}"
-        if self.directory.has_revoked(self.identity.credential):
+        if (
+            self.directory.has_revoked(self.identity.credential)
+            or self._revoked_by_version > self.fleet.version
+        ):
             return f"its certificate is revoked; {copy_keys}"
         if self._listed is None or not self._is_current(self._listed):
             return (
@@ -237,6 +247,9 @@ class FileMembership(ListedKeys):
         """Returns its announcement, unless it conflicts. A restored authority must not go on from such."""
         offered = self._offer.directory
         return offered.announcement if offered and not offered.conflict_with(self.directory) else b""
+
+    def offer_revokes(self, peer: Peer) -> bool:
+        return peer.role == "coordinator" and self._offer.revokes(peer.number, self.directory)
 
     def read_genuine(self, path: Path) -> Directory:
         """Raises `OSError` or `Rejected`."""

@@ -1,7 +1,7 @@
 """The directory that the authority has offered to the auditor, and that it has yet to adopt.
 
 The leader usually passes the same one on soon, and between two intervals, where it costs nothing. If it has
-not done so in a day, the auditor adopts the offer.
+not done so in a day, the auditor adopts the offer. Meanwhile it serves no coordinator that the offer revokes.
 """
 
 import contextlib
@@ -37,6 +37,14 @@ class Offer:
         return (
             bool(keys and keys <= self.directory.charter.stolen_keys)
             or time.time() > self._made_at + OFFER_DUE_AFTER_S
+        )
+
+    def revokes(self, coordinator: int, held: Directory) -> bool:
+        """Returns whether it calls stolen the key with which that coordinator signs under `held`."""
+        if self.directory is None or coordinator >= len(held.record_keys):
+            return False
+        return any(
+            key.public in self.directory.charter.stolen_keys for key in held.record_keys[coordinator][-1:]
         )
 
     def take(self, directory: Directory) -> None:

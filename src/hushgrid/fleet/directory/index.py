@@ -76,6 +76,11 @@ class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True)
             *dict.fromkeys((self.charter, *(each for row in self.cells for each in (row.roll, row.keys))))
         ]
 
+    @property
+    def revoked_coordinators(self) -> list[int]:
+        """Returns those whose newest key has no certificate left."""
+        return [number for number, end in enumerate(self.keys_expire_at) if not end]
+
     def descends_from(self, signed: bytes, version: int) -> bool | None:
         """Returns whether it was made from that index. It is None if its `ancestors` lack that version."""
         start = _ANCESTOR_BYTES * (self.version - 1 - version)

@@ -160,6 +160,9 @@ class ReplicaRuntime(Runtime):
     # Keeping the workers going.
 
     def _deliver(self, peer: Peer, message: m.Message) -> None:
+        """A revoked coordinator may still bring the directory, since it may be the only one that has it."""
+        if self.membership.offer_revokes(peer) and not isinstance(message, m.NewDirectory):
+            return self.drop("revoked", peer)
         super()._deliver(peer, message)
         if isinstance(message, m.NewDirectory) and self._pool:
             self._deal()
