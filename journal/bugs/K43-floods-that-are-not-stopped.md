@@ -6,7 +6,7 @@ Status: partly fixed
 
 **Cause.** A host tells no server whom it has cut off.
 
-**Fix.** A host reports each cut-off to its servers, and a concentrator passes it on. `status` names a host that two others accuse, and says how many do. One is not enough, or any home could get a neighbour named. Nobody is cut off on that word. Servers of 0.3.0 skip the new message.
+**Fix.** A host reports each cut-off to its servers, and a concentrator passes it on. `status` names the accused, and says how many accuse it. At first it needed two, lest any home get a neighbour named. But then a home that floods one neighbour was never named, so a lone accuser is now named beside it. Nobody is cut off on that word. Servers of 0.3.0 skip the new message.
 
 **Open.** A flood within the budget looks like honest traffic. Handshakes have no limit by address. That was not built: many homes may share one address, so a limit low enough to matter would refuse them when all dial at once.
 

@@ -86,13 +86,11 @@ They also list some faults that have no file here.
 | [N1010](N1010-a-revocation-after-a-deleted-record.md) | After a deleted record, revoking the culprit stopped the ledger | partly fixed |
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
 | [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
-| [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down gets stale records signed | partly fixed |
 | [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
 | [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
 | [K1](K1-restored-authority-forgets.md) | a restored authority forgot confirmed changes | partly fixed |
 | [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | partly fixed |
 | [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | partly fixed |
-| [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol is signed while the leader can't speak it | open |
 | [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | partly fixed |
 | [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | partly fixed |
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
@@ -638,6 +636,9 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate left out a host with a slow disk | fixed |
 | [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | fixed |
 | [N1065](N1065-a-clock-that-is-set-right.md) | a host whose clock was set right held, since its neighbours were down | fixed |
+| [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
+| [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
+| [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |
 
 ## Suspected, and tried without harm
 

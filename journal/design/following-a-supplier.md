@@ -32,6 +32,6 @@ The VEN runs the same function, to learn whether to post and which alarms to rai
 ## What it cost
 
 - A record grows by about 35 bytes for each request to come, and by nothing without a VEN.
-- An auditor of 0.3.0 signs no further field, and knows neither reshaping nor the zone. Auditors must be upgraded before coordinators.
+- An auditor of 0.3.0 signs no further field, and knows neither reshaping nor the zone. Until it is upgraded, [the VEN posts plain orders](../bugs/N1300-a-ven-beside-an-older-auditor.md).
 - An operator who runs a false VTN can trim a called event by single intervals, and so give its premium twelve sizes. It can only take away, within hours that the programme allowed.
 - A poll takes four requests in place of one, and six when something has changed.
