@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Prices are stored from the gate that the answer names. An order carries its `first_interval`. A reading that comes after its gate is not posted. See [the design](../design/posts-start-at-a-gate.md).
 
-**Test.** `tests/console/test_closed_gates.py`, and `test_a_reading_that_comes_after_the_gate_replaces_none_from_before_it`.
+**Test.** `tests/console/test_closed_gates.py`, and `test_a_reading_that_comes_after_the_gate_replaces_none_from_before_it`. In a browser: `cancels_the_event_while_the_auditor_is_away`, in `tests/pages/test_console_through_an_event.py`.

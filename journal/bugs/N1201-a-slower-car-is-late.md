@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by.** A review of the known issues.
 
-**How it showed.** A one-phase car that came after a three-phase one waited as if it could draw 11 kW, and left short.
+**How it showed.** A one-phase car that came after a three-phase one waited as if it could draw 11 kW, and left 55% short on real processes. It is now ready.
 
 **Cause.** A charger had shown its power once and for all.
 

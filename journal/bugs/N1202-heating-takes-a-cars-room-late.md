@@ -4,7 +4,7 @@ Status: partly fixed
 
 **Found by.** A review of the known issues.
 
-**How it showed.** A car waited for its last hour, and a cold room or tank then took its room.
+**How it showed.** A car waited until it had to charge, and a cold room then took its room. On real processes it left 27% short, and is now ready.
 
 **Cause.** Its plan took off only the duties of the moment.
 

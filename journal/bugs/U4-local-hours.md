@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** They go by the charter's calendar. Where gates fall on the clock's hours, the console takes no other start.
 
-**Test.** `test_an_event_starts_on_the_hour_of_the_boards_zone_and_at_no_other_time`, in `tests/console/test_events.py`.
+**Test.** `test_an_event_starts_on_the_hour_of_the_boards_zone_and_at_no_other_time`, in `tests/console/test_events.py`. In a browser: `test_an_event_starts_on_the_hour_of_a_zone_that_is_half_an_hour_off`.

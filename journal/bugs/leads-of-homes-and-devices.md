@@ -28,3 +28,6 @@ They also noted these, without counting them.
 | A charger with no TriggerMessage is not steered after a restart, until it gives a status | Shown. Its power now shows that it is charging: `test_a_charger_that_cannot_be_asked_its_status_shows_its_car_by_charging` |
 | An inverter was held low after a cloud | Shown, for 57 s: the meter saw the sun first, and that was taken for other export. Panels may now have risen to their limit since their reading: `test_panels_get_their_room_back_after_a_cloud_though_the_meter_shows_the_sun_first` |
 | A battery was cut just after the first gate | Shown on real processes, in 4 of 12 runs of 0.3.0. With no steady moment yet, a meter that showed its start first was taken for other load. The rest now stays as it was while a command takes effect: `test_a_battery_is_not_cut_at_the_first_gate_though_the_meter_shows_its_start_first` |
+| A load point that is removed from evcc counts for good | Shown: [N1203](N1203-a-removed-load-point-counts.md) |
+| A silent car keeps an assumed fuse binding | True, and kept: it may be drawing, and the heating's duty is spared. `test_a_car_that_is_silent_may_draw` |
+| A tank chatters in random house 1116 | It did not show. That tank switched once in four intervals of 300 s, and never in seven of 150 s. In houses 1100 to 1115 none switched twice |
