@@ -13,3 +13,4 @@ For 50,000 homes of six rows, reading took 1.27, 1.53 and 1.81 s of CPU against 
 Left: a flip in the one copy between that comparison and the host's checksum, and in other equipment, whose values have no earlier form to compare with.
 
 **Test.** `test_a_bit_that_flips_in_memory_once_the_file_is_parsed_is_not_cleared`, in `tests/services/test_damaged_bid_files.py`.
+`as_the_equipment_hands_them_over`, in `tests/protocol/lies/test_faulty_memory.py`, is expected to fail.

@@ -16,6 +16,9 @@ Status: open
 That would end it. It was measured and not adopted: it doubles every home's proof in every interval, and hosts and servers of 0.3.0 could not share a pass with it.
 The bug needs supply and demand to stay within 42 W at every price, and its result is a stale record, not a wrong one.
 
+With two roots for every member, the three cases of `400_000_single_homes` pass, and so do the tests of slow homes and of messages' sizes. No others were run.
+It is unfinished: the second root must follow the cell's protocol, in the prover and both verifiers. That would answer the objection about 0.3.0.
+
 Rounding both ways was not built. A leader that chooses the participants defeats it, so the hard bound would only halve.
 
 **Test.** The expected failures of `tests/protocol/simulated/test_rounding.py`.

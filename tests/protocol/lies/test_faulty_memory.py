@@ -126,6 +126,14 @@ def test_one_while_the_equipment_reads_them_goes_no_further_than_the_homes_ratin
     assert (record.left_out.tolist(), record.homes_kw) == ([A_HOME], pytest.approx(HOMES - 1))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the only copy has no checksum yet")
+def test_one_as_the_equipment_hands_them_over_gives_no_wrong_record(monkeypatch):
+    read = VirtualEquipment.bids
+    monkeypatch.setattr(VirtualEquipment, "bids", lambda *given: spoiled(read(*given)))
+    record = Street().record
+    assert record.homes_kw == pytest.approx(record.homes)
+
+
 # The leader's.
 
 
