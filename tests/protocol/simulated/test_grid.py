@@ -15,7 +15,7 @@ from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.check.central import Curves
 from hushgrid_testbed.scenario.markets import CAP, FLOOR, Market
 from hushgrid_testbed.simulator.audit import audit
-from tests.protocol.simulated.grid import TERMS, connected, order, played, town
+from tests.protocol.simulated.grid import HOMES, TERMS, connected, order, played, town
 from tests.protocol.simulated.support import TUNINGS, cluster_for
 
 
@@ -49,6 +49,26 @@ def test_the_residual_follows_the_meter_and_is_held_while_it_is_silent_or_absurd
     records = played(town(*[2.0] * 5), [60] * 5, [10, 12, np.nan, 1e12, 14]).ledger.records
     assert [record.residual_kw for record in records] == pytest.approx([10, 10, 12, 12, 12])
     assert [record.meter_stale for record in records] == [False, False, False, True, True]
+
+
+AN_INTERVAL_OLD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the residual is an interval old"
+)
+
+
+@pytest.mark.parametrize("rise_kw", [0.0, pytest.param(2.0, marks=AN_INTERVAL_OLD)])
+def test_batteries_keep_the_meter_to_the_target_while_other_load_rises(rise_kw):
+    other_kw = [10.0, 10.0 + rise_kw]
+    last = played(town(4.0, 4.0), [-30] * 2, other_kw).setpoints(1)
+    assert sum(each.setpoint_kw.sum() for each in last) + other_kw[1] <= 1.005 * TERMS.target_kw
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lie within a rating is a possible true bid")
+def test_a_member_that_bids_load_which_it_lacks_does_not_move_the_price():
+    market = town(4.0, 4.0)
+    market.rows[1].append(Row(HOMES, "false", 4.0, 4.0, 0, 0))
+    honest, lied = played(market, [-30] * 2, [10] * 2).ledger.records
+    assert lied.price == pytest.approx(honest.price, rel=0.005)
 
 
 def test_an_island_sheds_load_only_if_it_is_set_to_and_still_refuses_a_surplus():

@@ -71,6 +71,13 @@ def test_one_shortage_alone_moves_nothing():
     assert reasons == [None, "shortage", None, None] and outputs_kw == pytest.approx([100.0] * 4)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a generator that held would never end it")
+def test_nor_does_a_longer_one():
+    reasons, outputs_kw = played(100.0, [100.0] + [150.0] * 9)
+    stale_kw = [kw for reason, kw in zip(reasons, outputs_kw[1:], strict=False) if reason]
+    assert max(stale_kw) == pytest.approx(100.0)
+
+
 def test_demand_that_falls_back_is_met_at_once():
     reasons, outputs_kw = played(100.0, [100.0, 150.0, 150.0] + [100.0] * 4)
     assert reasons == [None, "shortage", "shortage", None, None, None, None]
