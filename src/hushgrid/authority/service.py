@@ -168,6 +168,8 @@ class _Service:
             await stopped.wait()
             for task in tasks:
                 task.cancel()
+        for server in self._servers.values():
+            server.client.close()
 
     def _follow(self, layout: hand_over.Layout) -> None:
         """Dials the brokers that are new, and leaves those that are no longer listed."""

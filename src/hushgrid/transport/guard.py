@@ -204,6 +204,8 @@ class Guard:
                 look_at = now + max(_LOOK_EVERY_S, _LOOK_EVERY_S_A_CONNECTION * self._connections)
                 self._look()
             await asyncio.sleep(TICK_S)
+        self._system.close()
+        self._fleet.close()
 
     def broker_up(self, address: str) -> None:
         log.info("guarding", extra={"fields": {"address": address}})
