@@ -18,7 +18,7 @@ def post(site: Site, *orders: tuple[str, dict]) -> None:
 
 def post_price(site: Site, price: float, first_interval: int = 1) -> None:
     """For the twelve intervals from that one."""
-    body = {"first_interval": first_interval, "prices": [price]}
+    body = {"first_interval": first_interval, "per": "MWh", "prices": [price]}
     assert site.client(site.board()).post("/api/prices", json=body).is_success
 
 

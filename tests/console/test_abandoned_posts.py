@@ -21,12 +21,12 @@ ORDER = f"/api/controls/generators/{HOMES}"
 OLD = {
     "/api/meter": {"import_kw": 5000},
     ORDER: {"out": True},
-    "/api/prices": {"first_interval": 1, "prices": [900]},
+    "/api/prices": {"first_interval": 1, "per": "MWh", "prices": [900]},
 }
 NEW = {
     "/api/meter": {"import_kw": 100},
     ORDER: {"out": False},
-    "/api/prices": {"first_interval": 1, "prices": [60]},
+    "/api/prices": {"first_interval": 1, "per": "MWh", "prices": [60]},
 }
 
 
@@ -69,7 +69,7 @@ def test_what_waited_through_a_pause_is_not_posted(site, is_closed):
         console.send_signal(signal.SIGCONT)
         if not is_closed:
             assert [link.getresponse().status for link in links] == [424] * len(links)
-        later = {"first_interval": 500, "prices": [7]}
+        later = {"first_interval": 500, "per": "MWh", "prices": [7]}
         eventually(lambda: client.post("/api/prices", json=later).is_success)
     before, after = confirmed, site.posted()
     assert (after.orders, after.reading, after.wholesale_price(1)) == (before.orders, before.reading, 60)

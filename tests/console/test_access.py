@@ -35,7 +35,7 @@ ALLOWED = {
 }
 CHANGES = {
     "/api/meter": ({"operator", "meter"}, {"import_kw": 1}),
-    "/api/prices": ({"operator", "meter"}, {"first_interval": 1, "prices": [1]}),
+    "/api/prices": ({"operator", "meter"}, {"first_interval": 1, "per": "MWh", "prices": [1]}),
     "/api/controls/terms": ({"operator"}, {"target_kw": 1}),
     "/api/controls/generators/{agent}": ({"operator"}, {"out": True}),
     "/api/alarms/{code}/acknowledge": ({"operator"}, {}),

@@ -75,18 +75,22 @@ def test_an_interval_takes_the_price_that_covers_its_gate(tmp_path: Path) -> Non
     site.commit(2)
     meter = site.client(site.board(), "meter")
     starts_at = datetime.fromtimestamp(first_gate_at + 450, UTC).isoformat()
-    filed = meter.post("/api/prices", json={"starts_at": starts_at, "step_s": 900, "prices": [45, -8]})
+    filed = meter.post(
+        "/api/prices", json={"starts_at": starts_at, "step_s": 900, "per": "MWh", "prices": [45, -8]}
+    )
     assert filed.json() == {"first_interval": 2, "last_interval": 7}
-    assert meter.post("/api/prices", json={"first_interval": 6, "step_s": 300, "prices": [0]}).is_success
+    assert meter.post(
+        "/api/prices", json={"first_interval": 6, "step_s": 300, "per": "MWh", "prices": [0]}
+    ).is_success
     for wrong in (
         {"starts_at": "2027-01-06T00:00"},
         {"starts_at": starts_at, "first_interval": 2},
         {"first_interval": 2, "step_s": 60},
-        {"first_interval": 2, "prices": [1e300]},
+        {"first_interval": 2, "per": "MWh", "prices": [1e300]},
         {"first_interval": 1, "step_s": 300},
         {},
     ):
-        assert meter.post("/api/prices", json={"prices": [1]} | wrong).status_code == 400, wrong
+        assert meter.post("/api/prices", json={"per": "MWh", "prices": [1]} | wrong).status_code == 400, wrong
     assert [at_gate(site, n).bid.wholesale_price for n in range(1, 9)] == [100, 45, 45, 45, -8, 0, -8, 100]
     posted = meter.get("/api/prices").json()
     spans = [(each["first_interval"], each["last_interval"], each["price"]) for each in posted]
@@ -202,7 +206,9 @@ def test_while_the_ledger_is_away_a_control_is_refused_but_an_alarm_can_be_ackno
 def test_prices_that_do_not_fit_are_refused_and_push_none_out(tmp_path: Path) -> None:
     site = Site(tmp_path)
     client = site.client(site.board())
-    posts = [{"first_interval": 672 * n, "step_s": 300, "prices": [7 + n] * 672} for n in range(3)]
+    posts = [
+        {"first_interval": 672 * n, "step_s": 300, "per": "MWh", "prices": [7 + n] * 672} for n in range(3)
+    ]
     *kept, refused = (client.post("/api/prices", json=post) for post in posts)
     assert [answer.status_code for answer in (*kept, refused)] == [200, 200, 429]
     assert "2000 prices" in refused.text
@@ -210,7 +216,7 @@ def test_prices_that_do_not_fit_are_refused_and_push_none_out(tmp_path: Path) ->
 
 
 def hourly(first_interval, prices):
-    return {"first_interval": first_interval, "step_s": 3600, "prices": prices}
+    return {"first_interval": first_interval, "step_s": 3600, "per": "MWh", "prices": prices}
 
 
 def test_prices_that_later_ones_cover_take_no_room(tmp_path: Path) -> None:
@@ -230,6 +236,6 @@ def test_prices_for_a_distant_time_cannot_keep_all_others_out(tmp_path: Path) ->
     for first in (10**5, 2 * 10**5):
         assert client.post("/api/prices", json=hourly(first, [1] * 1000)).is_success
     for step_s in (86_400, 300):
-        post = {"first_interval": 0, "step_s": step_s, "prices": [step_s / 100] * 1000}
+        post = {"first_interval": 0, "step_s": step_s, "per": "MWh", "prices": [step_s / 100] * 1000}
         assert client.post("/api/prices", json=post).is_success
     assert at_gate(site, 0).bid.wholesale_price == 3

@@ -104,6 +104,6 @@ def test_prices_that_are_gone_raise_a_warning_and_too_many_displace_none(site):
     assert list(alarms(site)) == ["prices_missing"]
     meter = site.client(site.board(), "meter")
     for first, status in ((3, 200), (1003, 200), (2003, 429)):
-        body = {"first_interval": first, "step_s": 300, "prices": [45] * 1000}
+        body = {"first_interval": first, "step_s": 300, "per": "MWh", "prices": [45] * 1000}
         assert meter.post("/api/prices", json=body).status_code == status
     assert alarms(site) == {}

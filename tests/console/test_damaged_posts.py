@@ -55,7 +55,7 @@ def test_damage_is_not_served_and_is_reported_until_the_operator_posts_again(tmp
         command("status", site.config_file, "--json")
         return [problem["code"] for problem in json.loads(capsys.readouterr().out)["problems"]]
 
-    prices = {"first_interval": 0, "prices": [60.5]}
+    prices = {"first_interval": 0, "per": "MWh", "prices": [60.5]}
     assert client.post("/api/prices", json=prices).is_success
     priced, stored = site.at_gate(), tmp_path / "ledger.db.grid"
     stored.write_bytes((int.from_bytes(data := stored.read_bytes()) ^ 1 << 100).to_bytes(len(data)))
@@ -73,7 +73,7 @@ def test_damage_is_not_served_and_is_reported_until_the_operator_posts_again(tmp
 
 def test_a_file_that_is_cut_to_nothing_is_reported(tmp_path, capsys) -> None:
     site = Site(tmp_path)
-    site.client(site.board()).post("/api/prices", json={"first_interval": 0, "prices": [60.5]})
+    site.client(site.board()).post("/api/prices", json={"first_interval": 0, "per": "MWh", "prices": [60.5]})
     (tmp_path / "ledger.db.grid").write_bytes(b"")
     site.report()
     command("status", site.config_file, "--json")

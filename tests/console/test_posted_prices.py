@@ -19,7 +19,9 @@ def post(tmp_path):
 
     def post(prices, late_s=0, **more):
         starts_at = datetime.fromtimestamp(first_gate_at + 3600 + late_s, UTC).isoformat()
-        return client.post("/api/prices", json={"starts_at": starts_at, "prices": prices} | more)
+        return client.post(
+            "/api/prices", json={"starts_at": starts_at, "per": "MWh", "prices": prices} | more
+        )
 
     return post
 
@@ -66,8 +68,8 @@ def test_no_price_is_confirmed_for_an_interval_that_is_being_cleared(tmp_path):
     site.commit(2)
     meter = site.client(site.board(), "meter")
     post = {"first_interval": 2, "step_s": 300}
-    assert meter.post("/api/prices", json=post | {"prices": [900]}).status_code == 400
-    filed = meter.post("/api/prices", json=post | {"prices": [900, 900]})
+    assert meter.post("/api/prices", json=post | {"per": "MWh", "prices": [900]}).status_code == 400
+    filed = meter.post("/api/prices", json=post | {"per": "MWh", "prices": [900, 900]})
     assert filed.json() == {"first_interval": 3, "last_interval": 3}
 
 
@@ -95,7 +97,7 @@ def as_the_gate_closes(tmp_path, route, post):
 
 
 def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
-    post = {"first_interval": 3, "step_s": 300, "prices": [900]}
+    post = {"first_interval": 3, "step_s": 300, "per": "MWh", "prices": [900]}
     assert as_the_gate_closes(tmp_path, "/api/prices", post).status_code == 400
 
 
@@ -116,5 +118,7 @@ def test_nor_a_price_by_a_console_whose_clock_is_a_few_seconds_slow(tmp_path, le
         with mock.patch.object(time, "monotonic", return_value=time.monotonic() - ago_s):
             clock.see(mock.Mock(committed_at=gate_at + 0.4 - ago_s))
     with mock.patch.object(time, "time", return_value=gate_at - 5.6):
-        filed = client.post("/api/prices", json={"first_interval": 3, "step_s": 600, "prices": [900]})
+        filed = client.post(
+            "/api/prices", json={"first_interval": 3, "step_s": 600, "per": "MWh", "prices": [900]}
+        )
     assert filed.json() == {"first_interval": 4, "last_interval": 4}

@@ -40,7 +40,7 @@ def test_the_meter_the_prices_and_the_controls_reach_the_ledger(tmp_path: Path) 
         amend(config, http={"listen": url.removeprefix("http://")}, grid={"mqtt": meter})
         amend(site.machine(AUDITOR) / "node.toml", day_ahead="prices.csv")
         day_ahead = "".join(f"{12 * hour},{hour}\n" for hour in range(999))
-        (site.machine(AUDITOR) / "prices.csv").write_text(f"interval,price\n{day_ahead}")
+        (site.machine(AUDITOR) / "prices.csv").write_text(f"interval,price (per MWh)\n{day_ahead}")
         for host in "host-0", "host-1":
             give_each_home_a_battery(site.machine(host))
         secret = hushgrid("token", config, "ana", "--role", "operator")[1].split()[0]
@@ -66,7 +66,7 @@ def test_the_meter_the_prices_and_the_controls_reach_the_ledger(tmp_path: Path) 
             return eventually(found)
 
         awaited("meter_stale", price=10, import_kw=10, residual_kw=0)
-        post("prices", first_interval=0, step_s=3600, prices=[-5])
+        post("prices", first_interval=0, step_s=3600, per="MWh", prices=[-5])
         awaited(price=-5, import_kw=20)
         awaited(meter_stale=False, residual_kw=7, meanwhile=lambda: post("meter", import_kw=27))
         with MqttPeer(mqtt_port, {"meter": '{"total": {"watts": 32000}}'}) as peer:

@@ -225,7 +225,7 @@ def test_a_new_chain_takes_no_price_order_or_reading_from_the_old_one(tmp_path: 
     old = Site(tmp_path, Timetable(first_gate_at=time.time() + 600))
     untouched = old.at_gate()
     operator, meter = old.client(old.board(), "operator"), old.client(old.board(), "meter")
-    assert meter.post("/api/prices", json={"first_interval": 0, "prices": [900]}).is_success
+    assert meter.post("/api/prices", json={"first_interval": 0, "per": "MWh", "prices": [900]}).is_success
     assert operator.post(f"/api/controls/generators/{HOMES}", json={"out": True}).is_success
     assert old.at_gate().generators_out == (HOMES,)
     old.commit(3)

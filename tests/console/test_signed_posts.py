@@ -142,7 +142,9 @@ def test_a_revoked_coordinators_posts_are_void_until_they_are_made_again(sites):
 def test_a_console_that_knows_its_key_is_revoked_confirms_nothing(sites):
     _, stolen = sites
     give_directory(folder(stolen), serial(stolen))
-    answer = stolen.client(stolen.board()).post("/api/prices", json={"first_interval": 1, "prices": [60]})
+    answer = stolen.client(stolen.board()).post(
+        "/api/prices", json={"first_interval": 1, "per": "MWh", "prices": [60]}
+    )
     assert answer.status_code == 424 and "revoked" in answer.text
 
 
