@@ -81,7 +81,7 @@ class Servers:
     def enrol(self) -> None:
         """The connection's target is below the homes' demand, so that their bids set the price."""
         terms = {"wholesale-price": 10, "peak-price": 3000, "target-kw": 0.8 * self.homes}
-        terms |= {"limit-kw": 5 * self.homes, "cell-hosts": self.cell_hosts}
+        terms |= {"limit-kw": 5 * self.homes, "cell-hosts": self.cell_hosts, "min-homes": 100}
         terms |= {"ledger": "etcd", "etcd-ca": self.etcd.ledger.ca_file}
         roles = ["broker", "auditor", *["coordinator"] * self.coordinators]
         options = [*terms.items(), *((role, self._address()) for role in roles)]

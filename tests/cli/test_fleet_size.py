@@ -23,8 +23,9 @@ def rules_of(grid):
         ("", 3000),
         ("--auditor board.example:7300", 3000),
         ("--auditor board.example:7300 --min-homes 2999", 2999),
-        ("--auditor 127.0.0.1:7450", 100),
-        ("--auditor 127.0.0.1:7450 --min-homes 3000", 3000),
+        ("--auditor 127.0.0.1:7450", 3000),
+        ("--auditor localhost:7450", 3000),
+        ("--auditor 127.0.0.1:7450 --min-homes 100", 100),
     ],
 )
 def test_a_fleet_too_small_for_privacy_is_a_stated_choice_whose_cost_is_shown(tmp_path, options, min_homes):

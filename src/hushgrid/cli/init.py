@@ -13,7 +13,7 @@ from hushgrid.authority.register import Register
 from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
 from hushgrid.cli.enroll.currency import parse_currency
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
-from hushgrid.cli.fleet_size import TRIAL_HOMES, usual_min_homes, what_it_costs
+from hushgrid.cli.fleet_size import what_it_costs
 from hushgrid.cli.ratings import parse_rating
 from hushgrid.cli.times import machines_calendar, parse_zone
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
@@ -61,8 +61,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--min-homes",
         type=int,
-        help=f"with fewer, an interval is refused (default {PRIVATE_HOMES}, which privacy needs; "
-        f"{TRIAL_HOMES} in a trial, which gives --auditor a loopback address)",
+        default=PRIVATE_HOMES,
+        help="with fewer, an interval is refused (default %(default)s, which privacy needs)",
     )
     add("--min-share", type=float, default=0.75, help="likewise, as a share of all homes (default 0.75)")
     add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
@@ -95,8 +95,7 @@ def main(arguments: argparse.Namespace) -> int:
     timetable = timetable_of(arguments.period_s, arguments.first_gate_at, arguments.deadline_s)
     settings = Settings(timetable, _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments))
     calendar = arguments.zone or machines_calendar()
-    given = arguments.min_homes
-    min_homes = usual_min_homes(arguments.auditor or ()) if given is None else given
+    min_homes = arguments.min_homes
     register = Register.create(
         arguments.price_floor,
         arguments.price_cap,
