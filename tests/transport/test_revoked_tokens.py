@@ -1,6 +1,7 @@
 """A revocation reaches every running broker through the coordinators, and no broker's files are touched."""
 
 import json
+import signal
 import subprocess
 import time
 from contextlib import closing
@@ -67,6 +68,13 @@ class Revoking(Brokered):
 
     def folder(self, number):
         return self.made.folder / f"broker-{number}"
+
+    def reload_broker(self, number):
+        """Returns once the server has read its config again, which a changed setting shows."""
+        path, log = self.folder(number) / "nats.conf", self.folder(number) / "reloaded.log"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"log_file": str(log)}))
+        self.brokers[number].send_signal(signal.SIGHUP)
+        self.until(lambda: log.exists() and "Reloaded server configuration" in log.read_text())
 
     def stop_broker(self, number):
         helpers = psutil.Process(self.brokers[number].pid).children(recursive=True)
@@ -139,6 +147,20 @@ def test_a_revoked_token_does_not_get_into_a_restarted_broker_even_once(net):
 
 
 @pytest.mark.processes
+def test_a_revoked_token_does_not_get_into_a_reloaded_broker_even_once(net):
+    net.start(COORDINATOR)
+    thieves, innocent = net.connected(net.holders(HOST_0)), net.connected(net.holders(HOST_1))
+    net.revoke(net.serial(HOST_0))
+    net.refuses(thieves)
+    for each in thieves:
+        each.nats.close()
+    net.reload_broker(0)
+    thief = net.holders(HOST_0)[0]
+    net.until(lambda: thief.is_refused or thief.connections)
+    assert (thief.connections, innocent[0].connections) == (0, 1)
+
+
+@pytest.mark.processes
 def test_a_broker_that_was_down_and_has_a_damaged_file_catches_up_on_many_pages(net):
     net.stop_broker(0)
     (net.folder(0) / KEPT_FILE).write_bytes(b"\x91\xc4\x03bad")
@@ -169,7 +191,7 @@ def test_a_guard_that_is_killed_is_replaced_and_finds_the_connections_from_befor
 
 
 @pytest.mark.processes
-def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_restart(net):
+def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_restart_and_reload(net):
     def start_bare_server():
         net.stop_broker(0)
         argv = [find_server(), "--config", "nats.conf"]
@@ -181,6 +203,8 @@ def test_a_guard_beside_a_server_of_ones_own_revokes_there_and_outlives_its_rest
     net.start(COORDINATOR)
     assert net.refuses(net.holders(HOST_0)[:1])
     start_bare_server()
+    assert net.refuses(net.holders(HOST_0)[:1])
+    net.reload_broker(0)
     assert net.refuses(net.holders(HOST_0)[:1])
 
 

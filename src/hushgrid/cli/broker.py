@@ -19,15 +19,13 @@ from hushgrid.fleet.broker_access import GuardAccess
 from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
-from hushgrid.system.files import replace_file
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import allow_open_files
 from hushgrid.system.release import needs_extra
 from hushgrid.transport.guard import Guard
-from hushgrid.transport.revocations import KeptPages
+from hushgrid.transport.revocations import KeptPages, write_refusing_config
 
 _PROGRAM = "nats-server"
-_REFUSING_FILE = "revoked-tokens.conf"
 _LOOK_EVERY_S = 0.25
 
 
@@ -72,12 +70,8 @@ def main(arguments: argparse.Namespace) -> int:
 def _with_the_revoked_tokens(config: Path) -> Path:
     """Returns a config with which the server refuses them before its guard has reached it."""
     try:
-        written = json.loads(config.read_bytes())
-        access = GuardAccess(written, config.with_name(GUARD_KEY_FILE).read_bytes())
-        if revoked := KeptPages(access, config.parent).foremost():
-            written["resolver_preload"][access.account] = access.account_jwt(revoked)
-            replace_file(refusing := config.with_name(_REFUSING_FILE), json.dumps(written, indent=2).encode())
-            return refusing
+        access = GuardAccess(json.loads(config.read_bytes()), config.with_name(GUARD_KEY_FILE).read_bytes())
+        return write_refusing_config(config, access.accounts(KeptPages(access, config.parent).foremost()))
     except (OSError, ValueError, KeyError, BadInput) as error:
         logging.getLogger(__name__).warning("this broker starts without its revoked tokens: %r", error)
     return config

@@ -212,6 +212,7 @@ class GuardAccess:
         self._key = Ed25519PrivateKey.from_private_bytes(key)
         self._system: str = config["system_account"]
         self.account: str = next(each for each in config["resolver_preload"] if each != self._system)
+        self._accounts: Mapping[str, str] = config["resolver_preload"]
         self.operator = Ed25519PublicKey.from_public_bytes(key_in(_claims(config["operator"])["sub"]))
         self.revoked_in_config = [*_claims(config["resolver_preload"][self.account])["nats"]["revocations"]]
         """Only the config of an earlier release names any."""
@@ -225,6 +226,10 @@ class GuardAccess:
     def account_jwt(self, revoked: Iterable[str]) -> str:
         """Returns the account with these users revoked, and no others."""
         return _account_jwt(self._key, self.account, self._key, revoked)
+
+    def accounts(self, revoked: Iterable[str]) -> dict[str, str]:
+        """Returns the server's `resolver_preload`, with these users revoked."""
+        return {**self._accounts, self.account: self.account_jwt(revoked)}
 
     def _token(self, account: str) -> str:
         claims = {"sub": _nkey(_USER, self._key), "name": GUARD}

@@ -11,9 +11,13 @@ So those only lose a connection, and can dial again at once.
 The coordinators tell it which tokens the authority has revoked, and it has the server refuse them. There may
 be more than a server can be told of. So the guard also closes any connection that such a token makes, and
 from then on puts that one first.
+
+A server that reloads goes back to the list in its config. So the guard keeps that file up to date, and tells
+the server again whenever it lets in a user that it was told to refuse.
 """
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import json
@@ -42,7 +46,7 @@ from hushgrid.system import tcp
 from hushgrid.transport.budget import Offence
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.nats import NatsClient
-from hushgrid.transport.revocations import RevokedTokens
+from hushgrid.transport.revocations import RevokedTokens, write_refusing_config
 
 CUT_OFF = "cut off a host"
 REPLY_SUBJECT = "a token sends reply subjects, which can close the route: revoke it"
@@ -154,6 +158,7 @@ class Guard:
 
     def __init__(self, loop: asyncio.AbstractEventLoop, config_path: Path) -> None:
         config = json.loads(config_path.read_bytes())
+        self._config_path = config_path
         self._name: str = config["server_name"]
         self._access = access = GuardAccess(config, (config_path.parent / GUARD_KEY_FILE).read_bytes())
         # It dials its own machine, which the certificate may know by another name.
@@ -175,6 +180,8 @@ class Guard:
         self._debts = Debts()
         self._refused: set[str] = set()
         """The users that the server was last told to refuse."""
+        self._has_let_one_in = False
+        """Whether one of those has connected since the last look."""
         self._caught: dict[str, None] = {}
         """The revoked users that have connected, the latest last."""
         self._to_refuse: list[str] = []
@@ -265,6 +272,7 @@ class Guard:
 
     def _hear_event(self, event: dict[str, Any], is_new: bool, now: float) -> Iterator[int]:
         client, sent = event["client"], event.get("sent", {})
+        self._has_let_one_in |= is_new and client.get("user") in self._refused
         yield from self._note(client["id"], client.get("user", ""), client.get("tags"))
         reading = self._whose[client["id"]]
         if not is_new:
@@ -296,24 +304,28 @@ class Guard:
             self._list(sort=next(self._orders), limit=_BUSIEST)
         self._debts.forgive(time.time())
         self._to_refuse = [*itertools.islice(reversed(self._caught), MOST_REFUSED)]
-        self._update_refused()
+        self._update_refused(again=self._has_let_one_in)
+        self._has_let_one_in = False
         if named := {cut.host: cut.offence for cut in self._debts.cut_off.values() if cut.host != INVITED}:
             self._fleet.publish(guard_subject(self._name).encode(), json.dumps(named).encode())
 
     def _ask(self, subject: str, request: dict[str, Any]) -> None:
         self._system.publish(f"{subject} {self._replies}".encode(), json.dumps(request).encode())
 
-    def _update_refused(self) -> None:
+    def _update_refused(self, again: bool = False) -> None:
         cut_off = self._debts.cut_off
         refused = set([*cut_off, *self._to_refuse, *self._revoked.foremost][:MOST_REFUSED])
-        if refused == self._refused or not self._system.up:
+        if (refused == self._refused and not again) or not self._system.up:
             return
         for user in (refused - self._refused) & cut_off.keys():
             fields = {"peer": _name(cut_off[user].host), "reason": cut_off[user].offence}
             log.warning(CUT_OFF, extra={"fields": fields | {"for_s": CUT_OFF_FOR_S}})
         self._refused = refused
+        accounts = self._access.accounts(refused)
         update = f"$SYS.REQ.ACCOUNT.{self._access.account}.CLAIMS.UPDATE"
-        self._system.publish(update.encode(), self._access.account_jwt(refused).encode())
+        self._system.publish(update.encode(), accounts[self._access.account].encode())
+        with contextlib.suppress(OSError):  # it then learns of a reload from the first that gets in
+            write_refusing_config(self._config_path, accounts)
 
 
 class _Inbox:

@@ -12,6 +12,7 @@ newer than its own, so a coordinator can neither revoke a token nor revive one.
 
 import contextlib
 import heapq
+import json
 import logging
 import math
 import time
@@ -38,11 +39,13 @@ from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, Place, open_
 from hushgrid.fleet.directory.roll import decode_keys
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import Rejected
+from hushgrid.system.files import replace_file
 from hushgrid.system.kept_file import KeptFile
 from hushgrid.transport.nats import NatsClient
 
 DIGEST, PAGE = b"D", b"P"
 KEPT_FILE = "revoked-tokens.signed"
+REFUSING_FILE = "revoked-tokens.conf"
 TOOK_REVOCATIONS = "took revoked tokens"
 
 _OFFER_EVERY_S = 5.0
@@ -53,6 +56,18 @@ Pages = dict[Place, tuple[int, bytes]]
 """Each page's version, and the signed page."""
 
 log = logging.getLogger(__name__)
+
+
+def write_refusing_config(config: Path, accounts: Mapping[str, str]) -> Path:
+    """Writes and returns a config that is the given one but for these accounts, which list the revoked.
+
+    A server that runs on it refuses them from its start, and after a reload, without waiting for its guard.
+    """
+    text = (
+        f"include {json.dumps(config.name, ensure_ascii=False)}\nresolver_preload: {json.dumps(accounts)}\n"
+    )
+    replace_file(refusing := config.with_name(REFUSING_FILE), text.encode(), durable=False)
+    return refusing
 
 
 def _versions(pages: Pages) -> bytes:
