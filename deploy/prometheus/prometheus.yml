@@ -11,5 +11,8 @@ scrape_configs:
   - job_name: hushgrid
     authorization:
       credentials_file: hushgrid.token
+    # A console on another machine has TLS. For that, add:
+    # scheme: https
+    # tls_config: {ca_file: console-authority.crt}
     static_configs:
       - targets: ["127.0.0.1:8480"]

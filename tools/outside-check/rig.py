@@ -28,6 +28,7 @@ import psutil
 from clients import ETCD, HTTP, MQTT, Clients
 
 PORT, NATS = 22500, 22200
+NO_TLS = "behind_tls_proxy = true\n"  # only the check's own clients are on its network
 USUAL_GENERATOR_KW = 10_000  # the rating that `enroll` gives
 HOME = """host = "node.toml"
 [mqtt]
@@ -411,7 +412,7 @@ class Rig:
         self.B = nodes("broker", b + second_pair, "nats.conf")
         for node in self.C + self.A[:1]:
             text = node.config.read_text().replace("[tuning]", f'[tuning]\nconsensus = "{consensus}"')
-            node.config.write_text(f'{text}\n[http]\nlisten = "0.0.0.0:{HTTP}"\n')
+            node.config.write_text(f'{text}\n[http]\n{NO_TLS * (not old)}listen = "0.0.0.0:{HTTP}"\n')
             node.token = self.token(node, "me", *["--role", "operator"] * (node.role == "c"))
         for member in self.M:
             member.copy("coordinators.crt", source=self.grid)

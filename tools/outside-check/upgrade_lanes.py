@@ -10,7 +10,7 @@ from faults import case, kill, start, strike
 from fork_lanes import made_up_history
 from lanes import CELLS, SMALL, lane, new_key, newest_record
 from misuse_lanes import export, forge
-from rig import now, sh
+from rig import NO_TLS, now, sh
 
 CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60}
 CONNECTION |= {"wholesale_price": 70, "peak_price": 80, "export_spread": 15}
@@ -54,6 +54,9 @@ class Stored:
 
 def install(rig):
     rig.bin = str(rig.repo / ".venv/bin/hushgrid")
+    for node in rig.C + rig.A[:1]:
+        if NO_TLS not in (text := node.config.read_text()):
+            node.config.write_text(text.replace("[http]\n", f"[http]\n{NO_TLS}"))
     rig.history["installed_at"] = now()
     rig.authority("migrate", "--generator-rating-kw", 10_000)
     rig.push()

@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from hushgrid.console.settings import parse_http
 from hushgrid.services.auditor import worker
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.service import serve
@@ -20,6 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     config = load_config(arguments.config, AuditorConfig)
     if arguments.worker is None:
+        parse_http(config.http or {}, arguments.config)  # or its console would be restarted for ever
         serve(config)
         return 0
     try:

@@ -19,7 +19,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from hushgrid.console.connections import identify
 from hushgrid.console.replies import refusal
-from hushgrid.console.settings import Role, Token, find_token, mint_token
+from hushgrid.console.settings import HttpConfig, Role, Token, find_token, mint_token, split_listen
 from hushgrid.console.sign_in import sign_in_page
 
 OPEN_PATHS = ("/healthz", "/openadr3/auth/server", "/openadr3/auth/token")
@@ -96,11 +96,14 @@ def roles_for(path: str, method: str) -> tuple[Role, ...]:
 class Gate:
     """ASGI middleware. It leaves the caller's token in `request.state`, with a way to check it again."""
 
-    def __init__(self, app: ASGIApp, keyring: Keyring, cookie: str, also_open: tuple[str, ...] = ()) -> None:
+    def __init__(
+        self, app: ASGIApp, keyring: Keyring, http: HttpConfig, also_open: tuple[str, ...] = ()
+    ) -> None:
         self._open_paths = OPEN_PATHS + also_open
         self._app = app
         self._keyring = keyring
-        self._cookie = cookie
+        self._cookie = f"hushgrid_{split_listen(http.listen)[1]}"
+        self._is_reached_by_tls = http.is_reached_by_tls
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["path"] in self._open_paths:
@@ -147,7 +150,7 @@ class Gate:
     def _sign_in(self, request: Request, secret: str) -> Response:
         """The redirect takes the token out of the address bar."""
         response = RedirectResponse("/", 303)
-        secure = request.scope["scheme"] == "https"
+        secure = self._is_reached_by_tls or request.scope["scheme"] == "https"
         response.set_cookie(self._cookie, secret, _COOKIE_S, secure=secure, httponly=True, samesite="lax")
         return response
 

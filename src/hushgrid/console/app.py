@@ -21,7 +21,7 @@ from hushgrid.console.board import Board
 from hushgrid.console.events.routes import routes as event_routes
 from hushgrid.console.metrics import ClusterMetrics
 from hushgrid.console.replies import bodies, refusal
-from hushgrid.console.settings import HttpConfig, split_listen
+from hushgrid.console.settings import HttpConfig
 from hushgrid.protocol.ledger import Unavailable
 
 _MAX_BODY_BYTES = 16_384
@@ -87,7 +87,7 @@ def behind_the_gate(
     app: FastAPI, keyring: Keyring, http: HttpConfig, also_open: tuple[str, ...] = ()
 ) -> ASGIApp:
     # Browsers share cookies between ports, and several coordinators may share a machine.
-    return _with_headers(Gate(app, keyring, f"hushgrid_{split_listen(http.listen)[1]}", also_open))
+    return _with_headers(Gate(app, keyring, http, also_open))
 
 
 async def _refuse(store: str, request: Request, error: Exception) -> Response:

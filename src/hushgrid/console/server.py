@@ -6,7 +6,6 @@ import socket
 import ssl
 import threading
 import time
-from ipaddress import ip_address
 from pathlib import Path
 
 import uvicorn
@@ -93,14 +92,11 @@ def _public_page(config: AuditorConfig, http: HttpConfig, copy: Copy) -> PublicP
 def _listen(http: HttpConfig, path: Path) -> socket.socket:
     host, port = split_listen(http.listen)
     try:
-        listener = socket.create_server(
+        return socket.create_server(
             (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET, backlog=_BACKLOG
         )
     except OSError as error:
         raise BadInput(f"{path}: [http] can't listen on {http.listen}: {error.strerror}") from error
-    if not http.cert_file and not ip_address(listener.getsockname()[0]).is_loopback:
-        _log.warning("tokens will cross the network in the clear; set cert_file and key_file under [http]")
-    return listener
 
 
 def _tls_files(http: HttpConfig, path: Path) -> tuple[Path, Path] | tuple[None, None]:

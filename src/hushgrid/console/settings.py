@@ -10,6 +10,7 @@ import re
 import secrets
 import zlib
 from collections.abc import Iterable
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
@@ -25,7 +26,6 @@ readings and prices. The others reach one feed each."""
 _NAMED = re.compile(
     r"market|(generator|host|cell|concentrator|auditor|coordinator)-(0|[1-9][0-9]*)|\S+:[0-9]+"
 )
-_LOOPBACK = ("localhost", "127.0.0.1", "::1")
 _Url = Annotated[str, msgspec.Meta(pattern=r"^[!-~]{1,2000}\Z")]
 _Kilowatts = Annotated[float, msgspec.Meta(ge=0, le=MAX_AGENT_KW)]
 
@@ -63,7 +63,7 @@ class VenConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     def __post_init__(self) -> None:
         for url in filter(None, (self.url, self.token_url)):
             parts = urlsplit(url)
-            is_private = parts.scheme == "https" or (parts.scheme == "http" and parts.hostname in _LOOPBACK)
+            is_private = parts.scheme == "https" or (parts.scheme == "http" and _is_loopback(parts.hostname))
             if not (is_private and parts.hostname and parts.port != 0):
                 raise ValueError(f"{url} must begin with https:// and a host, since a secret is sent there")
 
@@ -72,11 +72,15 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     listen: str = "127.0.0.1:8480"
     """HOST:PORT. Without a host, loopback."""
     # Gains: nobody on the network can read or alter this link (not measured). Off because it needs a
-    # certificate, and the default address is loopback. Turn it on if the console listens on any other. It has
+    # certificate, and the default address is loopback. Any other address needs it, or a proxy. It has
     # no journal entry of its own; this part's is journal/design/console.md.
     cert_file: str | None = None
     """PEM, relative to the config's folder. With `key_file` it turns TLS on."""
     key_file: str | None = None
+    # Gains: a proxy on another machine, or in another container, can hold the certificate. Off because the
+    # link from that proxy is in the clear. Turn it on if nothing else can reach `listen` or read that link.
+    # See journal/design/console.md.
+    behind_tls_proxy: bool = False
     currency: str | None = None
     """ISO 4217, for the OpenADR feed."""
     # Gains: members see the price and the auditor's warnings with no token (nothing to measure). Off because
@@ -89,9 +93,14 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     ven: VenConfig | None = None
 
     def __post_init__(self) -> None:
-        split_listen(self.listen)
+        host, _ = split_listen(self.listen)
         if (self.cert_file is None) != (self.key_file is None):
             raise BadInput("[http] needs both cert_file and key_file for TLS, or neither")
+        if not (self.is_reached_by_tls or _is_loopback(host)):
+            raise BadInput(
+                f"tokens would cross the network in the clear to {self.listen}. Listen on 127.0.0.1, or set "
+                "cert_file and key_file. If only a proxy with TLS can reach it, set behind_tls_proxy = true"
+            )
         if len({token.name for token in self.tokens}) < len(self.tokens):
             raise BadInput("[http] has two tokens with one name; rename or remove one")
         if odd := [key for key in self.names if not _NAMED.fullmatch(key)]:
@@ -99,6 +108,10 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
                 f"[http.names] can't name {odd[0]!r}; write market, a broker's HOST:PORT, or generator-N, "
                 "host-N, cell-N, concentrator-N, auditor-N or coordinator-N"
             )
+
+    @property
+    def is_reached_by_tls(self) -> bool:
+        return self.cert_file is not None or self.behind_tls_proxy
 
     @property
     def url(self) -> str:
@@ -143,6 +156,14 @@ def find_token(tokens: Iterable[Token], secret: str) -> Token | None:
     digest = _digest(secret)
     matches = [token for token in tokens if hmac.compare_digest(token.sha256, digest)]
     return matches[0] if matches else None
+
+
+def _is_loopback(host: str | None) -> bool:
+    """No name but `localhost` counts, since any other may come to mean another address."""
+    try:
+        return ip_address(host or "").is_loopback
+    except ValueError:
+        return host is not None and host.lower() == "localhost"
 
 
 def _crc32(name: str, role: Role, sha256: str) -> int:
