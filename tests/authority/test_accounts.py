@@ -7,7 +7,9 @@ import sqlite3
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.fleet.invitations import Credentials
+from hushgrid.authority.accounts import Account, Accounts, Figure
+from hushgrid.authority.deployment import opened
+from hushgrid.fleet.invitations import Credentials, Invitation
 from tests.authority.accounts import PretendAuditor, invite, table, use, with_an_auditor
 from tests.authority.enrolled import hushgrid, output_of
 from tests.authority.joining import Board
@@ -147,6 +149,41 @@ def test_one_account_in_two_spellings_is_one_account(grid, spellings):
     assert len(table(grid, "member")) == 1
 
 
+KEPT_AS_TEXT = (
+    "01001",
+    "'01001",
+    "' 01001",
+    "'01001'",
+    "\u201901001",
+    "`01001",
+    "\t01001",
+    '="01001"',
+    '"=""01001"""',
+    '"""01001"""',
+    '\'="01001"',
+    '=T("01001")',
+    '"=TEXT(1001,""00000"")"',
+    "=01001",
+)
+"""Each is a cell of a CSV file that keeps its leading zero in a spreadsheet."""
+
+
+@pytest.mark.parametrize("first", ['="01001"', "1001"])
+def test_an_account_is_one_however_its_leading_zeros_are_kept(grid, first):
+    for cell in (first, *KEPT_AS_TEXT):
+        invite(grid, f"account,enrolled_kw\n{cell},5\n")
+    assert [*table(grid, "member")] == [first.strip('="')]
+
+
+def test_an_account_that_an_earlier_release_stored_as_a_formula_keeps_its_invitation(grid):
+    with opened(grid) as deployment:
+        Accounts(deployment.register).put([Account('="01001"', "", "", (Figure("", 5.0),))])
+        deployment.save()
+    rows = [row for cell in KEPT_AS_TEXT for row in invite(grid, f"account,enrolled_kw\n{cell},5\n").values()]
+    assert len({Invitation.parse(row["invitation"]).grant.number for row in rows}) == 1
+    assert [*table(grid, "member")] == ['\'="01001"']
+
+
 @pytest.mark.parametrize(
     "rows", ["a,1\nb,1\nc,2", "1,5\n2,5\nB-7,10", "SUM-1,5\nSUM-2,5", "SUM-1,5\nOAK-2,4"]
 )
@@ -166,6 +203,8 @@ def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(gri
     [
         ("a,1,\nA,2,", "line 3: account 'A' is on line 2 too"),
         ('1001,1,\n"1,001",2,', "is on line 2 too"),
+        ('\'01001,1,\n="01001",2,', "is on line 2 too"),
+        ('a,1,\n="",2,', "line 3: account is empty"),
         ("a,1,\n,2,", "line 3: account is empty"),
         ("a,1,\nb,,", "line 3: enrolled_kw is empty"),
         ("a,1,\nb,-1,", "line 3: enrolled_kw is -1"),

@@ -85,11 +85,21 @@ class Member:
 
 _WHOLE_NUMBER = re.compile(r"(\d+|[1-9]\d{0,2}([.,'\s])\d{3}(?:\2\d{3})*)(?:[.,]00?)?")
 _WITH_EXPONENT = re.compile(r"([1-9])[.,](\d+)E\+?(\d{1,2})", re.IGNORECASE)
+_QUOTES = "'\"`\u00b4\u02bc\u2018\u2019\u201c\u201d\u2032"
+_KEPT_AS_TEXT = re.compile(
+    r'=\s*"([^"]*)"|=(?:T|CONCAT|CONCATENATE)\("([^"]*)"\)|=TEXT\((\d+)[,;] ?"0+"\)|=(\d+)'
+    rf"|[{_QUOTES}]([^{_QUOTES}]*)[{_QUOTES}]|[{_QUOTES}](.*)|(\d+)[{_QUOTES}]",
+    re.IGNORECASE,
+)
+"""The formulas and quotes by which a spreadsheet keeps a cell's leading zeros. One group has the text."""
 _ACCOUNT = msgspec.msgpack.Decoder(Account)
 
 
 def key_of(account: str) -> str:
-    """Returns what is the same in all spellings of an account. A spreadsheet formats a number as it likes."""
+    """Returns what is the same in all cases and number formats of an account.
+
+    Rows and invitations are stored by it, so it must never change. Any further spelling belongs in `plain`.
+    """
     key = account.strip().removeprefix("'").casefold()
     if number := _WHOLE_NUMBER.fullmatch(key):
         return re.sub(r"\D", "", number[1]).lstrip("0") or "0"
@@ -97,7 +107,9 @@ def key_of(account: str) -> str:
 
 
 def plain(account: str) -> str:
-    """Returns it with its accents composed, and without an exponent if that has cost it no digit."""
+    """Returns it as bare text: its accents composed, and without an exponent if that has cost it no digit."""
+    while text := _KEPT_AS_TEXT.fullmatch(account):
+        account = "".join(text.groups("")).strip()
     if (number := _WITH_EXPONENT.fullmatch(account)) and len(number[2]) == int(number[3]):
         return number[1] + number[2]
     return unicodedata.normalize("NFC", account)
@@ -115,17 +127,13 @@ class Accounts:
 
     def known(self, names: Iterable[str]) -> dict[str, Account]:
         """Returns those of these that there are. An earlier release did not make their names `plain`."""
-        keys = [
-            (name, key_of(spelling))
-            for name in names
-            for spelling in dict.fromkeys((name, plain(name), unicodedata.normalize("NFD", name)))
-        ]
-        rows = self._rows.with_keys(key for _, key in keys)
-        found: dict[str, Account] = {}
-        for name, key in keys:
-            if key in rows and name not in found:
-                found[name] = self._decoded(key, rows[key])
-        return found
+        keys = {name: key_of(name) for name in names}
+        rows = self._rows.with_keys(keys.values())
+        if unknown := [name for name, key in keys.items() if key not in rows]:
+            rows = self._rows.all()
+            by_plain_key = {key_of(plain(key)): key for key in rows}
+            keys |= {name: by_plain_key.get(key_of(plain(name)), "") for name in unknown}
+        return {name: self._decoded(key, rows[key]) for name, key in keys.items() if key in rows}
 
     def named(self, names: Sequence[str]) -> list[Account]:
         """Returns each once, and refuses any that is not known."""
