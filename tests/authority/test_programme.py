@@ -1,5 +1,7 @@
 """The board's programme of events reaches the auditor, and holds for a whole month."""
 
+from pathlib import Path
+
 import pytest
 
 from hushgrid.authority.deployment import opened
@@ -44,24 +46,49 @@ def allows_an_event_in_its_first_hour(board: Enrolled) -> bool:
     return rules.allows((), (Event(0, HOUR, 10.0, 20.0, 300.0, 0),), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new chain counts its month's events from 0")
-def test_two_chains_of_one_month_share_its_events(tmp_path):
-    board = Enrolled(tmp_path, 3, "--first-gate-at", moment("2026-01-10", "UTC"), broker=True)
+@pytest.fixture
+def board(tmp_path):
+    """Its chain began five days ago, in the same month."""
+    enrolled = Enrolled(tmp_path, 3, "--first-gate-at", moment("2026-01-10", "UTC"), broker=True)
     with clock_at(moment("2026-01-15", "UTC")):
-        board.enroll("programme --premium 300 --events-a-month 1")
-        in_the_first = allows_an_event_in_its_first_hour(board)
-        board.enroll("new-chain")
-    assert not (in_the_first and allows_an_event_in_its_first_hour(board))
+        enrolled.enroll("programme --premium 300 --events-a-month 2")
+        yield enrolled
+
+
+def files_of(board: Enrolled) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in board.grid.rglob("*") if path.suffix in (".signed", ".toml")}
+
+
+@pytest.mark.parametrize("options", ["", "--used -1", "--used 1000"])
+def test_a_new_chain_is_refused_until_the_board_says_how_many_events_its_month_has_had(board, options):
+    before = files_of(board)
+    code, printed = hushgrid("enroll", board.grid, "new-chain", *options.split())
+    assert code == 2 and "--used" in printed and files_of(board) == before
+    assert "Chain 1 is signed" in board.enroll("new-chain --used 0")
 
 
 @pytest.mark.parametrize(("used", "is_allowed"), [(1, True), (2, False)])
-def test_they_do_once_the_board_has_said_how_many_were_used(tmp_path, used, is_allowed):
-    board = Enrolled(tmp_path, 3, "--first-gate-at", moment("2026-01-10", "UTC"), broker=True)
-    with clock_at(moment("2026-01-15", "UTC")):
-        board.enroll("programme --premium 300 --events-a-month 2")
-        assert "programme --used N" in board.enroll("new-chain")
-        board.enroll(f"programme --used {used}")
-        board.enroll("programme --most-hours 2")
-        assert allows_an_event_in_its_first_hour(board) == is_allowed
-        board.enroll(f"new-chain --first-gate-at {moment('2026-02-05', 'UTC')}")
-        assert allows_an_event_in_its_first_hour(board)
+def test_two_chains_of_one_month_share_its_events(board, used, is_allowed):
+    board.enroll(f"new-chain --used {used}")
+    board.enroll("programme --most-hours 2")
+    assert allows_an_event_in_its_first_hour(board) == is_allowed
+    board.enroll(f"programme --used {3 - used}")
+    assert allows_an_event_in_its_first_hour(board) != is_allowed
+    board.enroll(f"new-chain --first-gate-at {moment('2026-02-05', 'UTC')}")
+    assert allows_an_event_in_its_first_hour(board)
+
+
+@pytest.mark.parametrize(
+    "steps", [("programme --end", "new-chain"), ("new-chain --used 2", "programme --end")]
+)
+def test_a_programme_that_begins_anew_in_such_a_month_needs_the_count_too(board, steps):
+    for step in steps:
+        board.enroll(step)
+    anew = "programme --premium 300 --events-a-month 2"
+    code, printed = hushgrid("enroll", board.grid, *anew.split())
+    assert code == 2 and "--used" in printed
+    board.enroll(f"{anew} --used 2")
+    assert not allows_an_event_in_its_first_hour(board)
+    board.enroll("programme --end")
+    with clock_at(moment("2026-02-01T01:00", "UTC")):
+        assert "Events a month: 2" in board.enroll(anew)

@@ -104,6 +104,20 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     return archive
 
 
+def shared_month(deployment: Deployment) -> str | None:
+    """Returns the month of this chain's first gate, if an earlier chain ran in it and it is not over."""
+    calendar = deployment.calendar
+    name = calendar.month_of(deployment.settings.timetable.first_gate_at)
+    month = calendar.month(name)
+
+    def ran_in_it(ended: EndedChain) -> bool:
+        last_gate_at = ended.timetable.gate_at(ended.last_interval) if ended.timetable else None
+        return ended.last_interval >= 0 and (last_gate_at is None or last_gate_at >= month.starts_at)
+
+    is_shared = any(map(ran_in_it, deployment.register.servers.notes.ended_chains))
+    return name if is_shared and time.time() < month.ends_at else None
+
+
 def last_that_ran(register: Register) -> int:
     """Returns the newest earlier chain, but for any that was given up before its first gate."""
     unused = {each.number for each in register.servers.notes.ended_chains if each.last_interval < 0}

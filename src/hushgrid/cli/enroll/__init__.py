@@ -79,7 +79,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     zone.add_arguments(action("zone", zone.change, "name the time zone of events, terms and pay"))
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")
     chain.add_arguments(change_chain)
-    chain.add_arguments(action("new-chain", chain.begin, "give up the chain of records, and begin another"))
+    chain.add_begin_arguments(
+        action("new-chain", chain.begin, "give up the chain of records, and begin another")
+    )
     chain.add_end_arguments(action("chain-end", chain.state_end, "say where an earlier chain ended"))
     renew = action("renew", certificates.renew, "issue a node a new certificate")
     revoke = action("revoke", certificates.revoke, "cut off everyone who holds a node's certificates")

@@ -7,6 +7,7 @@ import msgspec
 from hushgrid.authority import chain
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.settings import SQLITE_LEDGER
+from hushgrid.cli.enroll.programme import add_used_argument, used_before
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.fleet.identity import AUDITOR_KEY_FILE
 from hushgrid.fleet.ledger_access import CLIENTS_FILES, LEDGER_KEY_FILE
@@ -24,6 +25,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--ledger", choices=("sqlite", "etcd"), help="default: as it is, or etcd with --etcd")
     LEDGER_ETCD.add_to(parser)
     AUDITOR_ETCD.add_to(parser)
+
+
+def add_begin_arguments(parser: argparse.ArgumentParser) -> None:
+    add_arguments(parser)
+    add_used_argument(parser)
 
 
 def add_end_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,21 +53,19 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
 
 def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
     archive = chain.begin(deployment, _wanted(deployment, arguments))
+    servers = deployment.register.servers
+    if programme := servers.charter.programme:
+        used = used_before(deployment, arguments.used)
+        servers.change_charter(programme=msgspec.structs.replace(programme, used_before=used))
     etcd, log = deployment.settings.etcd, deployment.settings.auditor_etcd
-    listed = deployment.register.servers.charter.chain
+    listed = servers.charter.chain
     assert listed is not None
     new_ledger = "" if etcd else " Move the coordinator's `data_dir`, with its ledger, to the archive."
     new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
-    used = ""
-    if deployment.register.servers.charter.programme:
-        month = deployment.calendar.month_of(listed.timetable.first_gate_at)
-        used = (
-            f"Say how many events {month} has had: hushgrid enroll {deployment.folder} programme --used N\n"
-        )
     return (
         f"Chain {listed.number} is signed. Keep {archive} with the old ledger, which verifies against it.\n"
         f"Say which record was its last: hushgrid enroll {deployment.folder} chain-end INTERVAL\n"
-        f"{used}{_what_configs_must_say(deployment)}\n"
+        f"{_what_configs_must_say(deployment)}\n"
         f"Copy {deployment.folder / DIRECTORY_FILE} to every node.{new_ledger}\n"
         f"Copy the new {AUDITOR_KEY_FILE} from its folder to each replica of the auditor, and {new_log}."
     )

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from hushgrid.authority.chain import shared_month
 from hushgrid.authority.deployment import Deployment
 from hushgrid.market.event_rules import MOST_LISTED
 from hushgrid.market.events import MOST_HOURS, Programme
@@ -18,10 +19,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--premium", type=float, help="added to the forecast in an event, per MWh")
     parser.add_argument("--events-a-month", type=int, metavar="N")
     parser.add_argument("--most-hours", type=int, metavar="N", help=f"of one event; at first {MOST_HOURS}")
+    add_used_argument(parser)
+    parser.add_argument("--end", action="store_true", help="allow no further events")
+
+
+def add_used_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--used", type=int, metavar="N", help="events that earlier chains had in this one's first month"
     )
-    parser.add_argument("--end", action="store_true", help="allow no further events")
+
+
+def used_before(deployment: Deployment, used: int | None) -> tuple[str, int] | None:
+    """Returns the chain's first month with that count. No node knows it, so a shared month needs it given."""
+    if used is None:
+        if month := shared_month(deployment):
+            raise BadInput(
+                f"an earlier chain ran in {month}, and its peak events count against the programme. "
+                "Say how many that month has had, with --used N. If it has had none, give --used 0"
+            )
+        return None
+    if not 0 <= used <= MOST_LISTED:
+        raise BadInput(f"--used is a number of events, from 0 to {MOST_LISTED}")
+    return deployment.calendar.month_of(deployment.settings.timetable.first_gate_at), used
 
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
@@ -29,11 +48,9 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     servers = deployment.register.servers
     names = "premium", "events_a_month", "most_hours"
     given = {name: value for name in names if (value := getattr(arguments, name)) is not None}
-    if arguments.used is not None:
-        if not 0 <= arguments.used <= MOST_LISTED:
-            raise BadInput(f"--used is a number of events, from 0 to {MOST_LISTED}")
-        month = deployment.calendar.month_of(deployment.settings.timetable.first_gate_at)
-        given["used_before"] = month, arguments.used
+    is_new = given and not arguments.end and servers.charter.programme is None
+    if is_new or arguments.used is not None:
+        given["used_before"] = used_before(deployment, arguments.used)
     if arguments.end and given:
         raise BadInput("--end takes no other option")
     if given:
