@@ -32,14 +32,16 @@ def test_an_event_is_called_again_for_other_hours(tmp_path, hours, stands, is_to
     assert (home.sits_out(hours[0] * HOUR), event.opted_out, event.may_be_moved) == (stands, stands, is_told)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to claim no credit would show the pause")
-def test_a_home_that_is_paused_through_an_event_claims_no_credit(tmp_path):
+@pytest.mark.parametrize(
+    ("pause", "hours", "opts_out"), [("on", (0, 1), True), ("on", (1, 2), False), ("off", (0, 1), False)]
+)
+def test_a_pause_is_an_opt_out_in_an_event_and_at_no_other_time(tmp_path, pause, hours, opts_out):
     agent = Agent(tmp_path, f"[devices.base]\n{BATTERY}")
-    agent.home._events = home_told_of(tmp_path, (0, 1))
-    agent.home._choices.choose({"pause": "on"})
+    agent.home._events = home_told_of(tmp_path, hours)
+    agent.home._choices.choose({"pause": pause})
     agent.report("base", power_kw=1)
     agent.report("battery", power_kw=5, soc_percent=50)
-    assert OPTED_OUT in agent.home.bids(0, AGENT).names
+    assert (OPTED_OUT in agent.home.bids(0, AGENT).names) == opts_out
 
 
 def test_taking_part_in_one_half_of_an_event_that_was_split_leaves_the_other_opted_out(tmp_path):

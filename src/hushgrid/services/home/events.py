@@ -1,8 +1,8 @@
 """The peak events that a home knows of, and its owner's choice to opt out of one.
 
 A home that has opted out bids as a paused one does, so it still counts towards `min_share`. It does not say
-that it has acted, so the records list it in `not_acted`, and it earns no credit. Nothing else leaves the
-house. An opt-out is for the event's hours, so it holds for any event that overlaps them.
+that it has acted, so the records list it in `not_acted`, and it earns no credit. The same goes for a home
+that is paused in an event. An opt-out is for the event's hours, so it holds for any event that overlaps them.
 """
 
 import threading
@@ -49,6 +49,9 @@ class HomeEvents:
             may_be_moved = not opted_out and any(map(self._with_a_day_around(span).overlaps, cancelled))
             events.append(HomeEvent(*span, span.starts_at <= wall_s, opted_out, may_be_moved))
         return [event for event in events if wall_s < event.ends_at]
+
+    def has_one_in(self, interval: int) -> bool:
+        return event_at(self._listed(), interval) is not None
 
     def sits_out(self, interval: int) -> bool:
         event = event_at(self._listed(), interval)

@@ -187,7 +187,8 @@ class _Home:
         self.adapters.catch_up()
         if not self.take_outlook:
             self._household.take_terms(self._membership.fleet.terms_at(interval))
-        opts_out = self._apply_opt_out(interval)
+        self._apply_opt_out(interval)
+        opts_out = self._is_paused and self._events.has_one_in(interval)
         self._choices_at_gate = self._choices.values()
         bids = self._household.bids(interval, agents)
         no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
@@ -241,12 +242,11 @@ class _Home:
     def _is_paused(self) -> bool:
         return any(port.paused for port in self._ports.values())
 
-    def _apply_opt_out(self, interval: int) -> bool:
-        """Lets the devices go if their owner has opted out of that interval, and returns whether so."""
+    def _apply_opt_out(self, interval: int) -> None:
+        """Pauses the devices if their owner has opted out of that interval."""
         opts_out = self._events.sits_out(interval)
         for port in self._ports.values():
             port.sits_out = opts_out
-        return opts_out
 
     def _objection(self, bids: Bids) -> str | None:
         return rating_problem(bids, self._membership.fleet.rating_of)
