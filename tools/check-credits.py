@@ -25,18 +25,16 @@ def rows_of(path: str) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
-def is_in_an_event(record: dict) -> bool:
+def event_of(record: dict) -> int | None:
+    """Returns the first interval of the event that runs in it."""
     for first, end, *_, cancelled_in in (record["controls"] or {}).get("events", []):
         if first <= record["interval"] < (end if cancelled_in is None else cancelled_in):
-            return True
-    return False
+            return first
+    return None
 
 
-def agents_that_took_part(record: dict) -> set[int]:
-    if record["status"] != "fresh":
-        return set()
-    enrolled = {agent for first, last in record["enrolled"] for agent in range(first, last + 1)}
-    return enrolled - set(record["left_out"])
+def enrolled_in(record: dict) -> set[int]:
+    return {agent for first, last in record["enrolled"] for agent in range(first, last + 1)}
 
 
 def unpacked(stream: io.BytesIO) -> list | str | int:
@@ -79,14 +77,22 @@ def main(month: str, rate: str, members_csv: str, ledger: str, credits_csv: str,
     with Path(ledger).open(encoding="utf-8") as lines:
         for record, following in pairwise(map(json.loads, lines)):
             gate = datetime.fromtimestamp(record["gate_closed_at"], ZoneInfo(zone))
-            if f"{gate:%Y-%m}" == month and is_in_an_event(record):
+            if f"{gate:%Y-%m}" == month and event_of(record) is not None:
                 in_events[record["hash"]] = record
                 idle[record["hash"]] = set(following["not_acted"] or ())
             for name, agents in late_receipts(following).items():
                 idle[name] = idle.get(name, set()) - agents
     intervals, delivered = len(in_events), Counter()
+    delivered_in: dict[int | None, set[str | None]] = {}  # by event, if it has a fresh interval
     for name, record in in_events.items():
-        delivered.update(set(map(account_of.get, agents_that_took_part(record) - idle[name])))
+        if record["status"] == "fresh":
+            accounts = set(map(account_of.get, enrolled_in(record) - set(record["left_out"]) - idle[name]))
+            delivered.update(accounts)
+            delivered_in.setdefault(event_of(record), set()).update(accounts)
+    for record in in_events.values():
+        if record["status"] != "fresh":
+            accounts = set(map(account_of.get, enrolled_in(record)))
+            delivered.update(accounts & delivered_in.get(event_of(record), accounts))
     owed = {}
     for member in members:
         amount = kw_of(member, month) * Decimal(rate) * delivered[member["account"]] / (intervals or 1)

@@ -25,7 +25,9 @@ The cost is that a stolen box needs `revoke` as well, which the command says.
 ## Pay
 
 - The ledger is the operator's, and money depends on it. So `settle` holds its last signatures against the board's own directory, and refuses an export that ends early or lacks a chain. `--so-far` is for trials.
-- A stale interval of an event counts against everybody. Leaving it out would pay a whole month for one good interval. The report says how many there were, so a board can raise the rate.
+- A stale interval of an event costs no member. Until 0.3.1 it counted against everybody: one stale interval of six cut a faultless member's 27.00 to 22.50.
+  Leaving it out of the share fails twice: a month of stale intervals has no share, and a member who sat out one event gets nothing if the other is stale.
+  Paying everybody for it would pay homes that were off or had opted out. So it pays those who delivered in some fresh interval of that event, or every enrolled home if it had none.
 - A month with no event pays nothing, since its share is undefined.
 - Enrolled kW has a history by month. With only the present figure, updating the spreadsheet on the 2nd would have changed last month's pay.
 

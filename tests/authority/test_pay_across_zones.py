@@ -76,7 +76,20 @@ def test_a_month_that_is_settled_anew_after_the_change_moves_the_next_ones_start
         board = Board(tmp_path, 1, "--first-gate-at", start, "--period-s", 3600, "--zone", "UTC", broker=True)
         invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
         ledger = export(board, "ledger", 40, range(23, 24))
-        assert settled(board.grid, "2026-01", [ledger], "--so-far")[0] == {"A": 50}
+        assert settled(board.grid, "2026-01", [ledger])[0] == {"A": 50}
         board.enroll("zone Europe/Berlin")
         assert settled(board.grid, "2026-01", [ledger], "--zone", "Europe/Berlin")[0] == {"A": 0}
+        assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 50}
+
+
+@pytest.mark.parametrize("look", [[], ["--zone", "Asia/Tokyo"]])
+@pytest.mark.parametrize(("month", "records"), [("2026-01", 10), ("2026-01", 60), ("2026-02", 60)])
+def test_a_look_before_a_change_of_zone_changes_no_pay(tmp_path, month, records, look):
+    with clock_at(start := moment("2026-01-31", "UTC")):
+        board = Board(tmp_path, 1, "--first-gate-at", start, "--period-s", 3600, "--zone", "UTC", broker=True)
+        invite(board.grid, "account,enrolled_kw,agent\nA,5,0\n")
+        assert settled(board.grid, month, [export(board, "early", records)], "--so-far", *look)[0]
+        board.enroll("zone Europe/Berlin")
+        ledger = export(board, "ledger", 60, range(23, 24), range(50, 51))
+        assert settled(board.grid, "2026-01", [ledger])[0] == {"A": 0}
         assert settled(board.grid, "2026-02", [ledger], "--so-far")[0] == {"A": 50}

@@ -36,13 +36,13 @@ never,Ed,6,
 """
 
 
-def records(sign, late_bounds=()):
+def records(sign, late_bounds=(), stale=(STALE,)):
     """Agent 3 is retired after interval 4, and agent 4 is enrolled from 11."""
     previous, late = None, ()
     for interval in range(15):
         record = Record(
             interval=interval,
-            status="stale" if interval == STALE else "fresh",
+            status="stale" if interval in stale else "fresh",
             gate_closed_at=FIRST_GATE_AT + 300 * interval,
             committed_at=FIRST_GATE_AT + 300 * interval + 5,
             prev_hash=previous and previous.hash,
@@ -87,11 +87,11 @@ def checked(board, month, *zone):
 
 @pytest.mark.processes
 def test_each_account_is_paid_its_share_and_a_script_that_shares_no_code_agrees(board):
-    owed = {"always": "22.50", "absent": "13.50", "idle": "13.50", "mover": "6.75", "never": "0.00"}
+    owed = {"always": "27.00", "absent": "18.00", "idle": "18.00", "mover": "9.00", "never": "0.00"}
     assert credits("2024-12") == owed and checked(board, "2024-12")
     written = Path("credits-2024-12.csv")
     assert '"\'=HYPERLINK(A1)"' in written.read_text()
-    written.write_text(written.read_text().replace("6.75", "6.76"))
+    written.write_text(written.read_text().replace("9.00", "9.01"))
     assert not checked(board, "2024-12")
     assert "exists already" in settle("2024-12")[1]
 
@@ -99,14 +99,14 @@ def test_each_account_is_paid_its_share_and_a_script_that_shares_no_code_agrees(
 @pytest.mark.processes
 def test_a_change_of_kw_leaves_earlier_months_as_they_were(board):
     invite(board.grid, "account,enrolled_kw\nalways,10\n", "--kw-from", "2025-01")
-    assert credits("2024-12")["always"] == "22.50" and checked(board, "2024-12")
+    assert credits("2024-12")["always"] == "27.00" and checked(board, "2024-12")
     assert credits("2025-01", "--so-far")["always"] == "45.00" and checked(board, "2025-01")
 
 
 @pytest.mark.processes
 def test_a_month_goes_by_the_zone_and_one_with_no_event_pays_nothing(board):
     assert set(credits("2024-12", "--zone", "Europe/Berlin").values()) == {"0.00"}
-    assert credits("2025-01", "--zone", "Europe/Berlin", "--so-far")["always"] == "23.14"
+    assert credits("2025-01", "--zone", "Europe/Berlin", "--so-far")["always"] == "27.00"
     assert checked(board, "2025-01", "Europe/Berlin")
 
 
@@ -130,7 +130,7 @@ def test_a_month_in_which_a_chain_began_needs_the_ledger_of_each(board):
     begins = datetime.now(UTC) + timedelta(hours=1)
     board.enroll(f"new-chain --first-gate-at {begins.timestamp():.0f}")
     assert "give its ledger too" in settle(f"{begins:%Y-%m}")[1]
-    assert credits("2024-12")["always"] == "22.50"
+    assert credits("2024-12")["always"] == "27.00"
 
 
 @pytest.mark.parametrize(
@@ -145,11 +145,19 @@ def test_a_late_receipt_is_paid_unless_its_home_was_left_out(board):
     late = records(board.committed, (1, 3, *range(200, 80_000, 1995)))
     Path("ledger.jsonl").write_bytes(b"".join(jsonl_lines(late)))
     paid = credits("2024-12")
-    assert (paid["idle"], paid["absent"]) == ("18.00", "13.50") and checked(board, "2024-12")
+    assert (paid["idle"], paid["absent"]) == ("22.50", "18.00") and checked(board, "2024-12")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows what homes did in a stale interval"
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    ("stale", "owed"),
+    [
+        ({3, 4}, {"always": "27.00", "absent": "9.00", "idle": "22.50", "mover": "9.00"}),
+        ({3, 11}, {"always": "27.00", "absent": "18.00", "idle": "22.50", "mover": "9.00"}),
+        ({*range(15)}, {"always": "27.00", "absent": "27.00", "idle": "27.00", "mover": "11.25"}),
+    ],
+    ids=["part of an event", "a whole event", "the whole month"],
 )
-def test_a_stale_interval_costs_nobody_anything(board):
-    assert credits("2024-12")["always"] == "27.00"
+def test_a_stale_interval_costs_no_member_and_pays_none_who_sat_its_event_out(board, stale, owed):
+    Path("ledger.jsonl").write_bytes(b"".join(jsonl_lines(records(board.committed, stale=stale))))
+    assert credits("2024-12") == owed | {"never": "0.00"} and checked(board, "2024-12")

@@ -236,6 +236,8 @@ def expect_credits(rig, ledger, intervals):
         counts.add(
             count := sum(agent not in ledger[n]["left_out"] + ledger[n + 1]["not_acted"] for n in fresh)
         )
+        if count or not fresh:
+            count += len(intervals) - len(fresh)
         owed = (enrolled_kw(agent) * RATE * count / len(intervals)).quantize(Decimal("0.01"), ROUND_HALF_UP)
         credit = paid[f"A-{agent}"]
         rig.expect("D46", credit == str(owed), f"a credit follows from the ledger: {credit} for {owed}")

@@ -43,7 +43,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--zone", type=parse_zone, help="of the month, such as Europe/Berlin (default: the cooperative's)")
     # Gains: a look at the credits before the month is over (nothing to measure). Off so that nobody is paid
     # from a ledger that lacks an event. Turn it on for a trial. See journal/design/members.md.
-    add("--so-far", action="store_true", help="accept ledgers that lack some of the month")
+    add("--so-far", action="store_true", help="only look, even if the ledgers lack some of the month")
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -84,13 +84,13 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
     out.chmod(0o600)
     with out.open("w", encoding="utf-8", newline="") as file:
         write_rows(file, [_COLUMNS, *rows])
-    stale = f" {counted.stale:,} of them were stale, and earned nobody anything." if counted.stale else ""
+    stale = f" {counted.stale:,} of them were stale, which cost no member." if counted.stale else ""
     report = (
         f"{len(members):,} accounts are owed {total:,} in all, for the {counted.event_intervals:,} event "
         f"intervals of {arguments.month} in {calendar.zone}{' so far' * bool(gaps)}.{stale}"
     )
     notes = gaps or [*ledgers.unconfirmed(month)]
-    if not (arguments.so_far and arguments.zone):  # a mere look at another zone binds no later month
+    if not arguments.so_far:  # a look binds no month
         with opened(arguments.dir) as deployment:
             note_settled(deployment, arguments.month, month)
     if month != calendar.month(arguments.month):
