@@ -96,18 +96,18 @@ def test_day_ahead_prices_are_read_by_the_hour_and_a_bad_file_loses_none(tmp_pat
     file = DayAheadFile(path, Timetable(first_gate_at=0.0))
     assert file.prices() == {}
     path.write_text(
-        "starts_at,price\n1970-01-01T02:00+01:00,10\n1970-01-01T01:30Z,30\n1970-01-01T02:00Z,-5\n"
+        "starts_at,price (per MWh)\n1970-01-01T02:00+01:00,10\n1970-01-01T01:30Z,30\n1970-01-01T02:00Z,-5\n"
     )
     assert file.prices() == {HOUR: 20, 2 * HOUR: -5}
     for bad, said in ("1970-01-01T02:00,1", "time zone"), ("1970-01-01T02:00Z,nan", "line 2: price is 'nan'"):
-        path.write_text(f"starts_at,price\n{bad}\n")
+        path.write_text(f"starts_at,price (per MWh)\n{bad}\n")
         assert file.prices() == {HOUR: 20, 2 * HOUR: -5} and said in caplog.text
 
 
 def test_an_hour_that_starts_at_a_quarter_past_has_the_prices_of_its_own_intervals(tmp_path):
     path = tmp_path / "prices.csv"
     path.write_text(
-        "starts_at,price\n" + "".join(f"1970-01-01T0{hour}:00Z,{100 * hour}\n" for hour in range(4))
+        "starts_at,price (per MWh)\n" + "".join(f"1970-01-01T0{hour}:00Z,{100 * hour}\n" for hour in range(4))
     )
     prices = DayAheadFile(path, Timetable(first_gate_at=900.0)).prices()
     assert [prices[hour * HOUR] for hour in range(4)] == [25, 125, 225, 300]

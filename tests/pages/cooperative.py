@@ -120,7 +120,10 @@ class Cooperative:
         self.token = next(word for word in printed.split() if word.startswith("hg_"))
         http = {"listen": f"127.0.0.1:{ports['members']}", "names": _NAMES, "members_page": True}
         change_config(auditor, http=http, day_ahead="prices.csv")
-        first_gate_at, rows = self.market.config(AUDITOR).timetable.first_gate_at, ["starts_at,price"]
+        first_gate_at, rows = (
+            self.market.config(AUDITOR).timetable.first_gate_at,
+            ["starts_at,price (per MWh)"],
+        )
         for hour in range(1000):  # each of 12 intervals
             starts_at = datetime.datetime.fromtimestamp(first_gate_at + 12 * PERIOD_S * hour, datetime.UTC)
             rows.append(f"{starts_at.isoformat()},{100 - 70 * math.sin(hour * math.pi / 12):.1f}")

@@ -4,14 +4,17 @@ Nothing is guessed. A time needs its zone, in its cell or in the column's title,
 well with the day first as with the month first is refused.
 """
 
+import logging
 import math
 import re
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from datetime import UTC, datetime, time, timedelta, timezone, tzinfo
 from itertools import product
 from zoneinfo import ZoneInfo
 
 from hushgrid.system.csv_table import CsvTable
+
+log = logging.getLogger(__name__)
 
 _EXAMPLE = "2027-01-05T13:00+01:00"
 _DATES = (
@@ -34,33 +37,49 @@ _TIME = re.compile(
 _OFFSET = re.compile(r"(?:UTC|GMT)?\s*([+-])([01]?\d):?([0-5]\d)?", re.IGNORECASE)
 _CLOCK = r"(\d\d?)(?::(\d\d)(:\d\d)?)?"
 _PERIOD = re.compile(rf"(.*[T ]){_CLOCK}\s*[-\u2013]\s*{_CLOCK}")
+_DATED_PERIOD = re.compile(
+    r"(?P<start>.{1,40}\d:\d\d.{0,40}?)\s*(?:[-\u2013\u2014/~]|to|bis)\s*"
+    r"(?P<end>(?:\d{1,4}[./-]\d\d?[./-]\d{2,4}|\w+ \w+,? \d{4})[T, ]+\d\d?:\d\d.*)"
+)
+_HOUR_24 = re.compile(r"[T, ]24:")
+_ENDS = "name the column ends_at if each time is the end of its period"
+_PLACES = {"CET/CEST": "Europe/Brussels", "EET/EEST": "Europe/Athens", "WET/WEST": "Europe/Lisbon"}
+_DAY = timedelta(days=1)
 _WESTERNMOST = timedelta(hours=-12)
 _DAY_MINUTES = 24 * 60
 _UNIX_SECONDS = re.compile(r"\d{10}(\.\d+)?")
 
 
-def timestamps(table: CsvTable, name: str) -> list[float]:
-    """Returns the column in Unix seconds.
+def timestamps(table: CsvTable, name: str, *, are_ends: bool = False) -> list[float]:
+    """Returns the column in Unix seconds. It has the starts of periods, or whole periods, unless `are_ends`.
 
     Of a local time that comes twice, the second is the later one. One that the clocks skip is NaN.
     """
     column_zone = _zone(table.header.note(name))
-    cells = _without_ends(table.cells[name], has_a_zone=column_zone is not None)
+    dated = [*map(_DATED_PERIOD.fullmatch, table.cells[name])]
+    cells = [found["start"] if found else cell for found, cell in zip(dated, table.cells[name], strict=True)]
+    cells = _without_ends(cells, has_a_zone=column_zone is not None)
+    if are_ends and cells != table.cells[name]:
+        table.refuse(0, f"{name} has whole periods: name the column starts_at")
     exact = list(map(_exact, cells))
     parts = {row: _TIME.fullmatch(cells[row]) for row, moment in enumerate(exact) if moment is None}
-    days = _days(table, name, {row: found["date"] if found else "" for row, found in parts.items()})
+    ends = {row: _TIME.fullmatch(found["end"]) for row in parts if (found := dated[row])}
+    days = _days(table, name, _dates_of(parts), _dates_of(ends))
     seen, seconds, zones = set[datetime](), [], []
     for row, moment in enumerate(exact):
-        zone = moment.tzinfo or column_zone if moment else None
+        zone, said = moment.tzinfo or column_zone if moment else None, ""
         if found := parts.get(row):
-            moment = days[row] + _time_of_day(found)
-            zone = _zone(found["zone"]) if found["zone"] else column_zone
+            moment, said = days[row] + _time_of_day(found), found["zone"].strip("()")
+            zone = _zone_at(moment, said, column_zone) if said else column_zone
         assert moment is not None
         if zone is None:
+            unknown = said or table.header.note(name)
             table.refuse(
                 row,
-                f"{name} is {cells[row][:40]!r}: give its time zone, as in {_EXAMPLE}, or in the column's "
-                f"title, as in {name} (Europe/Berlin)",
+                f"{name} is {cells[row][:40]!r}"
+                + f", and {unknown[:40]!r} is not a known zone" * bool(unknown)
+                + f": give its time zone, as in {_EXAMPLE}, or only in the column's title, as in "
+                f"{name} (Europe/Berlin)",
             )
         first, second = (moment.replace(tzinfo=zone, fold=fold).timestamp() for fold in (0, 1))
         is_skipped = second < first
@@ -68,7 +87,23 @@ def timestamps(table: CsvTable, name: str) -> list[float]:
         seen.add(moment)
         zones.append(zone)
     _check_offsets(table, name, zones)
+    if not are_ends and cells == table.cells[name]:
+        _check_starts(table, name, sorted({moment.replace(tzinfo=None) for moment in seen}))
     return seconds
+
+
+def _check_starts(table: CsvTable, name: str, clocks: list[datetime]) -> None:
+    """Looks for days that end at midnight and do not begin at it, as those of the ends of periods do.
+
+    With 24:00 that is certain. With 00:00 they may also be a market's days, on a clock an hour to its east.
+    """
+    if len(clocks) < 2 or clocks[0] == (midnight := datetime.combine(clocks[0], time())):
+        return
+    for row, cell in enumerate(table.cells[name]):
+        if _HOUR_24.search(cell):
+            table.refuse(row, f"{name} is {cell[:40]!r}, but no period starts at 24:00: {_ENDS}")
+    if clocks[0] - midnight == clocks[1] - clocks[0] and clocks[-1].time() == time():
+        log.warning("%s: its days run from %s to 00:00: %s", table.path, f"{clocks[0]:%H:%M}", _ENDS)
 
 
 def _without_ends(cells: list[str], has_a_zone: bool) -> list[str]:
@@ -108,10 +143,17 @@ def _exact(cell: str) -> datetime | None:
     return None
 
 
-def _days(table: CsvTable, name: str, dates: dict[int, str]) -> dict[int, datetime]:
-    """Reads the rows' dates in the one order of day, month and year that fits them all."""
+def _dates_of(times: dict[int, re.Match[str] | None]) -> dict[int, str]:
+    return {row: found["date"] if found else "" for row, found in times.items()}
+
+
+def _days(table: CsvTable, name: str, dates: dict[int, str], ends: dict[int, str]) -> dict[int, datetime]:
+    """Reads the rows' dates in the one order of day, month and year that fits them all.
+
+    `ends` has the dates on which whole periods end. Each must be that of its start, or the day after.
+    """
     read: dict[str, dict[str, datetime]] = {form: {} for form in _DATES}
-    for form, date in product(_DATES, set(dates.values())):
+    for form, date in product(_DATES, {*dates.values(), *ends.values()}):
         with suppress(ValueError):
             if not (form.startswith("%m") and _DAY_FIRST.match(date)):
                 read[form][date] = datetime.strptime(" ".join(re.findall(r"\w+", date)), form)
@@ -119,6 +161,10 @@ def _days(table: CsvTable, name: str, dates: dict[int, str]) -> dict[int, dateti
     for row, date in dates.items():
         if not (fitting := [days for days in fitting if date in days]):
             table.refuse(row, f"{name} is {table.cells[name][row][:40]!r}, not a time such as {_EXAMPLE}")
+    for row, end in ends.items():
+        start = dates[row]
+        if not (fitting := [days for days in fitting if days.get(end) in (days[start], days[start] + _DAY)]):
+            table.refuse(row, f"{name} is {table.cells[name][row][:60]!r}, not a period of a day or less")
     for row, date in dates.items():
         if len({days[date] for days in fitting}) > 1:
             table.refuse(row, f"{name} has {date!r}, where day or month may be first: write it as {_EXAMPLE}")
@@ -132,6 +178,14 @@ def _time_of_day(found: re.Match[str]) -> timedelta:
     return timedelta(hours=hour, minutes=int(found["minute"]), seconds=float(found["second"] or 0))
 
 
+def _zone_at(moment: datetime, text: str, place: tzinfo | None) -> tzinfo | None:
+    """Reads a cell's own zone. That may be what the column's place calls its time then, such as CEST."""
+    for local in (moment.replace(tzinfo=place, fold=fold) for fold in (0, 1)):
+        if local.tzname() == text and (offset := local.utcoffset()) is not None:
+            return timezone(offset)
+    return _zone(text)
+
+
 def _zone(text: str) -> tzinfo | None:
     """Reads an offset, or a place such as Europe/Berlin. People mean different things by CET and the like."""
     if text.upper() in ("Z", "UTC", "GMT"):
@@ -141,5 +195,5 @@ def _zone(text: str) -> tzinfo | None:
         return timezone(-offset if found[1] == "-" else offset)
     with suppress(KeyError, ValueError, OSError):
         if "/" in text:
-            return ZoneInfo(text)
+            return ZoneInfo(_PLACES.get(text.upper(), text))
     return None

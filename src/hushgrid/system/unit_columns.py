@@ -4,12 +4,13 @@ import re
 from collections.abc import Iterator
 
 from hushgrid.system.csv_table import CsvTable
-from hushgrid.system.unit_names import words_of
+from hushgrid.system.unit_names import names_hundredths, words_of
 
 _PER_ENERGY = re.compile(r"\D*(/|\bper\b|\bpro\b)\s*([kmg]?wh|[mg]j|therm|mmbtu)\D*", re.IGNORECASE)
 _PER_ANYTHING = re.compile(r"\D*(/|\bper\b|\bpro\b).+", re.IGNORECASE)
 _OF_POWER = re.compile(r"(kilo|mega|[kmg])?(wp?|watts?|va)|a|amps?|hp|%", re.IGNORECASE)
 _KILOWATTS = re.compile(r"k(ilo)?(wp?|watts?)", re.IGNORECASE)
+_CURRENCY = re.compile(r"currency|währung|valuta|waluta|devise|moneda|moeda", re.IGNORECASE)
 _UNIT = re.compile(r"unit|einheit|unidad|eenheid|enhe[td]|uom", re.IGNORECASE)
 
 
@@ -26,6 +27,12 @@ def units_of_price(table: CsvTable) -> list[str] | None:
     if len(found) > 1:
         table.refuse(0, f"{' and '.join(found.values())} both give units: name that of the prices `unit`")
     return next(map(list, found), named)
+
+
+def hundredths_named_apart(table: CsvTable) -> str | None:
+    """Returns what a column of currencies says, if that is a hundredth, such as `ct` or `öre`."""
+    columns = (cells for title, cells in table.other_columns if _CURRENCY.search(title))
+    return next((cell.strip() for cells in columns for cell in cells if names_hundredths(cell)), None)
 
 
 def refuse_other_powers(table: CsvTable) -> None:

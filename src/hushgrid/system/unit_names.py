@@ -42,10 +42,22 @@ def factor_to_mwh(unit: str) -> float | None:
 
     It is None if the text says nothing of that, as `EUR` does. An unknown unit raises `ValueError`.
     """
-    words = {*words_of(unit.replace("GBp", "pence"))} - _OF_PRICES - _FILLERS - _WHOLES
-    if not words:
+    words = {*words_of(unit.replace("GBp", "pence"))} - _OF_PRICES - _FILLERS
+    per = [*words - _WHOLES - _HUNDREDTHS]
+    if words <= _WHOLES:
         return None
-    per = [*words - _HUNDREDTHS]
     if len(per) != 1 or per[0] not in _IN_A_MWH:
         raise ValueError(f"{unit[:40]!r} is not a known unit of price, such as EUR/MWh, EUR/kWh or ct/kWh")
+    if _is_in_doubt(unit, words):
+        raise ValueError(f"{unit[:40]!r} may be whole money or hundredths: write it as EUR/kWh or ct/kWh")
     return _IN_A_MWH[per[0]] / (100 if words & _HUNDREDTHS else 1)
+
+
+def names_hundredths(text: str) -> bool:
+    return not _HUNDREDTHS.isdisjoint(words_of(text.replace("GBp", "pence")))
+
+
+def _is_in_doubt(unit: str, words: set[str]) -> bool:
+    """A `p` is pence only in `p/kWh`: it is also short for "per", and `P` for pesos. `c$` may be cents."""
+    rests_on_p = words & _HUNDREDTHS == {"p"}
+    return (rests_on_p and (words != {"p", "kwh"} or "P" in re.findall(r"\w+", unit))) or "c$" in unit

@@ -14,16 +14,16 @@ from statistics import fmean
 
 import msgspec
 
-from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, DayAhead
-from hushgrid.market.price_lists import first_interval_priced, need_a_unit
+from hushgrid.market.outlook import HOUR, DayAhead
+from hushgrid.market.price_lists import first_interval_priced
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.system.timestamps import timestamps
-from hushgrid.system.unit_columns import units_of_price
-from hushgrid.system.unit_names import factor_to_mwh
+from hushgrid.system.unit_columns import hundredths_named_apart, units_of_price
+from hushgrid.system.unit_names import factor_to_mwh, names_hundredths
 
 log = logging.getLogger(__name__)
 
@@ -73,18 +73,8 @@ class DayAheadFile:
             log.warning("the day-ahead prices can't be kept for a restart: %s", error)
 
     def _read(self, path: Path) -> DayAhead:
-        table = read_csv(path, ["price"], ["starts_at", "interval", "unit"], converts="price")
-        period_s = self._timetable.period_s
-        if "starts_at" in table.cells and period_s:
-            starts = [
-                (at - self._timetable.first_gate_at) / period_s for at in timestamps(table, "starts_at")
-            ]
-            most_intervals = math.ceil(_HOUR_S / period_s)
-        elif "interval" in table.cells:
-            starts, most_intervals = table.whole_numbers("interval").tolist(), HOUR
-        else:
-            needed = "starts_at, or interval" if period_s else "interval, since this market has no period"
-            raise BadInput(f"{path} line {table.header.line}: give the column {needed}")
+        table = read_csv(path, ["price"], ["starts_at", "ends_at", "interval", "unit"], converts="price")
+        starts, most_intervals = _starts(table, self._timetable)
         prices, gaps = _by_start(table, starts, _per_mwh(table))
         if all(map(math.isnan, prices.values())):
             raise BadInput(f"{path} {gaps[0]}" if gaps else f"{path}: it has no rows")
@@ -93,28 +83,55 @@ class DayAheadFile:
         return _by_hour(prices, most_intervals)
 
 
+def _starts(table: CsvTable, timetable: Timetable) -> tuple[list[float], int]:
+    """Returns when each row's period starts, in intervals, and the most intervals that a price lasts."""
+    period_s = timetable.period_s
+    if period_s and ("starts_at" in table.cells or "ends_at" in table.cells):
+        times = timestamps(table, "starts_at") if "starts_at" in table.cells else _starts_by_ends(table)
+        return [(at - timetable.first_gate_at) / period_s for at in times], math.ceil(_HOUR_S / period_s)
+    if "interval" not in table.cells:
+        needed = "starts_at, or ends_at" if period_s else "interval, since this market has no period"
+        raise BadInput(f"{table.path} line {table.header.line}: give the column {needed}")
+    intervals = table.whole_numbers("interval").tolist()
+    if period_s and {1, 2} <= {*intervals}:
+        table.refuse(0, "interval seems to count a day's periods, and not the market's: give starts_at")
+    return intervals, HOUR
+
+
+def _starts_by_ends(table: CsvTable) -> list[float]:
+    """A period starts where the one before ends. The first, and one after a gap, is as long as the next."""
+    ends = timestamps(table, "ends_at", are_ends=True)
+    known = sorted({end for end in ends if not math.isnan(end)})
+    starts, length_s = {}, float(_HOUR_S)
+    for before, end in reversed([*pairwise([-math.inf, *known])]):
+        length_s = end - before if end - before <= _HOUR_S else length_s
+        starts[end] = end - length_s
+    return [starts.get(end, math.nan) for end in ends]
+
+
 def _per_mwh(table: CsvTable) -> list[float]:
     """Returns the prices in the market's unit. The file's is in a `unit` column, or in the title."""
-    prices = table.numbers_or_nan("price").tolist()
+    prices, note = table.numbers_or_nan("price").tolist(), table.header.note("price")
     units = units_of_price(table) or [""] * len(prices)
-    factors = [_factor(table, row, unit) for row, unit in enumerate(units)]
-    if not any(factors) and need_a_unit([*filter(math.isfinite, prices)], FIRST_OUTLOOK.usual_price):
-        titles = "`price (per MWh)`, `price (per kWh)` or `price (ct/kWh)`"
-        table.refuse(0, f"the prices look per kWh: name their column {titles}")
-    if len(set(factors)) > 1 and None in factors:
-        table.refuse(factors.index(None), "give its unit, such as EUR/MWh, as other rows do")
-    return [price * (factor or 1.0) for price, factor in zip(prices, factors, strict=True)]
+    if (currency := hundredths_named_apart(table)) and not any(map(names_hundredths, {note, *units})):
+        table.refuse(0, f"its currency is {currency}: say so in the prices' unit, as in {currency}/kWh")
+    return [
+        price if math.isnan(price) else price * _factor(table, row, unit, note)
+        for row, (price, unit) in enumerate(zip(prices, units, strict=True))
+    ]
 
 
-def _factor(table: CsvTable, row: int, unit: str) -> float | None:
-    note = table.header.note("price")
+def _factor(table: CsvTable, row: int, unit: str, note: str) -> float:
     try:
         own, of_the_title = factor_to_mwh(unit), factor_to_mwh(note)
     except ValueError as error:
         table.refuse(row, str(error))
     if own and of_the_title and own != of_the_title:
         table.refuse(row, f"its unit is {unit}, but the title of the prices says {note}")
-    return own or of_the_title
+    if (factor := own or of_the_title) is None:
+        titles = "`price (per MWh)`, `price (per kWh)` or `price (ct/kWh)`"
+        table.refuse(row, f"its price has no unit: name the column {titles}")
+    return factor
 
 
 def _by_start(
