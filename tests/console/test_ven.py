@@ -215,6 +215,22 @@ def test_the_programs_unit_holds_unless_the_event_gives_its_own(rig):
     assert rig.recorded(rig.event(6, 80, payloadDescriptors=[limit | {"units": "KW"}])) == [(6, 7, 80)]
 
 
+@pytest.mark.parametrize("shown", [None, {"id": "another"}])
+def test_a_limit_is_not_taken_for_kw_if_its_program_was_never_seen(rig, shown):
+    rig.vtn.program = shown
+    assert rig.recorded(rig.event(6, 80)) == [] and "limit_unit" in rig.alarm
+    rig.ven = rig.new_ven(limit_unit="KW")
+    assert rig.recorded(rig.event(6, 80)) == [(6, 7, 80)] and not rig.alarm
+    rig.ven = rig.new_ven()
+    assert rig.recorded(rig.event(6, 70)) == [(6, 7, 80)] and "limit_unit" in rig.alarm
+
+
+def test_the_configs_unit_overrules_no_program(rig):
+    rig.vtn.program["payloadDescriptors"] = [{"payloadType": "IMPORT_CAPACITY_LIMIT", "units": "PERCENT"}]
+    rig.ven = rig.new_ven(limit_unit="KW")
+    assert rig.recorded(rig.event(6, 80)) == [] and "in PERCENT" in rig.alarm
+
+
 @pytest.mark.parametrize("status", [200, 400, 500])
 def test_a_token_is_renewed_however_its_end_is_answered(rig, status):
     rig.recorded()

@@ -53,6 +53,8 @@ class VenConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     guard_kw: _Kilowatts
     cap_kw: _Kilowatts | None = None
     """The cap of an event that names none."""
+    limit_unit: Literal["KW"] | None = None
+    """The unit of an import limit that names none, for a supplier that does not show its program."""
     token_url: _Url | None = None
     """Without it, `auth/token` under `url`."""
     scope: str | None = None

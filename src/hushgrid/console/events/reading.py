@@ -147,7 +147,10 @@ def _now(event: _Event, start: str | None) -> float:
 
 def _check_unit(own: Units, program: Units | None) -> None:
     if _LIMIT not in own and program is None:
-        raise ValueError("it leaves its unit to the program, which can't be read")
+        raise ValueError(
+            "it leaves its unit to the program, which can't be read: ask for access to it, "
+            'or set `limit_unit = "KW"` under [http.ven]'
+        )
     if (unit := ((program or {}) | own).get(_LIMIT, "KW")).upper() != "KW":
         raise ValueError(f"its limit is in {unit}, and not in KW")
 

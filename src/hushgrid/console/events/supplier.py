@@ -27,7 +27,7 @@ class Supplier:
         trusted = ssl.create_default_context(cafile=folder / config.ca_file if config.ca_file else None)
         self._client = httpx.Client(base_url=config.url, verify=trusted, timeout=_PATIENCE_S)
         self._token: str | None = None
-        self._program: Object = {}
+        self._program: Object | None = None
         self.other_programs: list[str] = []
         """The ids of those that it lists, if the config's has never been among them."""
 
@@ -44,17 +44,27 @@ class Supplier:
         return self._all("events", query)
 
     def program(self) -> Object:
-        """Returns the program, as it was last seen if the server hides it. Raises likewise."""
+        """Returns the program, as it was last seen if the server hides it. Raises likewise.
+
+        If it was never seen, only the config can say what its unit is.
+        """
+        self._look_for_the_program()
+        if self._program is not None:
+            return self._program
+        if not (unit := self._config.limit_unit):
+            raise ValueError("it does not show the program")
+        return {"payloadDescriptors": [{"payloadType": "IMPORT_CAPACITY_LIMIT", "units": unit}]}
+
+    def _look_for_the_program(self) -> None:
         try:
             programs = self._all("programs", {})
         except httpx.HTTPStatusError as error:
             if error.response.status_code not in _NOT_OFFERED or error.request.method != "GET":
                 raise
-            return self._program
+            return
         own = (each for each in programs if each.get("id") == self._config.program_id)
         self._program = next(own, self._program)
         self.other_programs = [] if self._program else [str(each.get("id")) for each in programs]
-        return self._program
 
     def events_of_any_program(self) -> list[Object]:
         return self._all("events", {})
