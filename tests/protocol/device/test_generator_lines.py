@@ -7,12 +7,12 @@ from hushgrid.market.bids import Bids, Row
 from hushgrid.protocol.device.generator_lines import nearest_to_its_line
 from tests.protocol.street import NARROW_LIMITS, Street
 
-ROUNDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="under a watt passes for rounding")
 
-
-@pytest.mark.parametrize("size_kw", [1.6, pytest.param(0.0016, marks=ROUNDED)])
-def test_it_stays_at_a_line_of_zero_whatever_its_next_bid_would_give(size_kw):
-    record = replace(Street(homes=4).record, generators={0: 0.0})
+@pytest.mark.parametrize(
+    ("size_kw", "line_kw"), [(1.6, 0.0), (0.0016, 0.0), (1.6, -0.0005), (0.0016, -0.0005)]
+)
+def test_it_stays_at_its_line_whatever_its_next_bid_would_give(size_kw, line_kw):
+    record = replace(Street(homes=4).record, generators={0: line_kw})
     next_bid = Bids.from_rows([Row(0, "unit", 0.0, -size_kw, *NARROW_LIMITS)])
     held = nearest_to_its_line(next_bid, record, 0, NARROW_LIMITS)
-    assert held.setpoint_kw.sum() == pytest.approx(0.0, abs=1e-6)
+    assert held.setpoint_kw.sum() == pytest.approx(line_kw, abs=1e-6)

@@ -48,10 +48,8 @@ def nearest_to_its_line(bids: Bids, record: Record, generator: int, limits: Limi
     """For one whose bid is lost. If `bids` give another sum, each device moves by its share of the room."""
     own = np.array([generator], np.int32)
     setpoints = at_its_prices(bids, record, own, limits)
-    if len(on_their_lines(setpoints, record, own)):
-        return setpoints
-    rows = bids.select(bids.agent == generator)
     short_kw = record.generators[generator] - setpoints.setpoint_kw.sum()
+    rows = bids.select(bids.agent == generator)
     end_kw = np.bincount(rows.device, rows.p_max_kw if short_kw > 0 else rows.p_min_kw)[setpoints.device]
     room_kw = end_kw - setpoints.setpoint_kw
     share = min(1.0, short_kw / room_kw.sum()) if room_kw.sum() else 0.0
