@@ -1,13 +1,10 @@
 """A host that boots after it has followed a record goes on as one that has kept running."""
 
-import pytest
-
 from hushgrid.fleet.names import Peer
 from tests.protocol.street import A_HOME, Street
 from tests.protocol.support import play_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="by then its setpoints are no longer fresh")
 def test_it_does_not_say_that_no_record_came(caplog):
     street = Street(homes=12, deadline_s=30.0)
     cluster = street.play().cluster

@@ -69,6 +69,10 @@ class Memory:
         """Returns what the devices had, or will have, until they are told anything more in that interval."""
         return next((hold for hold in reversed(self.holds) if hold.interval <= interval), self.settled)
 
+    def hash_of(self, interval: int) -> str | None:
+        """Returns that of the interval's record, if the devices' setpoints come from it."""
+        return self.settled.hash if self.settled and self.settled.interval == interval else None
+
     def limits_by(self, read: Frozen, rules: Rules) -> Bids:
         last, generators = self.as_of(read.interval), np.array(list(self.lines), np.int32)
         return known_limits(read, self.limits, last, generators, *rules)
@@ -267,7 +271,7 @@ def with_hold(
     kept = replace(kept, hash=None, stale_for=kept.stale_for * ~among(kept.agent, fresh))
     earlier = [hold for hold in memory.holds if hold.interval < interval]
     holds = *earlier[: rules.expire_after + 1], kept  # any in between have expired
-    return replace(memory, holds=holds, limits=limits), held
+    return replace(memory, holds=holds, limits=limits), replace(held, hash=memory.hash_of(interval))
 
 
 def held_unread(

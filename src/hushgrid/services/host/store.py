@@ -208,7 +208,8 @@ class Store:
         interval = steering.interval_to_hold(self.state, job.interval, self._senses)
         if interval is None:
             return
-        log.warning("no record for interval %d: holding the last setpoints, marked stale", interval)
+        if self.state.memory.hash_of(interval) is None:
+            log.warning("no record for interval %d: holding the last setpoints, marked stale", interval)
         self._save_what_was_not_taken()
         now = self._bidding.read_for_holding(interval, job.agents, self.state.memory.head)
         gates = self._gates_since(interval)
