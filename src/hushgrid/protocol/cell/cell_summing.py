@@ -249,4 +249,5 @@ class CellSumming:
                 sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
             ),
             took_s=round(took_s, 3),
+            liars={self.fleet.host_numbers[h]: why for h, why in complaints.items() if why in m.PROVEN},
         )

@@ -104,6 +104,11 @@ class Clearing:
         is_own_pass = self._sealed.announce == self.summing.announce
         return self._sealed.masses(record, [*self.summing.totals.values()] if is_own_pass else [])
 
+    def inherited_liars(self) -> dict[int, str]:
+        """Returns those that an earlier leader's pass caught, if this one has carried on with that pass."""
+        is_inherited = self._sealed is not None and self._sealed.announce.pass_id in self._resumed
+        return self._sealed.liars if self._sealed and is_inherited else {}
+
     def _needs_the_new_directory(self) -> bool:
         """A new cell takes its hosts from an old one, whose pass would wait for them in vain.
 

@@ -24,6 +24,7 @@ from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.ledger import Unavailable
+from hushgrid.protocol.liars import with_liars
 from hushgrid.protocol.step import Connected, Context, Disconnected, Done, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.work import Work, sleep
 from hushgrid.protocol.world import Membership
@@ -103,6 +104,7 @@ class CoordinatorMachine:
         if problem is None and forked:
             problem = f"host {min(forked)} is on another chain; see the runbook, under 'A fork'"
         hosts = [host for each in healths.values() for host in each.listed] if cells else self._own_hosts()
+        hosts = with_liars(hosts, leader.inherited_liars if leader else {}, self._membership.fleet)
         guilty = (host.host for host in hosts if host.complaint in m.PROVEN)
         connected = self._election.connected["concentrator"] - (cells.unusable() if cells else set())
         of_clearing = self._auditor.health()

@@ -40,6 +40,8 @@ class SealedTotals(msgspec.Struct, frozen=True):
     consensus: m.Source
     operator: AtGate = AtGate()
     """The window has the price only with this grid connection's bid."""
+    liars: dict[int, str] = {}
+    """By host: the lie that its cell has proved. A successor names these, since their cells may be gone."""
 
     @classmethod
     def of(

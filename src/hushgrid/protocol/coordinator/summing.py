@@ -107,7 +107,9 @@ class Summing:
                 elif is_good:
                     self.reason = "deadline"
                     self._cells.outage_at = -math.inf
-                    return SealedTotals.of(self._fleet, announce, self._search.window, proved)
+                    sealed = SealedTotals.of(self._fleet, announce, self._search.window, proved)
+                    liars = {host: why for each in self._summed.values() for host, why in each.liars.items()}
+                    return replace(sealed, liars=liars)
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, Count, Seconds
+from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, ByNumber, Count, Seconds, Word
 from hushgrid.protocol.messages.openings import Points
 from hushgrid.protocol.messages.passes import Announce, ByMember
 
@@ -74,6 +74,8 @@ class Summed(BaseMessage, frozen=True, tag="Summed"):
     took_s: float = 0.0
     uncovered: ByAgent = b""
     """A bitmap of the homes `without_cover`."""
+    liars: ByNumber[Word] = {}
+    """By host of the whole fleet: the `PROVEN` complaint against it."""
 
 
 class RunGossip(BaseMessage, frozen=True, tag="RunGossip"):
