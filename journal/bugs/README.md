@@ -50,7 +50,7 @@ They also list some faults that have no file here.
 | [K37](K37-envelopes-thin-a-homes-cover.md) | envelopes could thin one home's cover | partly fixed |
 | [K39](K39-smaller-leaks.md) | a copy's size hinted at a home's devices, and other small leaks | partly fixed |
 | [K47](K47-new-homes-and-opt-outs-count-as-missing.md) | new homes, and homes that opted out, counted as missing | partly fixed |
-| [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | open |
+| [X25](X25-a-liar-is-not-named-after-a-failover.md) | a liar is not named if the leader dies between the commit and the delivery | fixed |
 | [K25](K25-a-server-cuts-a-members-pay.md) | a server can cut a member's pay | partly fixed |
 | [K45](K45-a-web-server-hides-a-plan.md) | a web server could hide a newer plan | partly fixed |
 | [K5](K5-a-thief-after-a-lost-log.md) | A thief can fork the ledger after the auditor's log is lost | partly fixed |
@@ -85,8 +85,8 @@ They also list some faults that have no file here.
 | [K23](K23-a-flip-as-a-bid-is-read.md) | a fault in memory, as a bid was read, was cleared | partly fixed |
 | [N1010](N1010-a-revocation-after-a-deleted-record.md) | After a deleted record, revoking the culprit stopped the ledger | partly fixed |
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
-| [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | open |
-| [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | open |
+| [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | fixed |
+| [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | fixed |
 | [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
 | [K1](K1-restored-authority-forgets.md) | a restored authority forgot confirmed changes | partly fixed |
 | [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | partly fixed |

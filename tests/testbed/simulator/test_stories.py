@@ -83,7 +83,10 @@ def test_a_record_that_came_too_late_takes_no_effect_after_a_power_cut_as_it_is_
     assert "black_out" in played.struck and played.findings == []
 
 
-IN_DOUBT = "before the first record, the auditor bears out no time for a host whose clock has jumped"
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "grid"), [(94000082, False), (94000249, False), (94200179, True)])
+def test_a_clock_that_jumps_before_the_first_record_leaves_no_home_out(seed, grid):
+    assert play(draw_story(seed, grid=grid)).findings == []
 
 
 def known_issue(seed, flags, symptom):
@@ -98,9 +101,6 @@ def known_issue(seed, flags, symptom):
     [
         known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
         known_issue(7200107, "--grid", "a directory in mid-clearing leaves no time for the second pass"),
-        known_issue(94000082, "", IN_DOUBT),
-        known_issue(94000249, "", IN_DOUBT),
-        known_issue(94200179, "--grid", IN_DOUBT),
         known_issue(94100172, "--cells", "the last home of a tiny cell has no cover"),
         known_issue(94200003, "--grid", "a pass that begins just before the deadline hurries lossy hosts"),
     ],

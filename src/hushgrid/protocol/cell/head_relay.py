@@ -38,8 +38,10 @@ class HeadRelay:
             case Received(peer, m.AskHead(nonce)) if peer.role != self._source_role:
                 self._waiting[peer] = nonce
                 return True
-            case Received(peer, m.SignedHead() as head) if peer.role == self._source_role:
-                _, askers = self._fetches.pop(head.nonce, (0.0, {}))
+            case Received(peer, m.SignedHead() | m.SignedTime() as head) if peer.role == self._source_role:
+                _, askers = self._fetches.get(head.nonce, (0.0, {}))
+                if isinstance(head, m.SignedHead):  # after the time alone, another replica may have the head
+                    self._fetches.pop(head.nonce, None)
                 for asker, nonce in askers.items():
                     self._context.send([asker], replace(head, nonce=nonce))
                 return True

@@ -206,7 +206,10 @@ class Device:
                 self._cells.add(peer)
                 self._follow(peer, message)
             case "leader", m.SignedHead():
+                self._hear_the_time(message)
                 self._hear_the_head(message)
+            case "leader", m.SignedTime():
+                self._hear_the_time(message)
             case "leader", m.Summon():
                 self._cells.add(peer)
                 if message.copy and (copy := self._copy.opened(message.copy)):
@@ -272,11 +275,13 @@ class Device:
         finally:
             self._acknowledge()
 
+    def _hear_the_time(self, signed: m.SignedHead | m.SignedTime) -> None:
+        if self._time_check:
+            self._time_check.hear_the_auditor(signed)
+            self._mind_the_clocks()
+
     def _hear_the_head(self, head: m.SignedHead) -> None:
         """If the journal is behind it, only a leader's records can help, so the host asks no more."""
-        if self._time_check:
-            self._time_check.hear_the_auditor(head)
-            self._mind_the_clocks()
         asked_at = self._head_request.asked_at(head) if self._head_request else None
         if asked_at is not None and (not self._has_a_period or self.clock.is_borne_out(head.at, asked_at)):
             self._head_request = None

@@ -50,7 +50,7 @@ class HeadRequest:
         self._asked.append((nonce, self._context.now()))
         self._context.send(sorted(servers), m.AskHead(nonce, 0))
 
-    def asked_at(self, head: m.SignedHead) -> float | None:
+    def asked_at(self, head: m.SignedHead | m.SignedTime) -> float | None:
         """Returns when the question that this answers was sent, unless long ago. Raises `Rejected`."""
         asked_at = dict(self._asked).get(head.nonce)
         if asked_at is not None and not is_signed_head(head, self._membership):

@@ -69,7 +69,7 @@ class TimeCheck:
             self._context.send(self._neighbours, m.AskClock(now))
         return self._again.due_at - now
 
-    def hear_the_auditor(self, head: m.SignedHead) -> None:
+    def hear_the_auditor(self, head: m.SignedHead | m.SignedTime) -> None:
         if (asked_at := self._heads.asked_at(head)) is not None:
             self._auditors = head.at - self._context.now(), head.at - asked_at
 

@@ -27,7 +27,7 @@ from hushgrid.protocol.messages.openings import (
     SealsShown,
 )
 from hushgrid.protocol.messages.orders import Witnesses
-from hushgrid.protocol.messages.outer import AskHead, SignedHead, ToAuditor
+from hushgrid.protocol.messages.outer import AskHead, SignedHead, SignedTime, ToAuditor
 from hushgrid.protocol.messages.steps import Steps
 
 
@@ -144,7 +144,7 @@ class AuditRefusal(BaseMessage, frozen=True, tag="AuditRefusal"):
 
 AuditRequest = AskTerm | AskRecords | AskHead | AskStanding | AskAboutSeals | AskCountersignature
 AuditReply = (
-    Term | KeptRecords | SignedHead | AuditStanding | CellSums | Opening | SealsShown
+    Term | KeptRecords | SignedHead | SignedTime | AuditStanding | CellSums | Opening | SealsShown
     | Countersignature | AuditRefusal
 )  # fmt: skip
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {

@@ -187,8 +187,16 @@ class SignedHead(BaseMessage, frozen=True, tag="SignedHead"):
     signature: Short = b""
 
 
+class SignedTime(BaseMessage, frozen=True, tag="SignedTime"):
+    """Answers `AskHead` while the auditor's log is in doubt, as it is before the first record."""
+
+    nonce: int
+    at: Seconds
+    signature: Short = b""
+
+
 OuterFromHosts = Hello | Acted | Accusation | Ping | NewDirectory | AskHead
-OuterMessage = OuterFromHosts | Summon | Commit | SignedHead
+OuterMessage = OuterFromHosts | Summon | Commit | SignedHead | SignedTime
 
 
 def one_batch(bodies: Iterable[bytes]) -> list[bytes]:
