@@ -94,6 +94,27 @@ def test_a_pump_rests_if_its_relay_reports_that_it_has_opened(topic, says, then)
 
 
 @pytest.mark.parametrize(
+    ("closed", "opened", "says_closed", "says_open"),
+    [
+        ("off", "on", "off", "on"),
+        ("0", "1", "0", "1"),
+        ("OFF", "ON", "false", "true"),
+        ("1", "0", "On", "Off"),
+    ],
+)
+def test_a_relay_is_heard_in_its_own_sense_even_if_that_is_inverted(closed, opened, says_closed, says_open):
+    device = pump(closed=closed, open=opened, states=["s1", "s2"])
+    relays = Relays(device.wiring.sg_ready, device.port)
+    device.port.command = Command(3, False, 3000, 3020)
+    for now_s in range(0, 600, 10):
+        assert relays.messages(now_s, now_s)["two"] == closed
+        relays.hear("s1", says_open.encode(), now_s)
+        relays.hear("s2", says_closed.encode(), now_s)
+    relays.hear("s2", says_open.encode(), 595)
+    assert relays.messages(600, 600)["two"] == opened
+
+
+@pytest.mark.parametrize(
     ("says", "then"), [(b"off", "off"), (None, "on")], ids=["it slept", "the clock was set"]
 )
 def test_after_a_leap_of_the_clock_relays_that_report_are_heard_first(says, then):

@@ -23,7 +23,7 @@ from hushgrid.devices.models.model import runs_at
 
 _BLOCKED, _NORMAL, _ASKED = 1, 2, 3
 _CONTACTS = {1: (True, False), 2: (False, False), 3: (False, True), 4: (True, True)}
-_OPEN = "off", "0", "false"
+_SYNONYMS = {"0": "off", "false": "off", "1": "on", "true": "on"}
 _LONGEST_BLOCK_S = 2 * 3600
 _BETWEEN_BLOCKS_S = 8 * 3600
 _OPEN_AFTER_S = 30.0
@@ -52,8 +52,8 @@ class Relays:
 
     def hear(self, topic: str, payload: bytes, now_s: float) -> None:
         """Takes a relay's report of its state. One that comes just after a switch may be from before it."""
-        config = self._config
-        says_open = payload.decode(errors="replace").strip().lower() in (config.open.lower(), *_OPEN)
+        said = _plain(payload.decode(errors="replace"))
+        says_open = said in (_plain(self._config.open), "off") and said != _plain(self._config.closed)
         should_be_closed = dict(zip(self.state_topics, _CONTACTS[self._state], strict=False)).get(topic)
         if says_open and should_be_closed and self._is_on and now_s > self._switched_at + _REPORTS_WITHIN_S:
             self._state = _NORMAL
@@ -117,3 +117,9 @@ class Relays:
         if is_on != self._is_on:
             self._is_on = is_on
             self._switched_at, self._free_at = now_s, free_at
+
+
+def _plain(state: str) -> str:
+    """Returns one spelling for each state, since a relay may report in other words than it is told."""
+    word = state.strip().lower()
+    return _SYNONYMS.get(word, word)
