@@ -4,7 +4,7 @@ import pytest
 
 from hushgrid.devices.assumed_fuse import AssumedFuse
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, heat_pump, inverter
-from tests.devices.whole_house import House, tank, wallbox
+from tests.devices.whole_house import KW_PER_AMP, House, tank, wallbox
 
 
 def test_a_car_plans_on_the_room_that_the_heating_leaves():
@@ -68,6 +68,16 @@ def test_two_cars_whose_least_currents_do_not_both_fit_take_turns():
         home.choose(name, spare_h=0.05)
     home.run(DEAR, 30)
     assert [car.readings["needed_kwh"] for car in cars.values()] == [0, 0]
+
+
+@pytest.mark.parametrize(("pumps", "car_kw"), [(0, 7.36), (1, 5.9), (2, 2.9)])
+def test_charge_now_takes_all_that_the_fuse_leaves_beside_the_heating(pumps, car_kw):
+    heating = {f"pump_{k}": heat_pump(16) for k in range(pumps)}
+    house = House(40, car=wallbox(needed_kwh=10, leaves_in_h=12), **heating)
+    house.load_amps = [0.3 / KW_PER_AMP]
+    house.choose("car", charge_now=True)
+    assert house.run(DEAR, 2)[1].error_kw < 0.05 and not house.over_s
+    assert house.devices["car"].power_kw == pytest.approx(car_kw, abs=0.03)
 
 
 class HomeWithAnAssumedFuse(SimulatedHome):

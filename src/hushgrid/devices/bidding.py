@@ -317,16 +317,15 @@ class Bidder:
             if isinstance(device.port.model, Car) and not device.is_let_go:
                 with suppress(DeviceProblem):  # it fell silent a moment ago
                     device.bid = self.bid_of(device, outlook)  # its duty goes by the others' newest
-                    room_kw = self._beyond_duties_kw(device, float(outlook.import_kw))
-                    device.bid = self.bid_of(device, outlook._replace(room_kw=room_kw))
+                    device.bid = self.bid_of(device, outlook._replace(room_kw=self._beyond_duties_kw(device)))
 
-    def _beyond_duties_kw(self, car: Appliance, import_kw: float) -> float:
+    def _beyond_duties_kw(self, car: Appliance) -> float:
+        """Returns all the room that is there now, and not just the share that a car plans on."""
         left = self.rooms
         for each in self.counted:
             if not (each is car and each.is_unsteered):
-                duty_kw = max(0.0, each.claim.least_kw)
-                left, import_kw = left.less(each, duty_kw), import_kw - duty_kw
-        return max(0.0, min(left.left_for(car).import_kw, import_kw))
+                left = left.less(each, max(0.0, each.claim.least_kw))
+        return max(0.0, left.left_for(car).import_kw)
 
     def _cut_duties(self) -> None:
         for limit in self.rooms.limits:
