@@ -274,7 +274,7 @@ class Bridge:
     async def _send_news(self, client: aiomqtt.Client, sent: dict[str, Command | None]) -> None:
         """Sends each command that differs from the one in `sent`, and notes it there."""
         for name, port in self._ports.items():
-            command, left_s = port.command_and_left_s()
+            command, left_s = port.ceiling_and_left_s()
             if name not in sent or _is_news(command, left_s, sent[name]):
                 is_over = name not in sent and _is_running_out(command, left_s)
                 payload = _payload(command, left_s, is_over)

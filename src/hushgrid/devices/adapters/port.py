@@ -173,6 +173,17 @@ class Port:
         command = command._replace(ends_at=command.ends_at - back_s, valid_until=command.valid_until - back_s)
         return command, given.at + given.lasts_s - self._now()
 
+    def ceiling_and_left_s(self) -> tuple[Command | None, float]:
+        """Returns the same for a device that is told only one power, and goes no further than that.
+
+        The setpoint of panels then rises with their sun, as far as they may pass it.
+        """
+        command, left_s = self.command_and_left_s()
+        if command and isinstance(self.model, Solar):
+            given_kw = min(self.latest("available_kw") or 0.0, self.spare_kw - command.setpoint_kw)
+            command = command._replace(setpoint_kw=min(command.setpoint_kw, -given_kw))
+        return command, left_s
+
     @property
     def has_reported_power(self) -> bool:
         return self.powers.last is not None

@@ -1,0 +1,50 @@
+"""Panels that are steered over MQTT take their setpoint as a ceiling, so it must rise with their sun."""
+
+import math
+
+import pytest
+
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.market.terms import NO_TERMS
+from tests.devices.adapters import command, running
+from tests.devices.homes import envelope
+from tests.devices.simulated_home import CHEAP, NEGATIVE, Device, SimulatedHome
+from tests.devices.support import MqttPeer, mosquitto
+from tests.support import eventually, free_port
+
+
+class Panels(Device):
+    def step(self, port, left_s):
+        told, _ = port.ceiling_and_left_s()
+        self.power_kw = max(-self.readings["available_kw"], told.setpoint_kw if told else -math.inf)
+
+
+@pytest.mark.parametrize(
+    ("price", "terms", "fuse_kw", "given_kw"),
+    [
+        (CHEAP, NO_TERMS, math.inf, 5.5),
+        (CHEAP, NO_TERMS, 9.2, 5.5),
+        (CHEAP, NO_TERMS, 3.0, 3.5),
+        (CHEAP, envelope(4.0), 9.2, 4),
+        (NEGATIVE, NO_TERMS, 9.2, 0),
+    ],
+)
+def test_they_give_more_sun_than_the_gate_saw_as_far_as_price_and_limits_let_them(
+    price, terms, fuse_kw, given_kw
+):
+    panels = Panels({"kind": "solar", "peak_kw": 6}, {"available_kw": 1.0})
+    home = SimulatedHome(0.5, fuse_kw, terms, includes=[], solar=panels)
+    (interval,) = home.run(price, at={20: lambda: panels.readings.update(available_kw=5.5)})
+    assert interval.devices_kw[21:] == pytest.approx([-given_kw] * 39)
+    home.run(price, 3)
+    assert "does not follow" not in home.shown("solar")
+
+
+@pytest.mark.processes
+def test_the_broker_hears_of_each_rise_and_of_each_limit(tmp_path):
+    device, port, topic = parse_device("solar", {"peak_kw": 6}, "test"), free_port(), "hushgrid/home/solar"
+    with mosquitto(tmp_path, port), MqttPeer(port) as peer, running(device, port):
+        device.port.command = command(-1)
+        for sun_kw, spare_kw, told_kw in (1, math.inf, -1), (5.5, math.inf, -5.5), (5.5, 2, -3):
+            peer.readings[f"{topic}/available_kw"], device.port.spare_kw = sun_kw, spare_kw
+            eventually(lambda kw=told_kw: peer.last_json(f"{topic}/setpoint").get("setpoint_kw") == kw)
