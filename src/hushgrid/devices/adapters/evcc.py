@@ -14,31 +14,51 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
+from msgspec.structs import astuple
 
 from hushgrid.devices.adapters.port import Port
 from hushgrid.devices.adapters.settings import Device, EvccConfig
-from hushgrid.devices.adapters.sources import evcc_load_point
+from hushgrid.devices.adapters.sources import Alias, Output, Source, evcc_load_point, evcc_sources
 
 _HOLDS = "holddischarge", "hold"
 _RELEASE, _RELEASED = "none", "unknown"
 _ANSWERS_WITHIN_S = 2.0
 _FORGETS_AFTER_S = 60.0
 _MOST_LOAD_POINTS = 16
+_PARTS = {"solar": "/site/pv/", "battery": "/site/battery/"}
+"""By kind of device: how the topics of a single one of them begin."""
 
 log = logging.getLogger(__name__)
 
 
-def as_a_whole_meter(device: Device, devices: Sequence[Device]) -> Device:
-    """Returns the device, mended if it is a meter that reads `homePower`.
+def with_whole_meters(devices: Sequence[Device]) -> list[Device]:
+    """Returns the devices, mended so that each power counts once beside a meter that reads `homePower`.
 
-    That is the house's power less evcc's panels, batteries and load points. So it includes no device that is
-    read from evcc, and it lacks the load points that the file does not describe. A car that is read from
-    other topics is taken to be the first of those, unless the meter includes it.
+    That is the house's power less evcc's load points, its batteries, and what its panels give. What an
+    inverter draws stays in it.
     """
-    wiring = device.wiring
-    if wiring.kind != "base" or not (wiring.preset or wiring.evcc) or "power_kw" in wiring.topics:
+    outputs = {_totals(root)["solar"][0].topic for device in devices if (root := _root_of_meter(device))}
+    mended = []
+    for device in devices:
+        sources = tuple(
+            (
+                reading,
+                Output(*astuple(source)) if reading == "power_kw" and source.topic in outputs else source,
+            )
+            for reading, source in device.sources
+        )
+        mended.append(replace(as_a_whole_meter(device, devices), sources=sources))
+    return mended
+
+
+def as_a_whole_meter(device: Device, devices: Sequence[Device]) -> Device:
+    """Returns the device. If it reads `homePower`, then all of evcc's that the file lacks is put back.
+
+    A car, panels or a battery that is read from other topics is taken to be evcc's, unless the meter includes
+    it. Whether it includes a device that is read from evcc is known, whatever the file says.
+    """
+    if (root := _root_of_meter(device)) is None:
         return device
-    root = (wiring.evcc or EvccConfig()).topic
     readers = {
         source.topic: each.name
         for each in devices
@@ -46,16 +66,38 @@ def as_a_whole_meter(device: Device, devices: Sequence[Device]) -> Device:
         if reading == "power_kw"
         and re.match(rf"{re.escape(root)}/(loadpoints/|site/(pv|battery))", source.topic)
     }
-    if wiring.includes:
-        includes = tuple(name for name in wiring.includes if name not in readers.values())
-        wiring = msgspec.structs.replace(wiring, includes=includes)
-    placed = {*readers.values(), *(wiring.includes or ())}
-    other_cars = sum(
-        each.wiring.kind == "car" and not each.wiring.ocpp and each.name not in placed for each in devices
-    )
+    others = [each for each in devices if each is not device and each.name not in readers.values()]
+    includes = [name for name in device.wiring.includes or () if name not in readers.values()]
+    beside = [each.wiring for each in others if each.name not in includes]
+    other_cars = sum(wiring.kind == "car" and not wiring.ocpp for wiring in beside)
     load_points = [evcc_load_point(root, number) for number in range(1, _MOST_LOAD_POINTS + 1)]
-    unread = [source for source in load_points if source.topic not in readers]
-    return replace(device, wiring=wiring, more_power=tuple(unread[other_cars:]))
+    lacking = [source for source in load_points if source.topic not in readers][other_cars:]
+    for kind, total in _totals(root).items():
+        is_read = any(source.topic in readers for source in total)
+        if not is_read and all(wiring.kind != kind for wiring in beside):
+            lacking += total
+            includes += [name for topic, name in readers.items() if topic.startswith(root + _PARTS[kind])]
+    is_known = device.wiring.includes is not None or not others
+    wiring = msgspec.structs.replace(
+        device.wiring, includes=(*dict.fromkeys(includes),) if is_known else None
+    )
+    return replace(device, wiring=wiring, more_power=tuple(lacking))
+
+
+def _root_of_meter(device: Device) -> str | None:
+    """Returns the root of evcc's topics, if the device is a meter that reads `homePower`."""
+    wiring = device.wiring
+    if wiring.kind != "base" or not (wiring.preset or wiring.evcc) or "power_kw" in wiring.topics:
+        return None
+    return (wiring.evcc or EvccConfig()).topic
+
+
+def _totals(root: str) -> dict[str, list[Source]]:
+    """Returns the sources of what evcc has taken off `homePower` for all its panels, and its batteries."""
+    (panels,), (battery, older) = (
+        [source for reading, source in evcc_sources(root)[kind] if reading == "power_kw"] for kind in _PARTS
+    )
+    return {"solar": [Output(*astuple(panels))], "battery": [battery, Alias(*astuple(older), of=battery)]}
 
 
 class EvccModes:

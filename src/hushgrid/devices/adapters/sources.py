@@ -45,6 +45,29 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         factor, offset = UNITS[_quantity(reading)][self.unit] if self.unit else (1, 0)
         return heard._replace(value=self.sign * heard.value * factor + offset)
 
+    @property
+    def part(self) -> "Source":
+        """Returns the source whose place it takes in a sum. That is its own, unless it is an `Alias`."""
+        return self
+
+
+class Alias(Source, frozen=True, kw_only=True):
+    """Another topic for what `of` gives. Some publishers use both."""
+
+    of: Source
+
+    @property
+    def part(self) -> Source:
+        return self.of
+
+
+class Output(Source, frozen=True):
+    """A power of which only what is given counts, since what is drawn is in another reading too."""
+
+    def read(self, reading: str, payload: bytes) -> Heard | None:
+        heard = super().read(reading, payload)
+        return heard._replace(value=0.0) if heard and heard.value > 0 else heard
+
 
 def check_parts(parts: Sequence[Source], reading: str) -> None:
     """Raises `ValueError`."""
@@ -69,7 +92,7 @@ class Sum:
 
     def hear(self, part: Source, sample: Sample) -> Sample | None:
         """Returns the sum, once every part has been heard. It is as old as its oldest part."""
-        (self._extras if part in self._optional else self._latest)[part] = sample
+        (self._extras if part in self._optional else self._latest)[part.part] = sample
         if len(self._latest) < self._parts:
             return None
         values, times = zip(*self._latest.values(), strict=True)

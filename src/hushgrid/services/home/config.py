@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from hushgrid.devices.adapters.evcc import as_a_whole_meter
+from hushgrid.devices.adapters.evcc import with_whole_meters
 from hushgrid.devices.adapters.plausible import of_a_fuse
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
@@ -102,7 +102,7 @@ def load_home(path: Path) -> HomeConfig:
             device.port.believe_at_most(min(most_kw, _OVERLOAD * fuse_kw))
     _check_includes(devices, path)
     _check_steering(devices, path)
-    devices = [as_a_whole_meter(device, devices) for device in devices]
+    devices = with_whole_meters(devices)
     host = load_config(file.host, HostConfig)
     return HomeConfig(
         path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, *_fuse_of(devices, file, path)
