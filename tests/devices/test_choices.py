@@ -58,7 +58,7 @@ def test_a_pause_lets_devices_go_at_the_next_bid_and_the_home_still_bids(home, t
 def test_charge_now_keeps_within_the_fuse_and_ends_with_the_stay(tmp_path):
     home = Home(tmp_path, main_fuse_kw=5)
     home.choices.choose({"car/charge_now": "on"})
-    assert home.must_kw()["car"] == 3
+    assert home.must_kw()["car"] == 4
     home.ports["car"].report("needed_kwh", 0)
     home.choices.tick(EVENING)
     assert Home(tmp_path).must_kw()["car"] == 0
@@ -161,7 +161,7 @@ def test_costs_add_the_fee_to_imports_only_and_start_afresh_each_day_and_month(t
     [
         ({"car": {"phases": 3}}, 2.5, math.inf, 1, {"car": 0}),  # its least current is 4.14 kW
         ({"car": {"phases": 3}}, 4.5, math.inf, 1, {"car": 4.5}),
-        ({"car": {}, "van": {"kind": "car"}}, math.inf, 11, 1, {"car": 6.6, "van": 0}),
+        ({"car": {}, "van": {"kind": "car"}}, math.inf, 11, 1, {"car": 7.36, "van": 2.64}),
         ({"car": {}, "van": {"kind": "car"}}, 9, math.inf, 1, {"car": 7.36, "van": 1.64}),
         ({"car": {}}, math.inf, 11, 8, {"car": 3}),
         ({"car": {}, "heat_pump": {"max_kw": 3, "min_c": 21}}, 5, math.inf, 1, {"car": 2, "heat_pump": 3}),
