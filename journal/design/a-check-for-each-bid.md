@@ -24,6 +24,12 @@ Rows that fail their check give no limits either: a flipped bit in `p_min_kw` wo
 Blaming its neighbours has the very flaw of N350, since the row may be the only one apart from its agent's others. The cost is that one odd row can take a whole host's interval,
 and Parquet has no way round that. The rule on rows that used to come last stays, since without it such a gateway would bid wrongly after any cut.
 
+**Checks became required in 0.4.0.** A warning did not stop a torn write from being cleared, and the rules about a file's end still missed
+a second cut at the same row, and the loss of new rows. So a file with no checks is refused unless the config says `unchecked`, and those rules are gone,
+with `.last-rows` and about 170 lines. An `unchecked` gateway is thereby worse off than before, against a cut at the end of a row.
+pyarrow does not say whether pages have checksums, so the host looks at the header of each column's first data page.
+With page checksums, 2 of the 11,920 one-bit flips of a small Parquet file still gave a wrong bid. Both were in its footer.
+
 **How old is too old.** The docs said that bids with no interval stand until they are replaced. An hour would catch a dead gateway sooner, but stop one that writes daily.
 So they stand for 26 hours, by the file's time. Counting the intervals since the file last changed needs no clock, but knows nothing of a file that is old when it is first seen.
 The cost: a host whose clock is over a day ahead of its gateway's refuses such a file, and says so.

@@ -7,6 +7,7 @@ import json
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 from unittest import mock
 
@@ -53,6 +54,13 @@ def _rows(path: Path) -> list[dict[str, str]]:
     return list(csv.DictReader(path.read_text().splitlines() if path.exists() else []))
 
 
+def give_standing_bids(host: Path, rows: Iterable[str]) -> None:
+    """They have no checks, so that they outlast any clock and a test can change them in place."""
+    (host / "bids").mkdir()
+    (host / "bids/bids.csv").write_text("\n".join([BID_HEADER, *rows, ""]))
+    (host / "node.toml").write_text("unchecked = true\n" + (host / "node.toml").read_text())
+
+
 class Enrolled(contextlib.AbstractContextManager):
     """Five homes a host, each drawing 2 kW. Agent 5, on host 0, is the generator."""
 
@@ -79,8 +87,7 @@ class Enrolled(contextlib.AbstractContextManager):
             (machine / "data").mkdir()
             if agents := _rows(machine / "agents.csv"):
                 bids = [f"{agent['agent']},{_BIDS[agent['role']]}" for agent in agents]
-                (machine / "bids").mkdir()
-                (machine / "bids/bids.csv").write_text("\n".join([BID_HEADER, *bids, ""]))
+                give_standing_bids(machine, bids)
         return names
 
     def __exit__(self, *_: object) -> None:

@@ -21,7 +21,7 @@ from hushgrid.services.host.config import HostConfig
 from hushgrid.transport.auditor_keys import FileAuditorKeys
 from hushgrid.transport.config import load_config
 from hushgrid.transport.membership import FileMembership
-from tests.authority.enrolled import CONFIGS
+from tests.authority.enrolled import CONFIGS, give_standing_bids
 from tests.support import eventually, free_broker
 from tests.transport.support import free_addresses
 
@@ -411,9 +411,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
         hushgrid(f"enroll grid host {address} --homes 5 --generators {generators}")
         folder, rows = nodes / f"host-{number}", {"home": "base,2,2,0,0", "generator": "unit,0,-100,0,100"}
         agents = csv.DictReader((folder / "agents.csv").read_text().splitlines())
-        (folder / "bids").mkdir()
-        bids = "".join(f"{agent['agent']},{rows[agent['role']]}\n" for agent in agents)
-        (folder / "bids/bids.csv").write_text(f"agent,device,p_max_kw,p_min_kw,price_lo,price_hi\n{bids}")
+        give_standing_bids(folder, (f"{agent['agent']},{rows[agent['role']]}" for agent in agents))
 
     def generates(kw):
         path = nodes / "host-0/bids/setpoints.csv"

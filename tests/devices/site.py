@@ -11,7 +11,7 @@ import httpx
 import pytest
 import tomlkit
 
-from tests.authority.enrolled import BID_HEADER, hushgrid
+from tests.authority.enrolled import give_standing_bids, hushgrid
 from tests.devices.support import MqttPeer, mosquitto
 from tests.support import PATIENCE_S, free_port
 
@@ -107,8 +107,7 @@ class Site(contextlib.ExitStack):
         for command in commands:
             code, printed = hushgrid(*command.split())
             assert code == 0, printed
-        (bids := self._nodes / "host-0/bids").mkdir()
-        (bids / "bids.csv").write_text("\n".join([BID_HEADER, *(f"{n},base,2,2,0,0" for n in range(5)), ""]))
+        give_standing_bids(self._nodes / "host-0", (f"{n},base,2,2,0,0" for n in range(5)))
         config = self._nodes / "coordinator-0/node.toml"
         config.write_text(
             tomlkit.dumps(tomlkit.parse(config.read_text()).unwrap() | {"http": {"listen": console}})

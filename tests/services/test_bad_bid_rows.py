@@ -13,7 +13,7 @@ _AGENTS = np.array([4, 7, 8], np.int32)
 
 
 def _assert_left_out(folder, left_out, said):
-    bids = FileGateway(folder).bids(3, _AGENTS)
+    bids = FileGateway(folder, unchecked=True).bids(3, _AGENTS)
     assert bids.unsound_agents().tolist() == left_out
     assert bids.p_max_kw[bids.agent != 7].tolist() == [1, 3]
     problem, *more = (folder / "problems.txt").read_text().splitlines()

@@ -26,7 +26,7 @@ ORDERS = {
 def read(folder, text):
     """What each agent that takes part would draw at a low price."""
     (folder / "bids.csv").write_text(text)
-    bids = FileGateway(folder).bids(3, AGENTS)
+    bids = FileGateway(folder, unchecked=True).bids(3, AGENTS)
     taking_part = np.setdiff1d(AGENTS, bids.unsound_agents())
     return {int(agent): bids.power_kw(0)[bids.agent == agent].sum() for agent in taking_part}
 
@@ -36,12 +36,9 @@ def file_of(rows):
 
 
 @pytest.mark.parametrize("order", ORDERS)
-@pytest.mark.parametrize("has_a_history", [False, True])
-def test_nobody_bids_without_a_row_that_a_lost_line_break_took(tmp_path, order, has_a_history):
+def test_nobody_bids_without_a_row_that_a_lost_line_break_took(tmp_path, order):
     rows = ORDERS[order]
     for at in range(len(rows) - 1):
-        if has_a_history:
-            read(tmp_path, file_of(rows))
         drawn = read(tmp_path, file_of([*rows[:at], rows[at] + rows[at + 1], *rows[at + 2 :]]))
         assert set(drawn.values()) <= {12.0}
         assert "it may have swallowed another row" in (tmp_path / "problems.txt").read_text()
@@ -73,7 +70,7 @@ def parquet(folder, **changed):
     columns = {name: pa.array(column) for name, column in zip(BID_HEADER.split(","), cells, strict=True)}
     columns |= {name: change(columns[name]) for name, change in changed.items()}
     pq.write_table(pa.table(columns), folder / "bids.parquet")
-    return FileGateway(folder).bids(3, AGENTS)
+    return FileGateway(folder, unchecked=True).bids(3, AGENTS)
 
 
 @pytest.mark.parametrize("encode", [lambda a: a, pa.Array.dictionary_encode], ids=["plain", "dictionary"])
@@ -114,7 +111,7 @@ def test_nobody_bids_without_a_row_that_erased_flash_took(tmp_path, order, size)
     damaged = (whole[:at] + b"\xff" * size + whole[at + size :] for at in range(len(whole) - size))
     for data in (whole, *damaged):
         (tmp_path / "bids.csv").write_bytes(data)
-        bids = FileGateway(tmp_path).bids(3, AGENTS)
+        bids = FileGateway(tmp_path, unchecked=True).bids(3, AGENTS)
         for agent in np.setdiff1d(AGENTS, bids.unsound_agents()):
             assert bids.power_kw(0)[bids.agent == agent].sum() == 12, data
 
@@ -123,7 +120,7 @@ def test_another_encoding_in_a_column_that_is_not_read_still_costs_nothing(tmp_p
     header, *rows, _ = file_of(ORDERS["by agent"]).split()
     lines = [f"{header},street", *(f"{row},{'é' * 30}" for row in rows), "end\n"]
     (tmp_path / "bids.csv").write_text("\n".join(lines), encoding="latin-1")
-    assert not len(FileGateway(tmp_path).bids(3, AGENTS).unsound_agents())
+    assert not len(FileGateway(tmp_path, unchecked=True).bids(3, AGENTS).unsound_agents())
 
 
 in_both_formats = pytest.mark.parametrize("parquet", [False, True], ids=["csv", "parquet"])
@@ -135,7 +132,7 @@ def bids_with(folder, more_columns, parquet):
     if parquet:
         pyarrow.parquet.write_table(pyarrow.csv.read_csv(path), folder / "bids.parquet")
         path.unlink()
-    return FileGateway(folder).bids(3, AGENTS)
+    return FileGateway(folder, unchecked=True).bids(3, AGENTS)
 
 
 @in_both_formats
@@ -166,12 +163,26 @@ def test_a_bit_that_flips_in_memory_once_the_file_is_parsed_is_not_cleared(
         pq.write_table(pyarrow.csv.read_csv(tmp_path / "bids.csv"), tmp_path / "bids.parquet")
         (tmp_path / "bids.csv").unlink()
     monkeypatch.setattr(file_gateway, "read_table", read_and_flip)
-    assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == AGENTS.tolist()
+    assert FileGateway(tmp_path, unchecked=True).bids(3, AGENTS).unsound_agents().tolist() == AGENTS.tolist()
     assert "Test this machine's memory" in (tmp_path / "problems.txt").read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row with no check shows no damage")
 def test_a_flipped_digit_in_a_file_with_no_checks_gives_nobody_another_bid(tmp_path):
-    whole = file_of(ORDERS["by agent"])
-    read(tmp_path, whole)
-    assert set(read(tmp_path, whole.replace("21,car,7", "21,car,3")).values()) <= {12.0}
+    (tmp_path / "bids.csv").write_text(file_of(ORDERS["by agent"]).replace("21,car,7", "21,car,3"))
+    assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == AGENTS.tolist()
+
+
+def as_parquet(folder, **options):
+    text = file_of(ORDERS["by agent"]).removesuffix("end\n")
+    pq.write_table(pyarrow.csv.read_csv(pa.BufferReader(text.encode())), folder / "bids.parquet", **options)
+    return folder / "bids.parquet"
+
+
+@pytest.mark.parametrize("has_checksums", [False, True])
+@pytest.mark.parametrize(
+    "options", [{}, {"use_dictionary": False}, {"data_page_version": "2.0"}, {"row_group_size": 3}], ids=str
+)
+def test_parquet_is_refused_by_name_unless_its_pages_have_checksums(tmp_path, options, has_checksums):
+    as_parquet(tmp_path, write_page_checksum=has_checksums, **options)
+    assert len(FileGateway(tmp_path).bids(3, AGENTS).unsound_agents()) == (0 if has_checksums else 4)
+    assert has_checksums or "its pages have no checksums" in (tmp_path / "problems.txt").read_text()

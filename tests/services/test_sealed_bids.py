@@ -7,7 +7,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec import structs
 
+from hushgrid.cli.host import _equipment
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host import bid_table
 from hushgrid.services.host.config import HostConfig
@@ -27,11 +29,11 @@ def seal(folder, rows, *options, header=BID_HEADER):
     return path.read_text()
 
 
-def taken(folder, data=None, interval=3):
+def taken(folder, data=None, interval=3, unchecked=False):
     """The rows of each agent that takes part."""
     if data is not None:
         (folder / "bids.csv").write_bytes(data.encode() if isinstance(data, str) else data)
-    bids = FileGateway(folder).bids(interval, AGENTS)
+    bids = FileGateway(folder, unchecked=unchecked).bids(interval, AGENTS)
     numbers = np.column_stack([bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi]).tolist()
     rows = [[bids.names[device], *row] for device, row in zip(bids.device, numbers, strict=True)]
     return {
@@ -125,13 +127,20 @@ def test_sealed_bids_count_only_in_their_own_intervals(tmp_path):
     assert "no rows for interval 5" in problems(tmp_path)
 
 
-def test_a_folder_that_has_had_checks_needs_them_until_it_is_told_otherwise(tmp_path):
-    seal(tmp_path, BASE)
-    taken(tmp_path)
-    assert not taken(tmp_path, "\n".join([BID_HEADER, *BASE, "end\n"]))
-    assert "it has no check column" in problems(tmp_path)
-    (tmp_path / ".last-rows").unlink()
-    assert len(taken(tmp_path)) == 3
+@pytest.mark.parametrize("last", ["", "end\n"])
+def test_a_file_with_no_checks_is_refused_by_name_unless_the_config_says_so(tmp_path, caplog, last):
+    assert not taken(tmp_path, "\n".join([BID_HEADER, *BASE, last]))
+    for said in problems(tmp_path), caplog.text:
+        assert "it has no check column" in said and "hushgrid bids seal" in said and "unchecked" in said
+    assert np.isnan(FileGateway(tmp_path).bids(3, AGENTS).physical_limits_kw).all()
+    assert len(taken(tmp_path, unchecked=True)) == 3
+
+
+def test_checks_that_a_file_has_count_although_it_needs_none(tmp_path):
+    assert list(taken(tmp_path, seal(tmp_path, BASE + CARS).replace("7.5", "3.5"), unchecked=True)) == [
+        20,
+        22,
+    ]
 
 
 def test_checks_need_an_interval(tmp_path):
@@ -185,6 +194,16 @@ def test_a_bad_number_is_sealed_with_a_warning_and_costs_only_its_agent(tmp_path
     assert list(taken(tmp_path)) == [20, 22]
 
 
+def test_only_the_hosts_config_lets_a_file_with_no_checks_in(tmp_path):
+    with Enrolled(tmp_path, 2) as market:
+        config, membership = market.config("host-1"), market.membership("host-1")
+        agents = membership.fleet.agents_of(1)
+        for unchecked, left_out in (True, 0), (False, len(agents)):
+            gateway = _equipment(structs.replace(config, unchecked=unchecked), membership)
+            assert len(gateway.bids(0, agents).unsound_agents()) == left_out
+    assert not HostConfig(number=0, timetable=config.timetable).unchecked
+
+
 @pytest.mark.processes
 def test_a_running_market_takes_a_padded_end_and_a_seal_and_no_flipped_bit(tmp_path):
     def replace(text):
@@ -228,7 +247,7 @@ def test_one_row_that_is_typed_with_a_point_among_commas_costs_only_its_own_agen
         lines = [f"{row.replace(';', ',')}\n".encode() for row in rows]
         checks = [zlib.crc32(b"".join(sorted(lines[at : at + 2]))) for at in range(0, len(rows), 2)]
         header, rows = f"{header};check", [f"{row};{checks[at // 2]}" for at, row in enumerate(rows)]
-    bids = taken(tmp_path, "\n".join([header, *rows, ""]))
+    bids = taken(tmp_path, "\n".join([header, *rows, ""]), unchecked=not is_sealed)
     assert {20, 22} <= bids.keys()
     assert all(bid == [["base", 0.8, 0.8, 0, 0], ["car", 3.68, 0, 100, 120]] for bid in bids.values())
 

@@ -1,15 +1,10 @@
-"""Bids with no `check` column: one that is missing, cut short or too long is left out, and is not zero."""
-
-import os
-import time
-from unittest import mock
+"""Where the config says `unchecked`, a bid that is missing, cut in a row or too long is left out."""
 
 import numpy as np
 import pytest
 
 from hushgrid.market.bids import MAX_ROWS, Bids, Row
 from hushgrid.market.timetable import Timetable
-from hushgrid.services.host import last_rows
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from tests.authority.enrolled import BID_HEADER
@@ -22,7 +17,7 @@ ROWS = ["4,base,1,1,0,0", "7,base,2,2,0,0", "7,battery,5,0,20,400", "8,base,3,3,
 def read(folder, text):
     """Who is left out, and what the gateway is told."""
     (folder / "bids.csv").write_text(text)
-    left_out = FileGateway(folder).bids(3, AGENTS).unsound_agents().tolist()
+    left_out = FileGateway(folder, unchecked=True).bids(3, AGENTS).unsound_agents().tolist()
     return left_out, (folder / "problems.txt").read_text() if left_out else ""
 
 
@@ -41,14 +36,13 @@ def test_an_agent_with_no_rows_is_left_out_alone(tmp_path):
 
 
 @pytest.mark.parametrize("rows", [ROWS, [*ROWS[:2], *ROWS[3:], ROWS[2]]], ids=["by agent", "by device"])
-@pytest.mark.parametrize("at_a_rows_end", [False, True])
-def test_a_file_that_is_cut_short_gives_nobody_another_bid(tmp_path, rows, at_a_rows_end):
+def test_a_file_that_is_cut_within_a_row_gives_nobody_another_bid(tmp_path, rows):
     whole = file_of(rows)
     read(tmp_path, whole)
-    true = FileGateway(tmp_path).bids(3, AGENTS)
-    for end in (end for end in range(len(whole)) if whole[:end].endswith("\n") == at_a_rows_end):
+    true = FileGateway(tmp_path, unchecked=True).bids(3, AGENTS)
+    for end in (end for end in range(len(whole)) if not whole[:end].endswith("\n")):
         left_out, said = read(tmp_path, whole[:end])
-        bids = FileGateway(tmp_path).bids(3, AGENTS)
+        bids = FileGateway(tmp_path, unchecked=True).bids(3, AGENTS)
         assert said
         for agent in set(AGENTS.tolist()) - set(left_out):
             assert (
@@ -59,120 +53,22 @@ def test_a_file_that_is_cut_short_gives_nobody_another_bid(tmp_path, rows, at_a_
 CAR = "9,car,7,0,20,40"
 
 
-def test_a_cut_that_only_takes_the_second_row_of_the_last_device_shows_too(tmp_path):
-    read(tmp_path, file_of([*ROWS, CAR, CAR]))
-    left_out, said = read(tmp_path, file_of([*ROWS, CAR]))
-    assert left_out == [9] and "agent 9 is left out: the file lacks its rows that used to come last" in said
-
-
-def test_rows_that_are_dropped_on_purpose_cost_nothing_or_only_until_the_file_is_written_again(tmp_path):
-    read(tmp_path, file_of([*ROWS, CAR]))
-    assert read(tmp_path, file_of([*ROWS[:2], *ROWS[3:], CAR]))[0] == []
-    assert read(tmp_path, file_of(ROWS))[0] == [9]
-    assert FileGateway(tmp_path).bids(4, AGENTS).unsound_agents().tolist() == [9]
-    os.utime(tmp_path / "bids.csv", (time.time() - 1,) * 2)
-    assert FileGateway(tmp_path).bids(5, AGENTS).unsound_agents().tolist() == []
-
-
-@pytest.mark.parametrize(
-    "earlier", [[], [*ROWS[:2], *ROWS[3:]], ROWS], ids=["no file", "no battery", "alike"]
-)
-def test_the_agent_that_a_cut_falls_in_is_left_out_however_often_that_happens(tmp_path, earlier):
-    read(tmp_path, file_of(earlier))
-    for ago_s in 3, 2, 1:
-        (tmp_path / "bids.csv").write_text(file_of(ROWS[:2]))
-        os.utime(tmp_path / "bids.csv", (time.time() - ago_s,) * 2)
-        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [7, 8, 9]
-        assert "may have been cut short" in (tmp_path / "problems.txt").read_text()
-    assert read(tmp_path, file_of([*ROWS[:2], "end"]))[0] == [8, 9]
+def test_rows_that_are_dropped_on_purpose_cost_nothing(tmp_path):
+    for rows in [*ROWS, CAR, "end"], [*ROWS, CAR], ROWS:
+        assert read(tmp_path, file_of(rows))[0] == []
 
 
 def test_a_newcomer_that_has_no_rows_yet_costs_nobody_else(tmp_path):
     (tmp_path / "bids.csv").write_text(file_of(ROWS[:-1]))
-    FileGateway(tmp_path).bids(3, AGENTS[:-1])
+    FileGateway(tmp_path, unchecked=True).bids(3, AGENTS[:-1])
     assert read(tmp_path, file_of(ROWS[:-1]))[0] == [9]
 
 
-def test_a_cut_shows_though_the_last_agent_has_never_had_a_row(tmp_path):
-    bases, cars = ([f"{agent},{row}" for agent in AGENTS[:-1]] for row in ("base,1,1,0,0", "car,7,0,20,40"))
-    assert read(tmp_path, file_of(bases + cars))[0] == [8, 9]
-    assert read(tmp_path, file_of(bases))[0] == [4, 7, 8, 9]
-
-
-def test_a_host_asks_once_for_checks(tmp_path, caplog):
-    (tmp_path / "bids.csv").write_text(file_of(ROWS))
-    gateway = FileGateway(tmp_path)
-    for interval in 3, 4:
-        gateway.bids(interval, AGENTS)
-    assert caplog.text.count("has no check column") == 1
-
-
-LOOKS_WHOLE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is the very file of a gateway whose last home has no car"
-)
-
-
-@LOOKS_WHOLE
-def test_a_file_with_no_end_line_shows_the_same_loss_a_second_time(tmp_path):
-    read(tmp_path, file_of([*ROWS, CAR]))
-    for ago_s in 2, 1:
-        (tmp_path / "bids.csv").write_text(file_of(ROWS))
-        os.utime(tmp_path / "bids.csv", (time.time() - ago_s,) * 2)
-        assert FileGateway(tmp_path).bids(3, AGENTS).unsound_agents().tolist() == [9]
-
-
-@LOOKS_WHOLE
-def test_a_file_with_no_end_line_shows_the_loss_of_rows_that_no_earlier_file_had(tmp_path):
-    read(tmp_path, file_of(ROWS))
-    assert read(tmp_path, file_of([*ROWS, CAR])[: -len(CAR) - 1])[0] == [9]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no check, nothing says whose the row is")
-@pytest.mark.parametrize("has_a_history", [False, True])
-def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path, has_a_history):
-    if has_a_history:
-        read(tmp_path, file_of(ROWS))
+def test_a_row_with_no_agent_costs_no_other_home_its_place(tmp_path):
     assert read(tmp_path, file_of(ROWS).replace("7,battery", ",battery"))[0] == [7]
 
 
-def test_an_interval_that_another_follows_has_lost_nothing(tmp_path):
-    read(tmp_path, file_of([*ROWS, CAR]))
-    assert read(tmp_path, "interval," + file_of(f"{n},{row}" for n in (3, 4) for row in ROWS))[0] == []
-
-
-def test_a_gateway_that_ends_its_files_may_change_any_row_and_is_never_believed_without_that_line(tmp_path):
-    read(tmp_path, file_of([*ROWS, CAR]))
-    assert read(tmp_path, file_of([*ROWS, "end"]))[0] == []
-    for _ in range(3):
-        left_out, said = read(tmp_path, file_of(ROWS))
-        assert left_out == AGENTS.tolist() and "its last line is not `end`" in said
-    (tmp_path / ".last-rows").unlink()
-    assert read(tmp_path, file_of(ROWS))[0] == []
-
-
-def test_a_cut_shows_on_a_disk_that_is_too_full_to_keep_the_last_rows(tmp_path, monkeypatch):
-    monkeypatch.setattr(last_rows, "replace_file", mock.Mock(side_effect=OSError("No space left")))
-    gateway = FileGateway(tmp_path)
-    for rows, left_out in ([*ROWS, CAR], []), (ROWS, [9]):
-        (tmp_path / "bids.csv").write_text(file_of(rows))
-        assert gateway.bids(3, AGENTS).unsound_agents().tolist() == left_out
-
-
-def test_a_file_in_order_of_device_and_then_interval_shows_the_loss_of_a_whole_device(tmp_path):
-    base = [f"{interval},{agent},base,1,1,0,0" for interval in (3, 4) for agent in AGENTS]
-    cars = [f"{interval},7,car,7,0,20,40" for interval in (3, 4)]
-    for rows, left_out in ((base + cars, []), (base, [7])):
-        assert read(tmp_path, "interval," + file_of(rows))[0] == left_out
-
-
-def test_a_read_for_a_newcomer_alone_does_not_hide_the_next_cut(tmp_path):
-    rows = [*ROWS, "4,car,7,0,20,40"]
-    read(tmp_path, file_of(rows))
-    FileGateway(tmp_path).bids(3, AGENTS[-1:])
-    assert read(tmp_path, file_of(ROWS))[0] == [4]
-
-
-@pytest.mark.parametrize("has_a_history", [False, True])
 @pytest.mark.parametrize(
     "rows",
     [
@@ -186,9 +82,7 @@ def test_a_read_for_a_newcomer_alone_does_not_hide_the_next_cut(tmp_path):
         pytest.param([*ROWS, ",car,7,0,20,40", "4,car,7,0,20,40"], id="in no order"),
     ],
 )
-def test_no_agent_bids_on_without_a_row_that_may_be_its_own(tmp_path, rows, has_a_history):
-    if has_a_history:
-        read(tmp_path, file_of(ROWS))
+def test_no_agent_bids_on_without_a_row_that_may_be_its_own(tmp_path, rows):
     left_out, said = read(tmp_path, file_of(rows))
     assert left_out == AGENTS.tolist() and "not a whole number" in said.splitlines()[0]
 
@@ -199,7 +93,7 @@ def test_since_either_neighbours_file_gives_the_same_one_when_it_loses_that_cell
     for owner in (7, 8):
         whole = file_of([*ROWS[:2], f"{owner},battery,5,0,20,400", *ROWS[3:]])
         assert read(tmp_path, whole + "end\n")[0] == []
-        bids = FileGateway(tmp_path).bids(3, AGENTS)
+        bids = FileGateway(tmp_path, unchecked=True).bids(3, AGENTS)
         power_kw.append([bids.power_kw(0)[bids.agent == agent].sum() for agent in (7, 8)])
         damaged.add(whole.replace(f"{owner},battery", ",battery"))
     assert len(damaged) == 1 and power_kw == [[7, 3], [2, 8]]
@@ -230,4 +124,4 @@ def test_the_gateway_reads_no_more_of_such_a_bid_than_shows_it_and_says_so(tmp_p
     left_out, said = read(tmp_path, file_of([*ROWS, *["9,car,0.001,0,20,40"] * 50_000, "4,car,x,0,0,0"]))
     assert "row 4: agent 9 is left out: it has over 1,024 rows" in said
     assert left_out == [4] and "row 50005: agent 4 is left out" in said
-    assert (FileGateway(tmp_path).bids(3, AGENTS).agent == 9).sum() == MAX_ROWS + 1
+    assert (FileGateway(tmp_path, unchecked=True).bids(3, AGENTS).agent == 9).sum() == MAX_ROWS + 1

@@ -142,7 +142,7 @@ def main(path: str, seed: str) -> None:
     config = load_config(Path(path), HostConfig)
     with Fuzzer(config, int(seed)) as fuzzer:
         journal = FileJournal(config.data_dir / "journal", config.keep_intervals)
-        equipment = FileGateway(config.bids)
+        equipment = FileGateway(config.bids, unchecked=config.unchecked)
         fuzzer.every(0.02, fuzzer.fuzz)
         fuzzer.every(0.5, fuzzer.report)
         fuzzer.run(Host(fuzzer, config.number, fuzzer.membership, config.timetable, journal, equipment))

@@ -559,7 +559,7 @@ def bad_files(rig):
 
 @lane("D26", **SMALL | {"real": 0, "fleet": ((40, 1),) * 4 + ((10, 0),) * 2, "unsealed": (4,)})
 def cut_files(rig):
-    """A file is cut in the midst of a home's rows, twice running. It had an `end` line, or else checks."""
+    """A file is cut amid a home's rows, twice running: at a row's end if it has checks, or else in a row."""
     for host, end in ((rig.H[4], "end\n"), (rig.H[5], "")):
         rig.at_gate(1)
         host.feed = rig.history["hosts"][host.i]["feed"] = "next"
@@ -568,7 +568,9 @@ def cut_files(rig):
         last = max(at for at in range(1, len(agents)) if agents[at] == agents[at - 1])
         time.sleep(2 * rig.period)
         with case(rig, f"a file with {'an end' if end else 'checks'} is cut", [host], spoiled=[host.i]):
-            host.damage = lambda text, last=last: "".join(text.splitlines(keepends=True)[: 1 + last])
+            host.damage = lambda text, last=last, end=end: "".join(
+                text.splitlines(keepends=True)[: 1 + last]
+            )[: -2 if end else None]
             rig.at_gate()
             for k in range(2):
                 is_out = agents[last] in newest_record(rig)["left_out"]

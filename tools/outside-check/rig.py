@@ -464,6 +464,9 @@ class Rig:
         else:  # The gateway is another machine, so its file outlives this one's disk.
             (host.dir / "bids").mkdir(exist_ok=True)
             (host.dir / "bids/bids.csv").symlink_to(self.out / "feeds" / f"{host.name}.csv")
+            if not host.seals:
+                config = host.dir / "node.toml"
+                config.write_text("unchecked = true\n" + config.read_text())
         self.history["hosts"][i] = {
             "homes": host.homes,
             "gens": host.gens,

@@ -71,7 +71,7 @@ def _equipment(config: HostConfig, membership: Membership) -> Equipment:
         yield from past_envelopes(bids, fleet.terms_at(interval), fleet.limits).values()
 
     if config.bids is not None and config.equipment is None:
-        return FileGateway(config.bids, config.timetable, objections)
+        return FileGateway(config.bids, config.timetable, objections, unchecked=config.unchecked)
     if config.bids is not None or config.equipment is None:
         raise BadInput(f'{config.source}: set one of `bids` = "folder" and `equipment` = "module:factory"')
     try:

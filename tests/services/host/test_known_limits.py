@@ -105,7 +105,7 @@ def test_a_gateway_that_has_moved_on_to_the_next_interval_still_limits_a_hold(
 ):
     street = charging(monkeypatch)
     street.lose_the_ledger()
-    gateway = FileGateway(tmp_path)
+    gateway = FileGateway(tmp_path, unchecked=True)
     monkeypatch.setattr(VirtualEquipment, "bids", lambda _, interval, agents: gateway.bids(interval, agents))
     for interval in (1, 2):
         rows = [UNIT, BASE, *([FULL_CAR, EMPTY_BATTERY] if interval == full_from else [CAR, BATTERY])]

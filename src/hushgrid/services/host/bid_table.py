@@ -22,9 +22,12 @@ from hushgrid.system.column_titles import fault_of_titles, places_of
 from hushgrid.system.csv_table import UNREADABLE, CsvTable, Header, find_header, lines_of, split_rows
 from hushgrid.system.errors import BadInput
 
-END = "end"
 NO_NUMBER = -1
 
+_END = "end"
+"""A gateway may finish with this line, which is no row."""
+_PAGE_WITH_A_CHECKSUM = re.compile(rb"(\x15[\x80-\xff]*[\x00-\x7f]){4}")
+"""In Thrift, a Parquet page's header starts with its type, its two sizes and then any checksum."""
 _REQUIRED = CHECKED[1:]
 _NOT_FINITE = "is not a finite number"
 MAX_FILE_BYTES = 1 << 29
@@ -49,7 +52,8 @@ class BidTable:
     """If the file has a `check` column, whether each row has the right one."""
     is_cut_short: bool = False
     """Its last line has no line break, so it may have lost rows."""
-    has_end: bool = False
+    has_checks: bool = False
+    """It has a `check` column, or is Parquet with page checksums."""
 
     def say(self, row: int, what: str) -> str:
         """Returns what is wrong with a row, with its place, to follow the file's name."""
@@ -85,7 +89,8 @@ def read_table(path: Path, interval: int | None = None) -> BidTable:
     """Raises `BadInput` if the file can't be used at all. Given an interval, it may skip the others' rows."""
     with _opened(path) as (data, written):
         if path.suffix == ".parquet":
-            return BidTable(*_read_parquet(data), written, lambda: _read_parquet(data))
+            table = BidTable(*_read_parquet(data), written, lambda: _read_parquet(data))
+            return replace(table, has_checks=_has_page_checksums(data))
         table = _read_csv(path, data, written, interval)
         if table.csv is None or table.matches_check is None:
             return table
@@ -128,7 +133,7 @@ def _read_csv(
     if CHECK in header.places and "interval" not in header.places:
         raise ValueError(f"column interval is missing, which a file with a {CHECK} column must have")
     filled = header.rows_in(every_line)
-    if has_end := bool(filled) and every_line[filled[-1]].strip(f'{header.separator}" \t').lower() == END:
+    if has_end := bool(filled) and every_line[filled[-1]].strip(f'{header.separator}" \t').lower() == _END:
         filled.pop()
     rows = _worth_reading(header, [every_line[at] for at in filled], interval, traced)
     table = split_rows(path, header, every_line, [filled[row] for row in rows])
@@ -155,7 +160,17 @@ def _read_csv(
         columns[name][list(broken)] = np.nan
     bids, intervals = _bids_of(table.cells["device"], columns)
     return BidTable(
-        bids, intervals, written, again, table, rows, broken, swallowing, matches_check, is_cut_short, has_end
+        bids,
+        intervals,
+        written,
+        again,
+        table,
+        rows,
+        broken,
+        swallowing,
+        matches_check,
+        is_cut_short,
+        CHECK in columns,
     )
 
 
@@ -258,6 +273,17 @@ def _read_parquet(data: bytes) -> tuple[Bids, Index | None]:
     devices = np.where(is_null, UNREADABLE, columns.pop("device").astype(object))
     numbers = {name: _floats(column) for name, column in columns.items()}
     return _bids_of(list(map(str, devices)), numbers)
+
+
+def _has_page_checksums(data: bytes) -> bool:
+    """Of a readable file. pyarrow verifies the checksums that it finds, but does not say if there are any."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    file = pq.read_metadata(pa.BufferReader(data))
+    groups = map(file.row_group, range(file.num_row_groups))
+    chunks = (group.column(at) for group in groups if group.num_rows for at in range(group.num_columns))
+    return all(_PAGE_WITH_A_CHECKSUM.match(data, chunk.data_page_offset) for chunk in chunks)
 
 
 def _parquet_titles(titles: list[str]) -> dict[str, str]:

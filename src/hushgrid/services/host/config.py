@@ -11,6 +11,10 @@ class HostConfig(NodeConfig, frozen=True, kw_only=True):
 
     bids: Path | None = None
     """A file gateway that bids are read from and setpoints written to."""
+    # Gains: a gateway that can't write checks takes part. Off because a cut or damaged file is then cleared
+    # as a bid. Turn it on only until the gateway seals its files. See journal/design/a-check-for-each-bid.md.
+    unchecked: bool = False
+    """Its file needs no `check` column, or page checksums."""
     equipment: str | None = None
     """Or "module:factory", where `factory(config)` returns an `Equipment`."""
     # Gains: the equipment learns prices only from the signed outlook, so the operator can't teach it others
