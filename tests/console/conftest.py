@@ -4,8 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from hushgrid.ledger.signer import Signer
 from hushgrid.market.events import Programme
 from hushgrid.market.timetable import Timetable
+from hushgrid.services.auditor.kept_posts import KeptPosts
+from hushgrid.transport.deposits import Deposits
 from tests.console.support import Site, give_directory
 
 
@@ -24,3 +27,14 @@ def event_site(tmp_path: Path) -> Iterator[Site]:
     made.commit()
     yield made
     made.ledger.close()
+
+
+@pytest.fixture
+def auditor(tmp_path: Path, monkeypatch) -> list[KeptPosts]:
+    """The replicas that answer every site's calls."""
+    (tmp_path / "auditor").mkdir()
+    config = Site(tmp_path / "auditor").config
+    replicas = [KeptPosts(config, Signer.from_files(config))]
+    monkeypatch.setattr(Deposits, "replicas", lambda _: {"auditor-0": ""})
+    monkeypatch.setattr(Deposits, "answers_to", lambda _, frame, __: [each.take(frame) for each in replicas])
+    return replicas

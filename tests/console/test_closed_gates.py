@@ -1,6 +1,7 @@
 """A post starts at the gate that its answer names, however late the leader comes to the gates before it."""
 
 import time
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -41,8 +42,11 @@ def market(tmp_path, monkeypatch):
 
 
 def test_a_closed_gate_keeps_the_price_that_was_confirmed_for_it(market):
-    market.send(0.5, "prices", {"first_interval": 0, "prices": [50]})
-    assert market.send(2.5, "prices", {"first_interval": 0, "prices": [900]})["first_interval"] == 3
+    market.send(0.5, "prices", {"first_interval": 0, "prices": [50], "per": "MWh"})
+    assert (
+        market.send(2.5, "prices", {"first_interval": 0, "prices": [900], "per": "MWh"})["first_interval"]
+        == 3
+    )
     cleared = []
     for _ in range(3):
         cleared.append(market.site.at_gate().bid.wholesale_price)
@@ -99,6 +103,39 @@ def test_a_leaders_console_names_the_markets_next_gate_whatever_its_machines_clo
     assert gate(market.site).generators_out == (HOMES,)
 
 
+@pytest.fixture
+def tell(market, auditor, monkeypatch):
+    """Sets the auditor's clock to so many periods."""
+
+    def tell(periods):
+        clock = SimpleNamespace(time=lambda: market.at(periods))
+        monkeypatch.setattr("hushgrid.services.auditor.kept_posts.time", clock)
+
+    return tell
+
+
+@pytest.mark.parametrize("by_its_clock", [12.5, 288.5, -11.5])
+def test_a_new_standby_with_a_wrong_clock_takes_a_generator_out_at_the_next_gate(market, tell, by_its_clock):
+    tell(0.5)
+    state = market.send(by_its_clock, f"controls/{FIRST}", OUT)
+    assert state["next_interval"] == 1 and state["changes"][0]["at"] == pytest.approx(market.at(0.5), abs=10)
+    market.periods = 1.0
+    assert gate(market.site).generators_out == (HOMES,)
+
+
+def test_a_new_standby_that_is_slow_confirms_no_price_or_reading_for_a_closed_gate(market, tell):
+    tell(1.02)
+    prices = {"first_interval": 0, "prices": [900], "per": "MWh"}
+    assert market.send(0.82, "prices", prices)["first_interval"] == 2
+    assert market.send(0.82, "meter", {"import_kw": 9000})["late"]
+
+
+def test_a_leaders_console_does_not_go_by_an_auditor_whose_clock_is_wrong(market, tell):
+    tell(12.5)
+    market.site.report(clock_error_s=0.0)
+    assert market.send(0.5, f"controls/{FIRST}", OUT)["next_interval"] == 1
+
+
 @pytest.mark.parametrize(("cleared_at", "first"), [(900.0, 1), (100.0, 2)])
 def test_the_answer_follows_the_record_if_a_gate_closes_while_prices_are_stored(market, cleared_at, first):
     site, board = market.site, market.site.board()
@@ -112,5 +149,7 @@ def test_the_answer_follows_the_record_if_a_gate_closes_while_prices_are_stored(
         return changed
 
     with mock.patch.object(board._store, "change", slowly):
-        filed = site.client(board).post("/api/prices", json={"first_interval": 0, "prices": [900]})
+        filed = site.client(board).post(
+            "/api/prices", json={"first_interval": 0, "prices": [900], "per": "MWh"}
+        )
     assert filed.json() == {"first_interval": first, "last_interval": 11}

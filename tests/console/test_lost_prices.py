@@ -2,13 +2,10 @@
 
 import random
 import time
-from pathlib import Path
 
 import pytest
 
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
-from hushgrid.ledger.signer import Signer
-from hushgrid.services.auditor.kept_posts import KeptPosts
 from hushgrid.transport.deposits import Deposits
 from tests.console.posting import FIRST, OUT, SECOND, back_up, gate, post, post_price, restore
 from tests.console.support import GRID, HOMES, Site
@@ -76,24 +73,33 @@ def test_the_mark_is_hashed_stored_and_exported(priced):
     assert [*from_jsonl(jsonl_lines([head]))] == [head]
 
 
-@pytest.fixture
-def auditor(tmp_path: Path, monkeypatch) -> list[KeptPosts]:
-    """The replicas that answer every site's calls."""
-    (tmp_path / "auditor").mkdir()
-    config = Site(tmp_path / "auditor").config
-    replicas = [KeptPosts(config, Signer.from_files(config))]
-    monkeypatch.setattr(Deposits, "replicas", lambda _: {"auditor-0": ""})
-    monkeypatch.setattr(Deposits, "answers_to", lambda _, frame, __: [each.take(frame) for each in replicas])
-    return replicas
-
-
 def test_the_auditor_has_a_price_before_its_answer_or_the_answer_says_so(site, auditor):
-    body = {"first_interval": 0, "prices": [300]}
-    assert "at_auditor" not in site.client(site.board()).post("/api/prices", json=body).json()
+    body = {"first_interval": 0, "prices": [300], "per": "MWh"}
+    confirmed = site.client(site.board()).post("/api/prices", json=body)
+    assert confirmed.status_code == 200 and "at_auditor" not in confirmed.json()
     site.lose_posts()
     assert clear(site) == [300]
     auditor.clear()
-    assert site.client(site.board()).post("/api/prices", json=body).json()["at_auditor"] is False
+    pending = site.client(site.board()).post("/api/prices", json=body)
+    assert pending.status_code == 202 and pending.json()["at_auditor"] is False
+
+
+def test_every_console_shows_a_price_as_pending_until_the_auditor_has_it(site, auditor):
+    def pending(board) -> list[float]:
+        client = site.client(board)
+        prices = [each["price"] for each in client.get("/api/prices").json() if each.get("pending")]
+        assert client.get("/api/controls").json()["prices_pending"] == bool(prices)
+        return prices
+
+    board = site.board()
+    post_price(site, 300, first_interval=0)
+    assert pending(board) == []
+    away = auditor.pop()
+    post_price(site, 500, first_interval=6)
+    assert pending(board) == [500]
+    auditor.append(away)
+    board.poll_auditor()
+    assert pending(board) == pending(site.board()) == []
 
 
 NOBODY_KNOWS = pytest.mark.xfail(

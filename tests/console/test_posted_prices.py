@@ -42,19 +42,17 @@ def test_a_day_of_hours_needs_none(post):
     assert post([80] * 25).json()["last_interval"] == 11 + 25 * 12
 
 
-def test_prices_that_look_per_kwh_need_their_unit(tmp_path):
+def test_prices_are_kept_per_mwh(tmp_path):
     site = Site(tmp_path)
     client, body = site.client(site.board()), {"first_interval": 0, "prices": [0.125, 0.3, -0.01]}
-    refused = client.post("/api/prices", json=body)
-    assert refused.status_code == 400 and "per kWh" in refused.text
     for per, price in ("kWh", 125), ("MWh", 0.125):
         assert client.post("/api/prices", json=body | {"per": per}).is_success
         assert client.get("/api/controls").json()["wholesale_price"] == price
     assert client.post("/api/prices", json=body | {"per": "kWh", "prices": [1e8]}).status_code == 400
 
 
-@pytest.mark.parametrize("prices", [[8.5, 12.1, 24.0], [9.5], [0.12]])
-def test_so_do_prices_that_could_be_in_cents(site, prices):
+@pytest.mark.parametrize("prices", [[8.5, 12.1, 24.0], [9.5], [0.12], [9, 12], [45.5], [0], [850.0]])
+def test_no_unit_is_guessed_from_the_size_of_the_prices(site, prices):
     client, body = site.client(site.board()), {"first_interval": 0, "prices": prices}
     for unit in {}, {"per": "EUR"}, {"per": "therm"}:
         refused = client.post("/api/prices", json=body | unit)

@@ -11,6 +11,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.console.board import Board
 from hushgrid.console.controls import current_posts
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.ledger.notices import open_notices
@@ -64,6 +65,7 @@ def test_a_console_on_an_empty_disk_reads_back_the_auditors_prices(site):
     site.lose_disk(COORDINATOR)
     posts = site.store().posts
     board = SimpleNamespace(posts=posts, posted=posts.read(), current=lambda: None)
+    board.poll_auditor = lambda: Board.poll_auditor(board)
     assert board.posted.wholesale_price(5) is None
     assert asyncio.run(current_posts(board)).wholesale_price(5) == 300
 

@@ -1,7 +1,7 @@
-"""All that the console knows, kept current by four threads, so that a request only reads memory.
+"""All that the console knows, kept current by five threads, so that a request only reads memory.
 
-One follows the ledger, one what is posted beside it, one scrubs it, and one follows the coordinator's report,
-because each can stall alone. Each replaces its attributes whole, so readers need no lock.
+They follow the ledger, what is posted beside it, the auditor and the coordinator's report, and scrub the
+ledger, because each can stall alone. Each replaces its attributes whole, so readers need no lock.
 """
 
 import logging
@@ -37,10 +37,12 @@ from hushgrid.market.controls import Posted
 from hushgrid.market.event_rules import EventRules
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.timeouts import POST_STANDS_S
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.system.errors import BadInput
 
 POLL_S = 0.5
+AWAITS_THE_AUDITOR_S = POST_STANDS_S / 4
 
 _log = logging.getLogger(__name__)
 
@@ -61,7 +63,7 @@ class Board:
         self.ven_failures: list[str] = []
         """Why the supplier's events have not all been called."""
         self._directory = signer.directory
-        self.records = Records(self.reader)
+        self.records = Records(self.reader, self.posts.auditors_time)
         self._catching_up = CatchingUp(config.timetable)
         self._read_at: float | None = None
         """When its thread last finished a look at the ledger, by the monotonic clock."""
@@ -127,6 +129,7 @@ class Board:
             self.directory()
         for poll in (self._poll_records, self.poll_notices, self._scrub, self._poll_and_log):
             threading.Thread(target=_repeat, args=(poll,), daemon=True).start()
+        threading.Thread(target=_repeat, args=(self.poll_auditor, AWAITS_THE_AUDITOR_S), daemon=True).start()
 
     def close(self) -> None:
         self.reader.close()
@@ -140,12 +143,22 @@ class Board:
                 self.orders.follow(posted, recent.records)
             self.alarms.shared = acknowledgements(self.notices.notice("acknowledged"))
 
+    def poll_auditor(self) -> None:
+        """Learns its time, and which posts it holds."""
+        with suppress(BadInput):  # the coordinator reports a directory that it can't use
+            self.posts.deposit(AWAITS_THE_AUDITOR_S, with_every_replica=True)
+
+    def meet_the_auditor(self) -> None:
+        """A console that has just started may have an old disk and a wrong clock, so it asks first."""
+        if self.posts.may_lack_some:
+            self.poll_auditor()
+
     def poll_health(self) -> None:
         now = time.time()  # taken first: a console that is starved of CPU must not blame the coordinator
         with suppress(OSError, msgspec.DecodeError):  # the last report stands, and its age tells the story
             self._report = msgspec.json.decode(self._report_file.read_bytes(), type=Report)
         live = if_live(self._report, now)
-        self.records.clock.reported_error_s = live.clock_error_s if live else 0.0
+        self.records.clock.reported_error_s = live.clock_error_s if live else None
         if self._report is not None:
             merged = self.clearing_s | self._report.health.clearing_s
             clearing_s = dict(sorted(merged.items())[-RECENT_RECORDS:])
@@ -196,7 +209,7 @@ class Board:
                 _log.warning(problem.message, extra={"fields": fields})
 
 
-def _repeat(poll: Callable[[], None]) -> None:
+def _repeat(poll: Callable[[], None], gap_s: float = POLL_S) -> None:
     while True:
         poll()
-        time.sleep(POLL_S)
+        time.sleep(gap_s)

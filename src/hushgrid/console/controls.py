@@ -2,6 +2,7 @@
 
 Each writes beside the ledger, where the leader looks at its next gate, so any coordinator's console will do.
 Hosts hold no copy of that, so a control is answered with 202: only a record confirms it.
+Prices are confirmed once the auditor has a copy, and are answered with 202 too until then.
 Each starts at the gate that its answer names, and none reaches a gate that has closed.
 
 A client that gets no answer turns to another console, and may post something newer there. So a post is made
@@ -11,17 +12,17 @@ only while it is young and its client still waits. That is checked within the st
 import asyncio
 import math
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import partial
 from typing import Annotated, NamedTuple
 
 import msgspec
-from fastapi import APIRouter, HTTPException, Path, Request
+from fastapi import APIRouter, HTTPException, Path, Request, Response
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
-from hushgrid.console.board import POLL_S, Board
+from hushgrid.console.board import AWAITS_THE_AUDITOR_S, POLL_S, Board
 from hushgrid.console.events.target import event_target
 from hushgrid.console.orders import controls_and_next_interval
 from hushgrid.console.replies import Slots, Wait, refusals
@@ -43,7 +44,7 @@ from hushgrid.market.controls import (
 )
 from hushgrid.market.following import Gate
 from hushgrid.market.posts import Post
-from hushgrid.market.price_lists import first_interval_priced, need_a_unit
+from hushgrid.market.price_lists import first_interval_priced
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.ledger import Unavailable
@@ -60,7 +61,8 @@ _LONGEST_STEP_S = 86_400
 """One post can replace every price that waits, since none may be further ahead than a post can reach."""
 _LAST_INTERVAL = 2**40
 _CHANGES_SHOWN = 100
-_AWAITS_THE_AUDITOR_S = POST_STANDS_S / 4
+UNDATED = 0.0
+"""The time of an order until it is posted, by when the console has asked the auditor for the time."""
 
 Number = Annotated[float, Field(strict=True)]
 Edit = Callable[[Posted, Record | None], Post | None]
@@ -88,7 +90,7 @@ class NewPrices(Body):
     step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] | None = None
     """How long each price lasts. Up to 25 prices may go without it, and then each lasts an hour."""
     per: Annotated[str, Field(max_length=40)] | None = None
-    """Their unit, such as `MWh`, `kWh` or `ct/kWh`. Only prices that are plainly per MWh may go without."""
+    """Their unit, such as `MWh`, `kWh` or `ct/kWh`. A post that names none is refused."""
     starts_at: AwareDatetime | None = None
     first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
 
@@ -123,7 +125,7 @@ class Intervals(View):
 
 class FiledPrices(Intervals):
     at_auditor: bool = True
-    """Only given if it is false. Until the auditor answers, only the operator's disks have these prices."""
+    """Only given if it is false. These prices are then pending, as only the operator's disks have them."""
 
 
 class PostedPrice(Intervals):
@@ -131,6 +133,8 @@ class PostedPrice(Intervals):
     """The gate of its first interval, if there is a period."""
     price: float
     """Per MWh."""
+    pending: bool = False
+    """Only given if it is true. The auditor lacks it, so the loss of one disk could take it."""
 
 
 class Filed(NamedTuple):
@@ -156,16 +160,20 @@ class Writer:
                 raise HTTPException(424, message) from error
 
     async def order(self, request: Request, order: Order) -> Posted:
-        """Even one that seems to alter nothing is posted, since this ledger may lack its newest records."""
-        posted = (await self.post(request, partial(post_of, self._board, order))).posted
-        self._board.orders.accept(posted.orders[-1])
+        """Dates the order, and posts it even if it seems to alter nothing, as this ledger may be behind."""
+        board = self._board
+
+        def edit(posted: Posted, head: Record | None) -> Post:
+            return post_of(board, msgspec.structs.replace(order, at=board.records.clock.now()), posted, head)
+
+        posted = (await self.post(request, edit)).posted
+        board.orders.accept(posted.orders[-1])
         return posted
 
     def _post(self, wait: Wait, edit: Edit) -> Filed:
         """A post must be dated after all others, also those that only the auditor or a record knows of."""
         board = self._board
-        if board.posts.may_lack_some:
-            board.posts.deposit(_AWAITS_THE_AUDITOR_S)
+        board.meet_the_auditor()
         head = board.reader.head()
         after = head.price_mark.newest_at + BETWEEN_POSTS_S if head and head.price_mark else 0.0
 
@@ -175,14 +183,14 @@ class Writer:
 
         board.posted = posted = board.posts.add(make, lambda: max(after, board.records.clock.now()))
         closed = board.timetable.interval_at(board.records.clock.at_the_latest())
-        return Filed(posted, 0 if closed is None else closed + 1, board.posts.deposit(_AWAITS_THE_AUDITOR_S))
+        return Filed(posted, 0 if closed is None else closed + 1, board.posts.deposit(AWAITS_THE_AUDITOR_S))
 
 
 async def current_posts(board: Board) -> Posted:
     """A console that has just started may have an old disk, so it first asks the auditor."""
 
     def with_the_auditors() -> Posted:
-        board.posts.deposit(_AWAITS_THE_AUDITOR_S)
+        board.poll_auditor()
         return board.posts.read()
 
     board.current()
@@ -206,7 +214,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         """The grid connection's import. The last reading before a gate counts."""
         grid = connection(board)
         filed = []
-        came_at = board.records.clock.now()
+        began_at = time.monotonic()
         taken_at = None if body.at is None else time_of(body.at)
         if taken_at is None and body.at is not None:
             raise HTTPException(400, "at: give Unix seconds or milliseconds, or a time in ISO 8601.")
@@ -219,6 +227,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             if is_from_before(interval, taken_at, board.timetable):
                 raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
             terms = terms_in_force(grid.terms, controls_to_come(board, posted, head))
+            came_at = board.records.clock.now() - (time.monotonic() - began_at)
             dated = taken_at and min(taken_at, came_at)
             reading = Reading(interval, body.import_kw, came_at=came_at, taken_at=dated)
             is_late = reading.is_late(board.timetable) or not reading.replaces(posted.reading)
@@ -229,26 +238,31 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
         return answer.model_copy(update={"late": answer.late or next_gate > answer.interval + 1})
 
-    @router.get("/prices", responses=refusals(409, 424))
+    @router.get("/prices", responses=refusals(409, 424), response_model_exclude_defaults=True)
     async def posted_prices() -> list[PostedPrice]:
         """The wholesale prices that no record has used up, soonest first."""
         connection(board)
         posted, head = await current_posts(board), board.current().head
+        pending = _pending(board, posted, head)
         return [
             PostedPrice(
                 first_interval=span.first,
                 last_interval=span.end - 1,
                 starts_at=_date_of_gate(span.first, board.timetable),
                 price=span.price,
+                pending=span in pending,
             )
             for span in sorted(posted.wholesale, key=lambda span: span.first)
             if head is None or span.end > head.interval + 1
         ]
 
-    @router.post("/prices", responses=refusals(409, 424, 429), response_model_exclude_defaults=True)
-    async def post_prices(body: NewPrices, request: Request) -> FiledPrices:
+    answers = refusals(409, 424, 429) | {202: {"model": FiledPrices, "description": "They are pending"}}
+
+    @router.post("/prices", responses=answers, response_model_exclude_defaults=True)
+    async def post_prices(body: NewPrices, request: Request, response: Response) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
-        spans = _spans(body, board.timetable, connection(board).wholesale_price)
+        connection(board)
+        spans = _spans(body, board.timetable)
         firsts = []
 
         def edit(posted: Posted, head: Record | None) -> Post:
@@ -278,9 +292,26 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
                 f"The gate of interval {firsts[-1].first} closed as these prices were stored, so only its "
                 "record can say whether they reached it. Send them again.",
             )
+        response.status_code = 200 if filed.is_at_auditor else 202
         return FiledPrices(
             first_interval=first, last_interval=spans[-1].end - 1, at_auditor=filed.is_at_auditor
         )
+
+
+def _pending(board: Board, posted: Posted, head: Record | None) -> set[Span]:
+    """Returns the prices in force, and still to come, that a post which the auditor lacks has set."""
+    lacking = defaultdict(list)
+    for span in board.posts.pending_prices():
+        lacking[span.price].append(span)
+    next_interval = head.interval + 1 if head else 0
+    return {
+        span
+        for span in posted.wholesale
+        if any(
+            max(span.first, each.first, next_interval) < min(span.end, each.end)
+            for each in lacking[span.price]
+        )
+    }
 
 
 async def _first_reached(board: Board, span: Span, next_gate: int) -> int | None:
@@ -324,14 +355,14 @@ def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
                 raise HTTPException(
                     400, f"{name}: must be at most {most:,.0f} per MWh, the cap less the floor."
                 )
-        order = Order(request.state.token.name, board.records.clock.now(), terms=given)
+        order = Order(request.state.token.name, UNDATED, terms=given)
         return _state(board, await writer.order(request, order))
 
     @router.delete("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def restore_terms(request: Request) -> ControlsState:
         """Goes back to the terms in the leader's config. Pending until it is `recorded`."""
         connection(board)
-        order = Order(request.state.token.name, board.records.clock.now(), restores_terms=True)
+        order = Order(request.state.token.name, UNDATED, restores_terms=True)
         return _state(board, await writer.order(request, order))
 
     @router.post("/controls/generators/{agent}", status_code=202, responses=refusals(404, 424, 429))
@@ -342,7 +373,7 @@ def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
         controls = controls_to_come(board, board.posted, board.records.recent.head)
         if agent not in board.generators and not (controls and agent in controls.generators_out):
             raise HTTPException(404, f"This coordinator knows no generator that is agent {agent}.")
-        order = Order(request.state.token.name, board.records.clock.now(), {agent: body.out})
+        order = Order(request.state.token.name, UNDATED, {agent: body.out})
         return _state(board, await writer.order(request, order))
 
 
@@ -390,7 +421,7 @@ def gate_to_come(board: Board, posted: Posted, head: Record | None, first: int) 
     return posted.gate_to_come(recorded, terms, interval, board.event_rules, first)
 
 
-def _spans(body: NewPrices, timetable: Timetable, tariff: float) -> list[Span]:
+def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
     period_s = timetable.period_s or NOMINAL_PERIOD_S
     if body.first_interval is not None and body.starts_at is None:
         start = float(body.first_interval)
@@ -405,17 +436,17 @@ def _spans(body: NewPrices, timetable: Timetable, tariff: float) -> list[Span]:
     if (step_s := body.step_s or 3600.0) < period_s:
         raise HTTPException(400, f"step_s: must be at least the period, {period_s:g} s.")
     edges = [first_interval_priced(start + step * step_s / period_s) for step in range(len(body.prices) + 1)]
-    return list(map(Span, edges, edges[1:], _per_mwh(body, tariff)))
+    return list(map(Span, edges, edges[1:], _per_mwh(body)))
 
 
-def _per_mwh(body: NewPrices, tariff: float) -> list[float]:
+def _per_mwh(body: NewPrices) -> list[float]:
     try:
         factor = factor_to_mwh(body.per or "")
     except ValueError as error:
         raise HTTPException(400, f"per: {error}.") from error
-    if factor is None and need_a_unit(body.prices, tariff):
-        raise HTTPException(400, 'prices: they could be per kWh. Give "per": "MWh", "kWh" or "ct/kWh".')
-    prices = [price * (factor or 1.0) for price in body.prices]
+    if factor is None:
+        raise HTTPException(400, 'per: give the unit of the prices, such as "MWh", "kWh" or "ct/kWh".')
+    prices = [price * factor for price in body.prices]
     if max(map(abs, prices)) > MAX_PRICE:
         raise HTTPException(400, f"prices: one is over {MAX_PRICE:g} per MWh.")
     return prices
@@ -439,6 +470,7 @@ def _state(board: Board, posted: Posted) -> ControlsState:
         else None,
         wholesale_price=grid.wholesale_price if grid and terms and price is None else price,
         wholesale_posted=price is not None,
+        prices_pending=bool(_pending(board, posted, recent.head)),
         metered_kw=reading.import_kw if reading and is_read else None,
         generators=board.generators,
         generators_out=list(controls.generators_out) if controls else [],

@@ -8,6 +8,7 @@
 
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import pairwise
@@ -45,10 +46,12 @@ class Recent:
 
 
 class Records:
-    def __init__(self, reader: LedgerReader) -> None:
+    def __init__(
+        self, reader: LedgerReader, auditors_time: Callable[[], float | None] = lambda: None
+    ) -> None:
         self.recent = Recent()
         """Replaced whole, and only when it changes."""
-        self.clock = Clock()
+        self.clock = Clock(auditors_time)
         self._reader = reader
         self._newest_seen: Record | None = None
         self._turn = threading.Lock()

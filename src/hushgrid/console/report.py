@@ -32,8 +32,8 @@ class Report(msgspec.Struct, frozen=True):
     lowered_share: LoweredShare | None = None
     homes_needed_while_lowered: int | None = None
     meter_problem: str | None = None
-    clock_error_s: float = 0.0
-    """How far the machine's clock is ahead of the market's, if the coordinator leads."""
+    clock_error_s: float | None = None
+    """How far the machine's clock is ahead of the market's, if the coordinator leads and can tell."""
 
     def site_of(self, cell: int) -> str | None:
         place = self.cell_sites[cell] if cell < len(self.cell_sites) else None

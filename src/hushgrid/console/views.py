@@ -190,7 +190,7 @@ class ControlChange(View):
     what: str
     """It begins with `refused` if the terms that it would give are impossible."""
     recorded: bool
-    """Only this confirms a change. Until then it is pending, and is lost if the ledger's store is."""
+    """Only this confirms a change. Until then it is pending, and is lost if every copy of it is."""
     lost: bool
     """It is neither recorded nor pending any more. Make it again."""
     interval: int | None
@@ -219,6 +219,8 @@ class ControlsState(View):
     """Null unless an event holds the target below that of `terms`."""
     wholesale_posted: bool
     """False if it is the config's."""
+    prices_pending: bool
+    """The auditor lacks some posted prices, which the loss of one disk could take."""
     metered_kw: float | None
     """The reading that counts at that gate, so far."""
     generators: list[int]

@@ -10,6 +10,7 @@ it was good, and never from the store alone. The posts of a stolen key count now
 """
 
 import logging
+import statistics
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -22,8 +23,8 @@ from msgspec.structs import replace
 
 from hushgrid.ledger.notices import FileNotices, Notices
 from hushgrid.ledger.signer import Signed, Signer, Verdict
-from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, missed, standing
-from hushgrid.market.controls import BETWEEN_POSTS_S, Posted
+from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, missed, post_in, standing
+from hushgrid.market.controls import BETWEEN_POSTS_S, Posted, Span
 from hushgrid.market.posts import Post
 from hushgrid.market.price_marks import PricePosts
 from hushgrid.protocol.ledger import Unavailable
@@ -84,6 +85,10 @@ class Posts:
         self._copy = copy_in(config)
         self._auditor = Deposits(config, signer.identity, signer.directory)
         self._has_heard = False
+        self._confirmed: frozenset[Signed] = frozenset()
+        """The posts in force that a replica has said that it holds."""
+        self._auditors_offset_s: float | None = None
+        """From the monotonic clock to the middle replica's."""
         self.auditor_seems_older = False
         """A replica runs and takes no posts, as one of release 0.3.0. That refuses a record with a mark."""
         self._timetable = config.timetable
@@ -137,22 +142,38 @@ class Posts:
         """Returns whether the auditor has yet to answer. Until then, this disk may be old or empty."""
         return not self._has_heard and bool(self._auditor.replicas())
 
+    def pending_prices(self) -> list[Span]:
+        """Returns the prices of the last look that the auditor is not known to hold."""
+        unconfirmed = set(self._seen) - self._confirmed if self._auditor.replicas() else ()
+        return [span for each in unconfirmed for span in post_in(each).prices]
+
+    def auditors_time(self) -> float | None:
+        """Returns Unix seconds, carried forward from when every replica was last asked and some told it."""
+        return None if self._auditors_offset_s is None else time.monotonic() + self._auditors_offset_s
+
     def deposit(self, within_s: float, with_every_replica: bool = False) -> bool:
         """Gives the auditor the posts of the last look, and takes its own. Returns whether it has kept them.
 
         It does not touch the store, and raises nothing.
         """
         offered, is_kept, answers = self._seen, not self._auditor.replicas(), []
+        offsets_s = []
         for answer in self._auditor.answers_to(Stored(offered).to_bytes(), within_s):
             answers.append(answer)
-            held = _decoded(answer).posts
+            told = Stored.from_bytes(answer)
+            held = told.posts
+            if told.answered_at is not None:
+                offsets_s.append(told.answered_at - time.monotonic())
             with self._lock:
                 if news := set(held) - set(self._seen):
                     self._seen = (*self._seen, *news)
                     self._last = self._last and (None, self._last[1])
+                self._confirmed = self._confirmed.intersection(self._seen).union(held)
             is_kept = is_kept or held == offered or standing({*held, *offered})[1] == held
             if is_kept and not with_every_replica:
                 break
+        if offsets_s and with_every_replica:
+            self._auditors_offset_s = statistics.median_low(offsets_s)
         if not all(answers) or len(answers) == len(self._auditor.replicas()):
             self.auditor_seems_older = not all(answers)
         self._has_heard = self._has_heard or bool(answers)

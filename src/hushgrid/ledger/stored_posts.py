@@ -35,6 +35,8 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     """In a coordinator's copy: it has just been upgraded, and has yet to look for unsigned posts."""
     is_sifted: bool = False
     """In a backup: a coordinator believed all these posts as it was made."""
+    answered_at: float | None = None
+    """In the auditor's answer: the time by its clock. Release 0.3.1 tells none."""
 
     def to_bytes(self) -> bytes:
         return with_checksum(_MARK + zlib.compress(msgspec.msgpack.encode(self), 1))

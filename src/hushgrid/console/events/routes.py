@@ -8,7 +8,7 @@ from pydantic import AwareDatetime, Field
 
 from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
-from hushgrid.console.controls import Body, Number, Writer, connection, controls_to_come
+from hushgrid.console.controls import UNDATED, Body, Number, Writer, connection, controls_to_come
 from hushgrid.console.events.outcome import EventOutcome, outcome_of
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
@@ -105,14 +105,14 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         if not any(event.first == first for event in to_come(_listed(board), 0)):
             _check_start(body.starts_at.timestamp(), board.event_rules)
         call = Call(first, end, body.cap_kw, body.guard_kw)
-        order = Order(request.state.token.name, board.records.clock.now(), call=call)
+        order = Order(request.state.token.name, UNDATED, call=call)
         return _view(board, _named(_listed(board, await writer.order(request, order)), first))
 
     @router.delete("/{id}", status_code=202, responses=refusals(404, 424, 429))
     async def cancel_event(id: EventId, request: Request) -> EventList:
         """Cancels an event from the next gate. It still counts, if the forecast may have had it."""
         _named(_listed(board), id)
-        order = Order(request.state.token.name, board.records.clock.now(), cancel=id)
+        order = Order(request.state.token.name, UNDATED, cancel=id)
         return _list(board, _listed(board, await writer.order(request, order)))
 
     @router.get("/{id}", responses=refusals(404, 424, 429))

@@ -103,6 +103,7 @@ class Ven:
     def _keep_in_step(self) -> list[str]:
         """Returns why some events are not as the supplier asks."""
         board = self._board
+        board.meet_the_auditor()
         seen = _own(board.posts.read())
         listed, units = self._supplier.events(), self._units()
         posted, head = board.posts.read(), board.reader.head()

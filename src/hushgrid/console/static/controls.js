@@ -71,7 +71,8 @@ function showTerms(state) {
   byId("terms-note").textContent = (state.terms_changed ? "as an operator set them" : "as in the config") + underAnEvent(state.event_target);
   const source = state.wholesale_posted ? "as posted" : "from the config, as none is posted";
   const meter = state.metered_kw === null ? "No reading since the last record." : `The meter reads ${power(state.metered_kw)}.`;
-  byId("next-gate").textContent = `Interval ${number(state.next_interval)} buys at ${number(state.wholesale_price, 2)}, ${source}. ${meter}`;
+  const pending = state.prices_pending ? " Some posted prices are pending, until the auditor has a copy of them." : "";
+  byId("next-gate").textContent = `Interval ${number(state.next_interval)} buys at ${number(state.wholesale_price, 2)}, ${source}. ${meter}${pending}`;
 }
 
 function show(state) {

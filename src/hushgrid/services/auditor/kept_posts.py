@@ -1,12 +1,14 @@
 """A replica's copy of the coordinators' posts, so that no disk of the operator's is the only one with them.
 
 The auditor acts on none of them. It keeps those that are in force, and gives them to any coordinator.
+Each answer also tells the time, by which a console that has just started dates its posts.
 """
 
 import logging
+import time
 
 from hushgrid.ledger.posts import copy_in
-from hushgrid.ledger.signer import Signer
+from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.ledger.stored_posts import Stored, standing
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.transport.config import NodeConfig
@@ -22,18 +24,18 @@ class KeptPosts:
 
     def take(self, offered: bytes) -> bytes:
         """Adds the posts that a coordinator offers, and returns all that are now on disk."""
-        kept = b""
+        held: tuple[Signed, ...] = ()
         try:
-            kept = self._copy.notice("grid")
-            held, directory = Stored.from_bytes(kept).posts, self._signer.directory()
+            held, directory = Stored.from_bytes(self._copy.notice("grid")).posts, self._signer.directory()
             every = {*held, *Stored.from_bytes(offered).posts}
             verdicts = {each: self._signer.judge("grid", each, directory) for each in every}
             posts = standing(each for each in every if verdicts[each] in ("genuine", "superseded"))[1]
             if posts != held:
-                kept = self._copy.change("grid", lambda _: Stored(posts).to_bytes())
+                self._copy.change("grid", lambda _: Stored(posts).to_bytes())
+                held = posts
                 self._has_failed = False
         except Unavailable as error:
             if not self._has_failed:
                 log.warning("the coordinators' posts can't be kept: %s", error)
             self._has_failed = True
-        return kept or Stored().to_bytes()
+        return Stored(held, answered_at=time.time()).to_bytes()

@@ -49,11 +49,11 @@ class Coordinator(CellsDriver):
         self.concentrator = self.machine.concentrator
         super().__init__(world, membership, self.machine, self._run_job)
 
-    def clock_error_s(self) -> float:
+    def clock_error_s(self) -> float | None:
         """Returns how far this machine's clock is ahead of the market's. Only a leader can tell."""
         leader = self.machine.leader
         if leader is None or not leader.time.is_agreed:
-            return 0.0
+            return None
         return self._world.wall() - self._world.now() - leader.time.offset_s
 
     def _run_job(self, job: Job[Any]) -> Any:

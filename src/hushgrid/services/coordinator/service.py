@@ -11,7 +11,7 @@ import msgspec
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.fleet import homes_needed
 from hushgrid.ledger.location import open_ledger
-from hushgrid.ledger.posts import note_an_upgrade
+from hushgrid.ledger.posts import Posts, note_an_upgrade
 from hushgrid.ledger.revocations import posting_revocations
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.timetable import Timetable
@@ -81,7 +81,7 @@ def serve(
             listed = fleet.cell(0).hosts + _HOSTS_LISTED_A_CELL * len(fleet.cells)
             every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * listed)
             every_s = min(every_s, _HEALTH_AT_LEAST_EVERY_S)
-            runtime.every(every_s, lambda: _write_health(config, runtime, node, meter))
+            runtime.every(every_s, lambda: _write_health(config, runtime, node, meter, store.posts))
             runtime.send_beacon_while(lambda: node.machine.leader is not None)
             copies = stack.enter_context(
                 contextlib.closing(SavedCopies(node.concentrator.copies, config.data_dir))
@@ -120,7 +120,11 @@ def _sites(directory: Directory) -> dict[str, object]:
 
 
 def _write_health(
-    config: CoordinatorConfig, runtime: Runtime, coordinator: Coordinator, meter: MqttMeter | None
+    config: CoordinatorConfig,
+    runtime: Runtime,
+    coordinator: Coordinator,
+    meter: MqttMeter | None,
+    posts: Posts,
 ) -> None:
     directory = runtime.membership.directory
     if gossip_unused := config.tuning.consensus == "gossip" and len(directory.fleet.cells) > 1:
@@ -128,7 +132,8 @@ def _write_health(
     fleet, lowered = directory.fleet, directory.fleet.lowered_share
     clock_error_s = coordinator.clock_error_s()
     if meter:
-        meter.clock_error_s = clock_error_s
+        by_the_auditor_s = time.time() - (posts.auditors_time() or time.time())
+        meter.clock_error_s = by_the_auditor_s if clock_error_s is None else clock_error_s
     health = coordinator.health()
     if runtime.stands_back():
         health = msgspec.structs.replace(health, problem=STANDS_BACK, is_superseded=True)
