@@ -76,6 +76,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Posts at the auditor, and keys that are only superseded](posts-at-the-auditor.md) | | |
 | [A mirror of a SQLite ledger at the auditor](a-mirror-at-the-auditor.md) | | |
 | [A replica believes a shared log only as far as it can trace it](tracing-the-shared-log.md) | | |
+| [Confirmed means that a second machine has it](confirmed.md) | Pending prices, accounts and joins, and the console's time | |
 
 ## Cells, brokers and links
 

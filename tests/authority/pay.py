@@ -47,8 +47,9 @@ def cut(ledger, records):
     return path
 
 
-def settled(grid, month, ledgers, *options):
+def settled(grid, month, ledgers, *options, offline=True):
     """Returns the credits by account at a rate of 10, or None if it was refused, and what was printed."""
+    options += ("--offline",) * offline
     (out := grid.with_name("credits.csv")).unlink(missing_ok=True)
     given = (f"--ledger={each}" for each in ledgers)
     code, printed = hushgrid("settle", month, "--rate=10", "--dir", grid, "--out", out, *given, *options)

@@ -35,7 +35,9 @@ def test_accounts_and_credits_are_as_they_were(grid, tmp_path, is_signed_anew):
         invite(grid, "account,enrolled_kw\nnamed,8\njoined,3\n", "--restored")
     listed = rows_of(tmp_path / "listed.csv")
     listed["second"]["earlier_agents"] = ""
-    assert table(grid, "member") == {name: row | {"later_kw": ""} for name, row in listed.items()}
+    for name, row in listed.items():
+        row |= {"later_kw": "", "pending": "yes" * (is_signed_anew and name in ("named", "joined"))}
+    assert table(grid, "member") == listed
     owed = {name: float(row["credit"]) for name, row in rows_of(tmp_path / "paid.csv").items()}
     assert settled(grid, "2026-01", tmp_path.glob("chain-*.jsonl"))[0] == owed | {"second": 0}
 

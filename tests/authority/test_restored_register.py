@@ -41,8 +41,8 @@ def enter(board, rows, *options):
     return invite(board.grid, f"account,enrolled_kw,agent\n{rows}\n", *options)
 
 
-def paid(board, month=MONTHS[0]):
-    return settled(board.grid, month, [board.ledger])
+def paid(board, month=MONTHS[0], offline=False):
+    return settled(board.grid, month, [board.ledger], offline=offline)
 
 
 @dataclass
@@ -239,15 +239,16 @@ def test_a_home_that_only_a_lost_auditor_knew_of_cannot_pass_for_the_next_to_joi
     assert (joined.host != forgotten.host) == ("No directory has host-2" in printed) == has_certificate
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no coordinator hears of a join before the next hand-over"
-)
-def test_a_join_outlives_the_loss_of_the_authority_and_its_only_auditor(board):
-    joined = use(board.grid, {"invitation": board.invite()[0]})
+def test_nor_can_it_if_the_auditor_is_back_with_the_coordinators_directory(board):
+    empty = PretendAuditor(board)
+    forgotten = use(board.grid, {"invitation": board.invite()[0]})
     restore(board.grid, board.backup)
-    board.auditor.is_up = False
-    board.enroll(f"recover --directory {board.machine(COORDINATOR) / 'directory.signed'}")
-    assert joined.host < board.register.hosts.count
+    empty.started_at = NOW + 600
+    with clock_at(NOW + 1200), empty.answering():
+        board.enroll("recover")
+    each = Issued.of(x509.load_pem_x509_certificate(forgotten.certificate))
+    shown = Credential(parse_peer(each.node), each.serial, each.expires_at, each.signed_at)
+    assert board.register.directory.has_revoked(shown)
 
 
 def test_a_node_refuses_a_higher_version_that_has_forgotten_a_change(board):
@@ -281,24 +282,25 @@ def test_a_backup_settles_nothing_until_a_node_has_shown_that_it_lacks_nothing(b
     enter(board, "A,8,1")
     restore(board.grid, tmp_path / "later")
     board.auditor.is_up = False
-    credits, printed = paid(board, "2026-01")
+    credits, printed = paid(board, offline=True)
     assert credits is None and "came from a backup" in printed
     board.auditor.is_up = True
     board.enroll("recover")
     board.auditor.is_up = False
-    assert paid(board, "2026-01")[0] == {"A": 80}
+    assert paid(board, offline=True)[0] == {"A": 80}
 
 
 @pytest.mark.parametrize("is_plain", [False, True])
 def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board, is_plain):
     if is_plain:
+        board.enroll("currency USD")
         board.backup = shutil.copytree(board.grid / "authority", board.grid.with_name("copy"))
     board.enroll("rules --min-share 0.5")
     board.copy("directory.signed")
     coordinator, board.auditor.is_up = board.membership(COORDINATOR), False
     restore(board.grid, board.backup)
     for currency in ("EUR", "AUD") * 35:
-        if "came from a backup, and no node" in hushgrid("enroll", board.grid, "currency", currency)[1]:
+        if "no node has confirmed" in hushgrid("enroll", board.grid, "currency", currency)[1]:
             break
     with pytest.raises(ConflictingDirectory):
         coordinator.adopt((board.grid / "directory.signed").read_bytes())
@@ -336,9 +338,11 @@ def test_without_the_auditor_nobody_is_paid_until_the_board_has_given_its_newest
     enter(board, "A,9,1")
     restore(board.grid, board.backup)
     board.auditor.is_up = False
-    assert "--restored" in board.enroll(f"recover --directory {copy}") and paid(board)[0] is None
+    assert (
+        "--restored" in board.enroll(f"recover --directory {copy}") and paid(board, offline=True)[0] is None
+    )
     enter(board, "A,9,1", "--restored")
-    assert paid(board)[0] == {"A": 90}
+    assert paid(board, offline=True)[0] == {"A": 90}
 
 
 def test_a_lost_correction_counts_though_it_goes_back_to_an_earlier_kw(board):
@@ -349,24 +353,44 @@ def test_a_lost_correction_counts_though_it_goes_back_to_an_earlier_kw(board):
     board.auditor.is_up = False
     board.enroll(f"recover --directory {copy}")
     enter(board, "A,5,1", "--restored")
-    assert paid(board)[0] == {"A": 50}
+    assert paid(board, offline=True)[0] == {"A": 50}
 
 
-CUT_OFF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows that it was called")
-
-
-@pytest.mark.parametrize("was_down", [True, pytest.param(False, marks=CUT_OFF)])
-def test_a_change_that_no_node_took_is_missed_after_a_restore(board, was_down):
+def test_a_change_that_no_node_took_is_missed_after_a_restore(board):
     enter(board, "A,2,1")
     board.auditor.is_up = False
     enter(board, "A,9,1")
-    board.auditor.is_up, board.auditor.started_at = True, (NOW + 600) * was_down
+    board.auditor.is_up, board.auditor.started_at = True, NOW + 600
     with clock_at(NOW + 1200):
         restore(board.grid, board.backup)
         board.enroll("recover")
         assert paid(board)[0] is None
         enter(board, "A,9,1", "--restored")
         assert paid(board)[0] == {"A": 90}
+
+
+def pending(board):
+    return [name for name, row in table(board.grid, "member").items() if row["pending"]]
+
+
+@pytest.mark.parametrize(
+    "reach", [lambda board: board.enroll("currency EUR"), paid], ids=["enroll", "settle"]
+)
+def test_a_changed_kw_is_pending_until_a_node_has_it_and_then_outlives_the_disk(board, tmp_path, reach):
+    enter(board, "A,2,1\nB,3,2")
+    assert pending(board) == []
+    board.auditor.is_up = False
+    (sheet := tmp_path / "new.csv").write_text("account,enrolled_kw\nA,9\nB,3\n")
+    for _ in range(2):
+        printed = board.enroll(f"invite --from {sheet}")
+        assert "Pending: only this disk" in printed and "have a new kW" not in printed
+    assert pending(board) == ["A"] and "pending" in board.enroll("member A") and paid(board)[0] is None
+    board.auditor.is_up = True
+    reach(board)
+    assert pending(board) == []
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    assert paid(board)[0] == {"A": 90, "B": 30}
 
 
 def test_a_restart_of_the_auditor_before_the_backup_leaves_no_doubt(board):
@@ -404,11 +428,9 @@ def test_a_plain_copy_that_no_node_has_answered_pays_no_older_kw(board, tmp_path
     assert credits is None and "recover" in printed
     board.auditor.is_up = True
     board.enroll("recover")
-    board.auditor.is_up = False
     assert paid(board)[0] == {"A": 90}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an image of a disk keeps its files' dates")
 def test_nor_does_a_disk_that_is_put_back_to_an_image(board):
     enter(board, "A,2,1")
     image = {name: (board.grid / name).read_bytes() for name in ("authority/register.db", "directory.signed")}
@@ -416,15 +438,16 @@ def test_nor_does_a_disk_that_is_put_back_to_an_image(board):
     for name, data in image.items():
         (board.grid / name).write_bytes(data)
     board.auditor.is_up = False
-    assert paid(board)[0] in (None, {"A": 90})
+    assert paid(board)[0] is None
 
 
-def test_an_authority_on_a_new_machine_needs_a_nodes_answer_only_once(board, tmp_path):
+def test_a_board_that_reaches_no_node_pays_if_it_says_so_wherever_its_folder_has_moved(board, tmp_path):
     enter(board, "A,2,1")
-    board.grid = shutil.copytree(board.grid, tmp_path / "new")
-    assert paid(board)[0] == {"A": 20}
-    board.auditor.is_up, board.grid = False, board.grid.rename(tmp_path / "renamed")
-    assert paid(board)[0] == {"A": 20}
+    board.auditor.is_up, board.grid = False, shutil.copytree(board.grid, tmp_path / "new")
+    (board.grid / "authority/authority.key").chmod(0o400)
+    credits, printed = paid(board)
+    assert credits is None and "--offline" in printed
+    assert paid(board, offline=True)[0] == {"A": 20}
 
 
 def test_an_agent_that_was_named_by_mistake_can_be_taken_back_for_good(board):

@@ -68,7 +68,9 @@ def board(tmp_path, monkeypatch):
 
 
 def settle(month, *more, ledger="ledger.jsonl"):
-    return hushgrid("settle", month, "--rate", "4.50", "--dir", "grid", "--ledger", ledger, *more)
+    return hushgrid(
+        "settle", month, "--rate", "4.50", "--dir", "grid", "--ledger", ledger, "--offline", *more
+    )
 
 
 def credits(month, *more):

@@ -39,6 +39,11 @@ class AccountRows:
     def changed(self) -> bool:
         return bool(self._unnoted)
 
+    @property
+    def changed_keys(self) -> set[str]:
+        """Returns those of the accounts that have changed since the directory was last signed."""
+        return set(self._unnoted)
+
     def all(self) -> dict[str, bytes]:
         """Returns them by key, in the order in which they were first entered."""
         return self._checked("select * from accounts order by rowid")

@@ -160,37 +160,51 @@ class Deployment:
                     f"{problem}. Restore a newer backup, or run: hushgrid enroll {self.folder} recover"
                 )
         store = self.register.store
-        self.notice_a_copy()
-        if answers and self.may_be_behind:
-            store.note("backed_up_version", None)
-            if store.fact("backed_up_at"):
+        if answers:
+            self._note_held(max(held.index.version for held in answers.values()))
+            if self.may_be_behind:
+                store.note("backed_up_version", None)
                 store.note("was_recovered", True)
-        elif (
-            self.may_be_behind
-            and self.register.version - store.fact("backed_up_version") >= _MOST_UNCONFIRMED
-        ):
-            raise BadInput(f"{outcome}, because {self.why_it_may_be_behind}")
         return [*answers]
 
-    def notice_a_copy(self) -> None:
-        """Marks a register that was copied here as `backup` marks its own, since it may be just as old."""
+    def limit_the_unconfirmed(self) -> None:
+        """Call it before a change if no node answers. This register may be an old copy, and not know it.
+
+        A register that is no backup, and has never heard from a node, has no limit.
+        """
         store = self.register.store
-        placed_at = (self.authority_folder / AUTHORITY_KEY_FILE).stat().st_ctime_ns
-        if (noted := store.fact("key_placed_at")) != placed_at:
-            store.note("key_placed_at", placed_at)
-            if noted is not None and not self.may_be_behind:
-                store.note("backed_up_version", self.register.version)
+        known = [each for each in (store.fact("confirmed_version"), store.fact("backed_up_version")) if each]
+        if known and self.register.version - max(known) >= _MOST_UNCONFIRMED:
+            raise BadInput(
+                f"nothing was signed, because no node has confirmed the last {_MOST_UNCONFIRMED} changes. "
+                f"Start the auditor, or run: hushgrid enroll {self.folder} recover"
+            )
+
+    @property
+    def pending_accounts(self) -> set[str]:
+        """Returns the keys of the accounts with a change that no node is known to hold."""
+        noted = self.register.store.fact("pending_accounts")
+        return msgspec.msgpack.decode(noted, type=set[str]) if noted else set()
+
+    def _note_held(self, version: int) -> bool:
+        """Notes that a node holds this version of the register's. Returns whether that is news."""
+        store = self.register.store
+        if is_news := version > (store.fact("confirmed_version") or 0):
+            store.note("confirmed_version", version)
+            if version == self.register.version:
+                store.note("pending_accounts", None)
+        return bool(is_news)
 
     @property
     def may_be_behind(self) -> bool:
-        """Returns whether this register came from a backup or a copy, and no node has answered it since."""
+        """Returns whether this register came from a backup, and no node has answered it since."""
         return self.register.store.fact("backed_up_version") is not None
 
     @property
     def why_it_may_be_behind(self) -> str:
         return (
-            "this authority was copied or came from a backup, and no node has said whether that lacks a "
-            f"change. Start the auditor, or run: hushgrid enroll {self.folder} recover"
+            "this authority came from a backup, and no node has said whether that lacks a change. "
+            f"Start the auditor, or run: hushgrid enroll {self.folder} recover"
         )
 
     def _problem_with(self, peer: Peer, held: Held) -> str | None:
@@ -220,6 +234,8 @@ class Deployment:
         """
         enquiry = self.enquiry(replicas or self.nodes("auditor"))
         in_use = enquiry.offer(self.register.signed_index, self.register.store.part)
+        if in_use and self._note_held(self.register.version):
+            self.register.store.commit(self.authority_folder)
         if 0 < self.held_back <= max(in_use.values(), default=0):
             self.release()
             self.register.store.commit(self.authority_folder)
@@ -378,6 +394,10 @@ class Deployment:
     def save(self, action: str = "", report: str = "") -> None:
         """If it is cut short, the command that finishes it gives the `report` of this `action`."""
         authority = self.authority_folder
+        if changed := self.register.accounts.changed_keys:
+            self.register.store.note(
+                "pending_accounts", msgspec.msgpack.encode(self.pending_accounts | changed)
+            )
         self.register.sign()  # which may refuse the change
         for path, kept in self._kept_directories.items():
             replace_file(path, kept)

@@ -101,7 +101,7 @@ def recover(
     cut_off = books.without_standing_certificate()
     given = [Issued.of(read_issued(path, register.authority.certificate)) for path in certificates]
     forgotten = _retire_forgotten_hosts(deployment, given)
-    if directories and deployment.has_brokers:
+    if deployment.has_brokers and not has_the_auditors:
         _revoke_unseen_joins(register)
     return Recovered(version, unlisted, needs_auditor_key, cut_off, forgotten)
 
@@ -132,6 +132,7 @@ def _revoke_unseen_joins(register: Register) -> None:
     """Until the next hand-over only the auditor knows of a join, and its disk may have been lost too.
 
     So whatever was signed until now for the next hosts' numbers is revoked, before other homes get those.
+    A forgotten home shows its invitation again, and gets a new certificate.
     """
     numbers = range(register.hosts.count, register.hosts.count + _MOST_UNSEEN_JOINS)
     register.servers.revoke((), {peer_name(Peer("host", number)): int(time.time()) + 1 for number in numbers})
@@ -162,9 +163,9 @@ def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None
     lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until, merged)
     if lost_from is not None:
         _note_lost_accounts(register, lost_from)
-    deployment.notice_a_copy()
     store.note("was_recovered", True)
     store.note("backed_up_version", None)
+    store.note("confirmed_version", store.fact("confirmed_version") and version)
 
 
 def _note_lost_accounts(register: Register, lost_from: float) -> None:

@@ -24,15 +24,15 @@ LOCK_WAIT_S = 60.0
 
 Fact = Literal[
     "index", "handed_over", "in_force", "last_command", "held_back", "was_served", "was_recovered",
-    "accounts_lack_from", "key_placed_at",
+    "accounts_lack_from", "confirmed_version", "pending_accounts",
     "whole_accounts", "backed_up_version", "backed_up_at", "settled_months",
 ]  # fmt: skip
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
 was saved; the newest version that must wait for steps of the board's; whether the enrolment service has ever
 run, and whether `recover` has; the time from which that could not get back the accounts, and those that it
-got back whole even so; a backup's or a copy's version, until a node has shown that it lacks nothing;
-when that backup was taken; the ends of each month that has been settled; and the ctime of the authority's
-key, which no copy of that file keeps."""
+got back whole even so; a backup's version, until a node has shown that it lacks nothing;
+when that backup was taken; the ends of each month that has been settled; the newest version that a node is
+known to hold; and the keys of the accounts that have changed since a node last held the newest."""
 
 _SCHEMA_VERSION = 3
 """Version 1 had no accounts. Those of version 2 are read as they are."""

@@ -44,6 +44,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # Gains: a look at the credits before the month is over (nothing to measure). Off so that nobody is paid
     # from a ledger that lacks an event. Turn it on for a trial. See journal/design/members.md.
     add("--so-far", action="store_true", help="only look, even if the ledgers lack some of the month")
+    # Gains: a board that can reach no node can pay (nothing to measure). Off because a register that was put
+    # back to an old copy would pay by old accounts. Turn it on if this folder is known to be the newest.
+    # See journal/design/confirmed.md.
+    add("--offline", action="store_true", help="pay by these accounts, though no node confirms them")
 
 
 def main(arguments: argparse.Namespace) -> int:
@@ -60,7 +64,7 @@ def main(arguments: argparse.Namespace) -> int:
 
 def _settle(arguments: argparse.Namespace, out: Path) -> str:
     with opened(arguments.dir) as deployment:
-        _require_whole_books(deployment)
+        _require_whole_books(deployment, arguments.offline)
         accounts = Accounts(deployment.register)
         members, ledgers = accounts.members(accounts.all()), Ledgers(deployment)
         fitted = to_settle(deployment, arguments.month)
@@ -99,9 +103,9 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
     return "\nNote: ".join([report, *notes])
 
 
-def _require_whole_books(deployment: Deployment) -> None:
-    """A register from a backup may have forgotten a member, a home or a kW."""
-    deployment.check_against_nodes(outcome="nothing was written")
+def _require_whole_books(deployment: Deployment, is_offline: bool) -> None:
+    """An old copy of the register may lack a member, a home or a kW, and only a node can tell."""
+    answered = deployment.check_against_nodes(outcome="nothing was written")
     if (written := deployment.last_written()) and written.fleet.version > deployment.register.version:
         folder = deployment.folder
         raise BadInput(
@@ -111,7 +115,15 @@ def _require_whole_books(deployment: Deployment) -> None:
         raise BadInput(f"nothing was written, because {deployment.why_it_may_be_behind}")
     if lacking := what_accounts_lack(deployment):
         raise BadInput(lacking)
-    deployment.register.store.commit(deployment.authority_folder)  # a node need answer a copy only once
+    if answered and deployment.pending_accounts:
+        deployment.tell_auditor()
+    if not is_offline and (not answered or deployment.pending_accounts):
+        raise BadInput(
+            "nothing was written, because the auditor did not answer, so nothing confirms these accounts. "
+            f"Start it, or if {deployment.folder} was never put back to a copy, give --offline. "
+            "If it was, first run `enroll recover`"
+        )
+    deployment.register.store.commit(deployment.authority_folder)  # a node need answer a backup only once
 
 
 def _parse_rate(text: str) -> Decimal:

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from hushgrid.authority import membership
-from hushgrid.authority.accounts import Accounts, Member
+from hushgrid.authority.accounts import Accounts, Member, key_of
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet
 from hushgrid.authority.register import Register
@@ -23,7 +23,7 @@ from hushgrid.system.errors import BadInput
 
 _LISTED = (
     "account", "name", "bus", "enrolled_kw", "state", "host", "agent", "earlier_agents", "earlier_kw",
-    "invitation", "later_kw",
+    "invitation", "later_kw", "pending",
 )  # fmt: skip
 
 
@@ -51,6 +51,7 @@ def invite_from(arguments: argparse.Namespace) -> None:
         if arguments.restored:
             register.store.note("accounts_lack_from", None)
         _save(deployment)
+        is_pending = bool(deployment.pending_accounts)
     others = [each for each in sheet.table.other_columns if each[0].strip() not in ("", *_LISTED)]
     _print(
         ["account", "name", *(title for title, _ in others), "invitation"],
@@ -64,7 +65,8 @@ def invite_from(arguments: argparse.Namespace) -> None:
     if out := len(members) - len(invited) - joined:
         said += f" {out:,} have moved out, or had their invitation withdrawn: see `member --move-in`."
     if entered.changed:
-        said += f" {entered.changed:,} have a new kW from {entered.month}."
+        have = "have a change of kW pending," if is_pending else "have a new kW"
+        said += f" {entered.changed:,} {have} from {entered.month}."
     if entered.with_later_kw:
         said += f" {entered.with_later_kw:,} keep a kW for a later month, which only its --kw-from changes."
     print(said, *([how_to_use(arguments.folder, expires_at)] if invited else []), sep="\n", file=sys.stderr)
@@ -92,8 +94,9 @@ def show_or_invite(arguments: argparse.Namespace) -> None:
         if arguments.not_agent is not None:
             membership.take_back(deployment, _named(deployment.register, arguments), arguments.not_agent)
             _save(deployment)
+        pending = deployment.pending_accounts
         if arguments.accounts or arguments.sheet:
-            shown = [_shown(deployment, each) for each in _named(deployment.register, arguments)]
+            shown = [_shown(deployment, each, pending) for each in _named(deployment.register, arguments)]
         else:
             accounts = Accounts(deployment.register)
             shown, members = [], accounts.members(accounts.all())
@@ -101,7 +104,7 @@ def show_or_invite(arguments: argparse.Namespace) -> None:
         return print(*shown, sep="\n\n")
     calendar = deployment.calendar
     month = calendar.month_of(time.time())
-    return _print(_LISTED, (_listed(member, month, calendar) for member in members))
+    return _print(_LISTED, (_listed(member, month, calendar, pending) for member in members))
 
 
 def _invite(arguments: argparse.Namespace) -> None:
@@ -133,6 +136,12 @@ def _save(deployment: Deployment) -> None:
     deployment.save()
     witnesses.tell_auditor(deployment)
     sys.stderr.writelines(f"{line}\n" for line in overview.cut_short(deployment))
+    if pending := len(deployment.pending_accounts):
+        print(
+            f"Pending: only this disk has the changes to {pending:,} account{'s' * (pending != 1)}. They are "
+            "confirmed once a later command, or `serve`, reaches the auditor.",
+            file=sys.stderr,
+        )
     if is_news:
         if not deployment.is_served:
             print("No coordinator has a copy of this change yet. Run `backup`, or `serve`.", file=sys.stderr)
@@ -168,7 +177,7 @@ def _earlier_agents(member: Member) -> str:
     return " ".join(str(home.agent) for home in member.homes if not home.is_active)
 
 
-def _listed(member: Member, month: str, calendar: Calendar) -> list[object]:
+def _listed(member: Member, month: str, calendar: Calendar, pending: set[str]) -> list[object]:
     account, home = member.account, member.home
     figures = account.kw_from(calendar).items()
     return [
@@ -178,10 +187,11 @@ def _listed(member: Member, month: str, calendar: Calendar) -> list[object]:
         ", ".join(f"{kw} before {end}" for (_, kw), (end, _) in itertools.pairwise(figures) if end <= month),
         f"hushgrid-{member.open_number}" if member.is_invited else "",
         ", ".join(f"{kw} from {since}" for since, kw in figures if since > month),
+        "yes" if key_of(account.account) in pending else "",
     ]
 
 
-def _shown(deployment: Deployment, member: Member) -> str:
+def _shown(deployment: Deployment, member: Member, pending: set[str]) -> str:
     account = member.account
     facts = {
         "account": account.account,
@@ -194,6 +204,7 @@ def _shown(deployment: Deployment, member: Member) -> str:
         "state": _state(member),
         **(_of_home(deployment, member.home.host, member.home.agent) if member.home else {}),
         "earlier agents": _earlier_agents(member),
+        "pending": "no node has its last change" if key_of(account.account) in pending else "",
     }
     if member.is_invited:
         facts["invitation"] = f"{member.open_number}, until {utc(account.invited_until)}"

@@ -1,0 +1,10 @@
+# Tests replaced when changes became pending until a second machine has them
+
+All are in tests/authority/test_restored_register.py. [The design](../design/confirmed.md) has the reasons.
+
+| old test | the promise that it guarded | what guards that now |
+|---|---|---|
+| `test_an_authority_on_a_new_machine_needs_a_nodes_answer_only_once` | A board that has moved its folder can pay | `test_a_board_that_reaches_no_node_pays_if_it_says_so_wherever_its_folder_has_moved`. Each `settle` now needs an answer or `--offline` |
+| `test_a_change_that_no_node_took_is_missed_after_a_restore`, the case that was expected to fail | No confirmed kW is lost | `test_a_changed_kw_is_pending_until_a_node_has_it_and_then_outlives_the_disk`. Such a change is still lost with its disk, but is no longer confirmed |
+| `test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own`, with a plain copy | A copy can't outrun the nodes' memory of ancestors | The same test, but a node now answers once before the copy is made. **This is weaker:** an earlier copy has no limit, and the known issues say so |
+| Tests that settle with no node, here and in other files | What is paid | The same tests, with `--offline` |
