@@ -14,6 +14,7 @@ from hushgrid.market.events import Event, Programme
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.calendar import Calendar
+from tests.console.past_events import commit_an_event_that_is_changed_and_cancelled
 from tests.console.posting import alarms, gate
 from tests.console.support import Site, give_directory, importing
 
@@ -133,7 +134,9 @@ def test_how_an_event_went_is_read_from_the_records_even_once_the_newest_has_dro
     hour = {"starts_at": listed["starts_at"], "cap_kw": 3000, "scheduled_kw": 3000, "metered_kw": 3020}
     hour |= {"day_before_kw": 4000, "homes": 4900, "stale_intervals": 1}
     hour |= {"verdict": "unknown", "ended_intervals": 12, "metered_intervals": 11}
+    hour |= {"intervals": 12, "caps_kw": [3000]}
     peaks = {"guard_kw": 5000, "peak_before_kw": 4200, "peak_after_kw": 4300}
+    peaks |= {"guard_before_kw": 5000, "guard_after_kw": 5000, "stopped_at": None}
     assert client.get(f"/api/events/{DAY}").json() == {"id": DAY, "hours": [hour]} | peaks
 
     records = site.ledger.read(DAY - 7, 2)
@@ -154,3 +157,18 @@ def test_a_months_list_has_a_cancellation_that_came_after_its_end(tmp_path) -> N
         site.commit(records, controls=Controls(changes, (), None, tuple(events)))
     (listed,) = site.client(site.board()).get("/api/events?month=2025-01").json()["events"]
     assert listed["state"] == "cancelled"
+
+
+def test_a_cancelled_event_is_reported_as_it_ran_and_each_hour_with_its_own_limits(tmp_path) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() // 3600 * 3600 - 5 * 3600))
+    commit_an_event_that_is_changed_and_cancelled(site)
+    client, gate_at = site.client(site.board(), "viewer"), site.timetable.gate_at
+    month = Calendar().month_of(gate_at(HOUR))
+    (listed,) = client.get(f"/api/events?month={month}").json()["events"]
+    assert (listed["state"], listed["intervals_run"]) == ("cancelled", 2 * HOUR + 2)
+    assert (listed["ends_at"], listed["called_until"]) == (gate_at(3 * HOUR + 2), gate_at(5 * HOUR))
+    outcome = client.get(f"/api/events/{HOUR}").json()
+    hours = [(each["intervals"], each["cap_kw"], each["caps_kw"]) for each in outcome["hours"]]
+    assert hours == [(12, 200, [200]), (12, 250, [200, 300]), (2, 300, [300])]
+    assert outcome["stopped_at"] == listed["ends_at"]
+    assert (outcome["guard_before_kw"], outcome["guard_after_kw"]) == (280, 380)

@@ -3,7 +3,7 @@
 import csv
 import time
 from contextlib import contextmanager
-from datetime import datetime
+from datetime import UTC, datetime
 
 import pytest
 
@@ -12,6 +12,7 @@ from hushgrid.market.events import Event
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import Timetable
 from tests.console.browser import open_browser
+from tests.console.past_events import commit_an_event_that_is_changed_and_cancelled
 from tests.console.support import GENERATORS, HOMES, Site, importing
 from tests.pages.support import LAPTOP, Screen
 from tests.support import eventually
@@ -55,6 +56,20 @@ def test_a_cap_is_called_kept_only_if_all_of_its_hour_is_metered_and_it_shows_as
         page.press("Cancel")
         page.browser.switch_to.alert.accept()
         page.shows("#terms-note", "guard makes the target 280.0 kW until")
+
+
+def test_a_cancelled_event_shows_when_it_stopped_and_each_hour_its_own_cap(tmp_path):
+    site = site_in(tmp_path, 4 * HOUR + 1.1)
+    commit_an_event_that_is_changed_and_cancelled(site)
+    stopped = f"{datetime.fromtimestamp(site.timetable.gate_at(3 * HOUR + 2), UTC):%H:%M}"
+    with page_of(site) as page:
+        page.shows("#event-list", stopped, "last cap 300 kW", "cancelled after 26 intervals")
+        page.press("How it went")
+        page.shows("#event-outcome b", f"{stopped}, when it was cancelled")
+        page.shows("#event-outcome tr:nth-child(1)", "cap 200 kW")
+        page.shows("#event-outcome tr:nth-child(2)", "cap 200, then 300 kW")
+        page.shows("#event-outcome tr:nth-child(3)", "cap 300 kW", "in the 2 intervals that ran")
+        page.shows("#event-outcome small", "guard of 280 kW", "guard of 380 kW")
 
 
 def test_an_interval_that_waits_for_homes_that_are_gone_is_not_shown_as_fresh(tmp_path):

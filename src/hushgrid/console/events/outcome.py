@@ -4,10 +4,10 @@ A record does not hold the meter's reading. But the next record's residual is th
 schedule, so the two give it back. A stale interval has no schedule, so its import is not known.
 """
 
-from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from collections.abc import Callable, Iterable, Sequence
+from itertools import groupby, pairwise
 from statistics import fmean
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from hushgrid.console.views import View
 from hushgrid.market.events import Event
@@ -24,7 +24,12 @@ class EventHour(View):
     """The means of one hour of an event, or of as much of it as has run."""
 
     starts_at: float
+    intervals: int
+    """So many of its twelve have run."""
     cap_kw: float
+    """The mean of the caps that its own intervals had."""
+    caps_kw: list[float]
+    """Those caps, in order. There are several if the cap was changed within the hour."""
     scheduled_kw: float | None
     """The import. None if every interval was stale."""
     metered_kw: float | None
@@ -42,14 +47,24 @@ class EventHour(View):
 
 class EventOutcome(View):
     id: int
+    stopped_at: float | None
+    """When a cancellation ended it. None unless it was cancelled while it ran."""
     hours: list[EventHour]
     guard_kw: float
     peak_before_kw: float | None
     peak_after_kw: float | None
     """The highest metered quarter hours under the guard, so far."""
+    guard_before_kw: float | None
+    guard_after_kw: float | None
+    """The guards that held in those two quarter hours. `guard_kw` is the newest."""
 
 
-def outcome_of(event: Event, records: Sequence[Record]) -> EventOutcome:
+class _Peak(NamedTuple):
+    import_kw: float | None = None
+    guard_kw: float | None = None
+
+
+def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int], float]) -> EventOutcome:
     """`records` are consecutive, and cover what there is from a day before the event to a day after."""
     metered_kw = {
         record.interval: record.net_kw + following.residual_kw
@@ -60,22 +75,38 @@ def outcome_of(event: Event, records: Sequence[Record]) -> EventOutcome:
     for first in event.intervals[::HOUR]:
         if own := [each for each in records if each.event and each.interval in event.left_at(first)[:HOUR]]:
             hours.append(_hour(own, metered_kw, records[-1].interval))
+    guards_kw = {
+        record.interval: each.guard_kw
+        for record in records
+        for each in record.events
+        if each.first == event.first
+    }
+    before = _peak(range(event.guarded.start, event.first)[::-1], metered_kw, guards_kw)
+    after = _peak(range(event.intervals.stop, event.guarded.stop), metered_kw, guards_kw)
     return EventOutcome(
         id=event.first,
+        stopped_at=time_of(event.cancelled_in)
+        if event.cancelled_in is not None and event.intervals
+        else None,
         hours=hours,
         guard_kw=event.guard_kw,
-        peak_before_kw=_peak_kw(range(event.guarded.start, event.first)[::-1], metered_kw),
-        peak_after_kw=_peak_kw(range(event.intervals.stop, event.guarded.stop), metered_kw),
+        peak_before_kw=before.import_kw,
+        peak_after_kw=after.import_kw,
+        guard_before_kw=before.guard_kw,
+        guard_after_kw=after.guard_kw,
     )
 
 
 def _hour(records: list[Record], metered_kw: dict[int, float], newest: int) -> EventHour:
     fresh = [record for record in records if record.status == "fresh"]
-    cap_kw = fmean(record.event.cap_kw for record in records if record.event)
+    caps_kw = [record.event.cap_kw for record in records if record.event]
+    cap_kw = fmean(caps_kw)
     readings_kw = [metered_kw.get(record.interval) for record in records if record.interval < newest]
     return EventHour(
         starts_at=records[0].gate_closed_at,
+        intervals=len(records),
         cap_kw=cap_kw,
+        caps_kw=[each for each, _ in groupby(caps_kw)],
         scheduled_kw=_mean(record.import_kw for record in fresh),
         metered_kw=_mean(readings_kw),
         verdict=_verdict(readings_kw, cap_kw),
@@ -93,10 +124,11 @@ def _verdict(readings_kw: list[float | None], cap_kw: float) -> Verdict:
     return "over" if import_kw > (1 + _TOLERANCE) * cap_kw else "kept"
 
 
-def _peak_kw(intervals: range, metered_kw: dict[int, float]) -> float | None:
+def _peak(intervals: range, metered_kw: dict[int, float], guards_kw: dict[int, float]) -> _Peak:
     quarters = (intervals[at : at + _QUARTER] for at in range(0, len(intervals), _QUARTER))
-    means_kw = (_mean(map(metered_kw.get, quarter)) for quarter in quarters)
-    return max((each for each in means_kw if each is not None), default=None)
+    peaks = (_Peak(_mean(map(metered_kw.get, each)), _mean(map(guards_kw.get, each))) for each in quarters)
+    metered = (peak for peak in peaks if peak.import_kw is not None)
+    return max(metered, key=lambda peak: peak.import_kw or 0.0, default=_Peak())
 
 
 def _mean(values: Iterable[float | None]) -> float | None:

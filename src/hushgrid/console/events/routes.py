@@ -43,8 +43,14 @@ class PeakEvent(View):
     """Its first interval."""
     starts_at: float
     ends_at: float
+    """If it was cancelled while it ran, this is when it stopped."""
+    called_until: float
+    """When it was to end."""
+    intervals_run: int
+    """So many of its intervals have a record."""
     cap_kw: float
     guard_kw: float
+    """Both are the newest. /api/events/{id} has those that held at the time."""
     premium: float
     state: State
     has_run: bool
@@ -122,7 +128,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         called = _named((await archive.one(id)).events if id < recent.end else _listed(board), id)
         records = await archive.span(recent, max(0, id - DAY), id + MOST_HOURS * HOUR + DAY + 1)
         versions = [each for record in records for each in record.events if each.first == id]
-        return outcome_of(versions[-1] if versions else called, records)
+        return outcome_of(versions[-1] if versions else called, records, board.event_rules.time_of)
 
     return router
 
@@ -171,14 +177,17 @@ def _view(board: Board, event: Event) -> PeakEvent:
     rules, head = board.event_rules, board.records.recent.head
     newest = head.interval if head else -1
     state: State = "to_come" if newest < event.first else "running" if newest < event.end else "over"
+    intervals_run = len(event.intervals) - len(event.left_at(newest + 1))
     return PeakEvent(
         id=event.first,
         starts_at=rules.time_of(event.first),
-        ends_at=rules.time_of(event.end),
+        ends_at=rules.time_of(event.intervals.stop if event.intervals else event.end),
+        called_until=rules.time_of(event.end),
+        intervals_run=intervals_run,
         cap_kw=event.cap_kw,
         guard_kw=event.guard_kw,
         premium=event.premium,
         state=state if event.cancelled_in is None else "cancelled",
-        has_run=bool(event.intervals) and event.first <= newest,
+        has_run=intervals_run > 0,
         recorded=head is not None and (event in head.events or event.guarded.stop <= newest),
     )

@@ -6,9 +6,11 @@ import { button, byId, element, fill, localTime, number, row, showFailure } from
 const STATES = { to_come: "to come", running: "running now", over: "over", cancelled: "cancelled" };
 const HOURS = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 const TIME = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
+const INTERVALS_IN_AN_HOUR = 12;
 const form = byId("call-event");
 const kw = (value) => (value === null ? "–" : number(value));
 const when = (event) => HOURS.formatRange(1000 * event.starts_at, 1000 * event.ends_at);
+const intervals = (count) => `${count} interval${count === 1 ? "" : "s"}`;
 const isAhead = (event) => ["to_come", "running"].includes(event.state);
 const hoursOf = (event) => Math.max(1, Math.round((event.ends_at - event.starts_at) / listed.hour_s));
 let listed, newest, chosen, outcomeOf;
@@ -31,6 +33,11 @@ function putInForm(event) {
   form.cap_kw.focus();
 }
 
+function stateOf({ state, has_run, intervals_run, called_until }) {
+  if (state !== "cancelled" || !has_run) return STATES[state];
+  return `cancelled after ${intervals(intervals_run)}, called until ${TIME.format(1000 * called_until)}`;
+}
+
 function eventRow(event) {
   const note = "It still counts against the month if homes may have been told of it.";
   const actions = element("div", "chips");
@@ -39,8 +46,8 @@ function eventRow(event) {
     actions.append(button("Change limits", () => putInForm(event)));
     actions.append(button("Cancel", () => order(`Cancel the event of ${when(event)}`, note, `events/${event.id}`, {}, "DELETE")));
   }
-  const state = STATES[event.state] + (event.recorded ? "" : ", pending");
-  const made = row(when(event), `cap ${kw(event.cap_kw)} kW, guard ${kw(event.guard_kw)} kW`, state, actions);
+  const state = stateOf(event) + (event.recorded ? "" : ", pending");
+  const made = row(when(event), `${event.has_run ? "last " : ""}cap ${kw(event.cap_kw)} kW, guard ${kw(event.guard_kw)} kW`, state, actions);
   made.className = { running: "good", to_come: "" }[event.state] ?? "quiet";
   return made;
 }
@@ -52,10 +59,12 @@ function importIn({ metered_kw, scheduled_kw, metered_intervals: metered, ended_
 
 function hourRow(hour, isRunning) {
   const verdicts = { kept: "cap kept", over: `${kw(hour.metered_kw - hour.cap_kw)} kW over the cap`, unknown: "unknown" };
+  const part = hour.intervals < INTERVALS_IN_AN_HOUR ? `, in the ${intervals(hour.intervals)} that ran` : "";
   const made = row(
     TIME.format(1000 * hour.starts_at),
+    `cap ${hour.caps_kw.map(kw).join(", then ")} kW`,
     importIn(hour),
-    verdicts[hour.verdict] + (isRunning ? " so far" : ""),
+    verdicts[hour.verdict] + (isRunning ? " so far" : part),
     hour.day_before_kw === null ? "" : `${kw(hour.day_before_kw)} kW the day before`,
     hour.homes === null ? "" : `${number(hour.homes)} homes`,
     hour.stale_intervals ? `${hour.stale_intervals} stale` : "",
@@ -71,12 +80,13 @@ async function showOutcome() {
   box.hidden = !event;
   const key = `${event?.id} ${newest?.interval}`;
   if (!event || outcomeOf === key) return;
-  const { hours, guard_kw, peak_before_kw, peak_after_kw } = await get(`events/${event.id}`);
+  const { hours, stopped_at, peak_before_kw, peak_after_kw, guard_before_kw, guard_after_kw } = await get(`events/${event.id}`);
+  const peak = (peak_kw, guard_kw) => `${kw(peak_kw)} kW${guard_kw === null ? "" : `, with a guard of ${kw(guard_kw)} kW`}`;
   outcomeOf = key;
-  box.querySelector("b").textContent = `How it went: ${when(event)}`;
+  box.querySelector("b").textContent = `How it went: ${when(event)}${stopped_at === null ? "" : ", when it was cancelled"}`;
   box.querySelector("tbody").replaceChildren(...hours.map((hour) => hourRow(hour, event.state === "running" && hour === hours.at(-1))));
   box.querySelector("small").textContent =
-    `Highest metered quarter hour before it: ${kw(peak_before_kw)} kW. After it: ${kw(peak_after_kw)} kW. The guard is ${kw(guard_kw)} kW.`;
+    `Highest metered quarter hour before it: ${peak(peak_before_kw, guard_before_kw)}. After it: ${peak(peak_after_kw, guard_after_kw)}.`;
 }
 
 function showNext(events) {
