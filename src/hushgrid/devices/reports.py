@@ -35,10 +35,14 @@ class DeviceStatus(msgspec.Struct, frozen=True):
     """None while it runs on its own default."""
     problem: str | None
     paused: bool = False
-    """When it last bid."""
+    """A pause or an opt-out has left it to its own default."""
     notes: list[str] = []
     """What its owner should know, though nothing is broken."""
     mode: Mode | None = None
+    wished_kw: float = 0.0
+    """The most that its model asked for, before its home's limits cut that to `bid`."""
+    is_resumed: bool = False
+    """Its setpoint was taken up late, as after a restart, so `bid` does not explain it."""
 
 
 class HouseholdStatus(msgspec.Struct, frozen=True):
@@ -54,7 +58,10 @@ def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
     setpoint_kw = None if (command := device.port.command) is None else command.setpoint_kw
     problem = device.problem or device.port.silence or device.response.problem
     mode = command.mode if command else None
-    return DeviceStatus(bid, setpoint_kw, problem, device.paused, [note for note in notes if note], mode)
+    paused = device.paused or (device.port.paused and command is None and not device.is_meter)
+    wished_kw = float(sum(segment.p_max_kw for segment in device.own_bid))
+    said = [note for note in notes if note]
+    return DeviceStatus(bid, setpoint_kw, problem, paused, said, mode, wished_kw, device.is_resumed)
 
 
 def why_cut(device: Appliance) -> str:

@@ -53,6 +53,7 @@ from hushgrid.devices.adapters.settings import ChargerConfig
 from hushgrid.devices.limits import METER_NOISE_KW
 from hushgrid.devices.models.car import Car
 
+TAKES_NO_CHARGE = "the car takes no charge: it is full, is on a timer of its own, or needs a higher min_amps"
 _FIRST_WORD_S = 20.0
 _NEXT_WORD_S = 3.0
 """A charger that we have heard before may hold a limit that is about to lapse, or must be cut."""
@@ -203,7 +204,7 @@ class Charger:
             return "the charger is over a day behind the time, so ignores profiles; set its clock"
         is_held_back = command is not None and self._car.current(command.setpoint_kw)[1] < 1
         if status == "SuspendedEV" and not is_held_back:
-            return "the car takes no charge: it is full, is on a timer of its own, or needs a higher min_amps"
+            return TAKES_NO_CHARGE
         return None
 
     async def _set_up(self) -> None:

@@ -29,6 +29,8 @@ class HomeEvent(msgspec.Struct, frozen=True):
     opted_out: bool
     may_be_moved: bool = False
     """The home takes part, but its owner opted out of an event within a day of it that is now cancelled."""
+    premium: float = 0.0
+    """What it adds to the forecast, per MWh."""
 
 
 class HomeEvents:
@@ -41,13 +43,13 @@ class HomeEvents:
         self._choosing = threading.Lock()
 
     def to_come(self, wall_s: float) -> list[HomeEvent]:
-        spans = [self._span(event) for event in to_come(self._listed(), 0)]
+        spans = {self._span(event): event.premium for event in to_come(self._listed(), 0)}
         cancelled = [each for each in self._choices.opt_outs if not any(map(each.overlaps, spans))]
         events = []
-        for span in spans:
+        for span, premium in spans.items():
             opted_out = self._has_opted_out(span)
             may_be_moved = not opted_out and any(map(self._with_a_day_around(span).overlaps, cancelled))
-            events.append(HomeEvent(*span, span.starts_at <= wall_s, opted_out, may_be_moved))
+            events.append(HomeEvent(*span, span.starts_at <= wall_s, opted_out, may_be_moved, premium))
         return [event for event in events if wall_s < event.ends_at]
 
     def has_one_in(self, interval: int) -> bool:

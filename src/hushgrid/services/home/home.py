@@ -209,6 +209,8 @@ class _Home:
         lasts_s = left_s
         if left_s is None and setpoints.stale_for.all() and not self._is_paused:  # that counts from a gate
             lasts_s = self._until_next_gate_s()
+        if not self._has_bid:
+            self._apply_opt_out(setpoints.interval)
         if self._has_bid or lasts_s is None:
             self._household.act(setpoints, left_s)
         else:  # it bid in an earlier life, and its devices may not have reported yet
@@ -369,7 +371,7 @@ class _Home:
         """Plans and costs are worked out anew only after a setpoint or a choice, to spare each pass."""
         wall_s = self.world.wall()
         timed = timed_of(self._ports.values())
-        price = status.household.price if status.market_price is None else status.market_price
+        price = status.live_price if status.market_price is None else status.market_price
         self._costs.count(wall_s, self._household.net_kw(), price, status.fee, timed, metered_at(self._ports))
         status = msgspec.structs.replace(status, is_counting=self._costs.is_counting)
         if self._summed_up == (cause := (status.household.interval, status.choices)):

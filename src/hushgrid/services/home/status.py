@@ -24,6 +24,8 @@ MOVED = (
     "Your home takes part in that, unless you opt out again"
 )
 
+SmartControl = Literal["paused", "on", "opted out", "waiting"]
+
 
 class ForecastHour(msgspec.Struct, frozen=True):
     starts_at: float
@@ -86,7 +88,7 @@ class HomeStatus(msgspec.Struct, frozen=True):
         return self.household.price if self.has_a_price else None
 
     @property
-    def control(self) -> Literal["paused", "on", "opted out", "waiting"]:
+    def control(self) -> SmartControl:
         """Returns the state of smart control. An opt-out counts once it has let every device go."""
         if self.choices.get(PAUSE.key):
             return "paused"

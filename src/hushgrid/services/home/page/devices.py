@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from html import escape
 
-from hushgrid.devices.adapters.port import Port
+from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.choices import Control, as_text
 from hushgrid.services.home.costs import OLD_AFTER_S
 from hushgrid.services.home.page.forms import SHOWN
@@ -23,24 +23,11 @@ _LABELS = {"departure": "Ready by", "reserve_percent": "Always keep at least"}
 
 
 def device_card(status: HomeStatus, name: str, port: Port, controls: Sequence[Control]) -> str:
-    ages_s = port.ages_s()
-    recent = (reading for reading in port.ranges if ages_s.get(reading, 0.0) <= OLD_AFTER_S)
-    readings = {reading: value for reading in recent if (value := port.latest(reading)) is not None}
-    device = status.household.devices[name]
-    is_cut_off = (port.fault or "").startswith("silent")
-    followed = status.choices | status.followed_choices
-    seen = Seen(
-        port.model,
-        device,
-        {} if is_cut_off else readings,
-        price=status.household.price,
-        has_a_new_choice=any(status.choices[each.key] != followed[each.key] for each in controls),
-        includes=status.includes.get(name),
-    )
+    seen = _seen(status, name, port, controls)
     parts = [
-        *_now(seen, ages_s.get("power_kw")),
-        paragraph("" if is_cut_off else why(seen, status.tariff, status.has_a_price)),
-        *_troubles(name, port.fault or device.problem, device.notes),
+        *_now(seen, port.ages_s().get("power_kw")),
+        paragraph("" if _is_cut_off(port) else why(seen, status.tariff, status.has_a_price)),
+        *_troubles(name, seen.problem, seen.notes),
         _plan(status, name, seen),
         *_controls(status, name, seen, controls),
     ]
@@ -49,9 +36,39 @@ def device_card(status: HomeStatus, name: str, port: Port, controls: Sequence[Co
 
 def device_alert(status: HomeStatus, name: str, port: Port) -> str:
     """Returns a line that leads to its card, which may be far down a phone. Nothing if all is well."""
-    if not (words := needs_attention(status.household.devices[name], port.fault)):
+    if not (words := needs_attention(_seen(status, name, port))):
         return ""
     return f'<p class=problem><a href="#device-{escape(name)}">{escape(_title(name))} {words}</a></p>'
+
+
+def _seen(status: HomeStatus, name: str, port: Port, controls: Sequence[Control] = ()) -> Seen:
+    ages_s = port.ages_s()
+    recent = (reading for reading in port.ranges if ages_s.get(reading, 0.0) <= OLD_AFTER_S)
+    readings = {reading: value for reading in recent if (value := port.latest(reading)) is not None}
+    followed = status.choices | status.followed_choices
+    return Seen(
+        port.model,
+        status.household.devices[name],
+        {} if _is_cut_off(port) else readings,
+        price=status.household.price,
+        has_a_new_choice=any(status.choices[each.key] != followed[each.key] for each in controls),
+        includes=status.includes.get(name),
+        control=status.control,
+        fault=port.fault,
+        is_readable=_is_readable(port),
+    )
+
+
+def _is_readable(port: Port) -> bool:
+    try:
+        port.reading()
+    except DeviceProblem:
+        return False
+    return True
+
+
+def _is_cut_off(port: Port) -> bool:
+    return (port.fault or "").startswith("silent")
 
 
 def _title(name: str) -> str:

@@ -25,7 +25,10 @@ MEANINGS = {
     "ratio": "A scrambled total of all homes, passed on so that each can check the price.",
     "request for the ratio": "Asks a neighbour for the total of all homes.",
     "generator's next step": "Says how far a generator will move, while power is short or in surplus.",
-    "proof": "Shows that your home's figures are within its limit, without showing the figures.",
+    "proof": (
+        "Shows that your home's figures are within its limit, without showing the figures. "
+        "It also carries your kinds of device, which only the auditor can read."
+    ),
     "keys of absent neighbours": "Lets the total be worked out without a neighbour that dropped out.",
     "evidence of its sum": "Shows that your home added up its neighbours' scrambled figures rightly.",
     "disputed seeds": "Random numbers that show which of two homes made a mistake.",
@@ -48,8 +51,17 @@ def privacy_card(status: HomeStatus) -> str:
     parts = [
         "<p><strong>Your readings stay at home</strong></p>",
         paragraph(
-            "So do your settings and your plans. To find a price, your home sends out only scrambled "
-            "numbers. They make sense only in a total of many homes."
+            "So do your settings and your plans. The figures that your home sends out to find a price are "
+            "scrambled. They make sense only in a total of many homes."
+        ),
+        paragraph(
+            "The operator learns, by your home's number, when it is online, whether it took part in each "
+            "price and acted on it, and so whether you opted out of a peak event or paused in one. "
+            "The board knows whose number that is, and pays by those records."
+        ),
+        paragraph(
+            "The board's auditor, and nobody else, is told which kinds of device you have, such as a car or "
+            "a battery, so that it can check that enough homes are like yours."
         ),
     ]
     if sent.messages:

@@ -17,6 +17,7 @@ from hushgrid.services.web.document import card, details, document, live, local_
 _TITLE = "Your home"
 _REFRESH_S = 2
 _NO_MQTT = "The link to your devices is not working properly. Check your smart-home hub, if you have one."
+_PAUSE_IN_AN_EVENT = "In a peak event that is an opt-out, and earns no credit."
 _IF_LOST = "Check that you are on your home's network, and that its hushgrid box is on."
 
 
@@ -94,7 +95,9 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
     if is_paused:
         parts.append(switch(PAUSE, "off", "Resume smart control"))
     else:
-        pause = paragraph(f"While it is paused, {alone}") + switch(PAUSE, "on", "Pause now")
+        pause = paragraph(f"While it is paused, {alone} {_PAUSE_IN_AN_EVENT}") + switch(
+            PAUSE, "on", "Pause now"
+        )
         parts.append(details("pause", "Pause smart control", pause))
     return card("overview", title, parts, style)
 

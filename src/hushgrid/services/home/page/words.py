@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from hushgrid.devices.adapters.charger import TAKES_NO_CHARGE
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -13,6 +14,7 @@ from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.reports import LATE, DeviceStatus
+from hushgrid.services.home.status import SmartControl
 from hushgrid.services.web.prices import Tariff
 
 AT_REST_KW = 0.05
@@ -20,6 +22,16 @@ _NEARLY_PERCENT = 1.0
 _SAME_PRICE = 0.5
 """Prices per MWh that are this close look the same on the page."""
 _AS_AGREED = "It keeps to what was agreed with the last price, within your home's limits."
+_UNTIL_A_PRICE = "It follows its own settings until your home gets a new price."
+_NEW_CHOICE = "It goes by your new choice from the next price."
+_TAKES_NO_CHARGE = (
+    "It is offered power and takes none, so it is probably full. If not, check whether it has a timer of its "
+    "own, or ask whoever set it up to raise its least current, `min_amps`."
+)
+_WHY_LET_GO: dict[SmartControl, str] = {
+    "paused": "Smart control is paused, so it follows its own settings.",
+    "opted out": "You have opted out of this peak event, so it follows its own settings.",
+}
 
 
 class Verbs(NamedTuple):
@@ -80,6 +92,28 @@ class Seen(NamedTuple):
     """Its owner has chosen something since its setpoint was bid."""
     includes: tuple[str, ...] | None = None
     """The devices that a meter also measures, if the home's file says."""
+    control: SmartControl = "on"
+    fault: str | None = None
+    """What its adapter says is wrong just now, which is newer than its `status`."""
+    is_readable: bool = False
+    """All the readings that its model needs are there just now, and make sense."""
+
+    @property
+    def takes_no_charge(self) -> bool:
+        """Says whether it is a car that refuses what it is offered, as a full one does."""
+        return (self.fault or self.status.problem) == TAKES_NO_CHARGE
+
+    @property
+    def problem(self) -> str | None:
+        """Returns what is wrong with it now. Readings that were lacking at its last bid may be back."""
+        problem = self.fault or self.status.problem or ""
+        is_back = self.is_readable and problem.startswith(("silent", "nonsense"))
+        return None if is_back or self.takes_no_charge else problem or None
+
+    @property
+    def notes(self) -> list[str]:
+        """Returns its notes. A car that seems full is not late, whatever it was thought to need."""
+        return [note for note in self.status.notes if not (self.takes_no_charge and note.startswith(LATE))]
 
     @property
     def verbs(self) -> Verbs:
@@ -89,14 +123,14 @@ class Seen(NamedTuple):
 
     @property
     def is_an_idle_car(self) -> bool:
-        return isinstance(self.model, Car) and self.readings.get("needed_kwh") == 0
+        return self.takes_no_charge or (isinstance(self.model, Car) and self.readings.get("needed_kwh") == 0)
 
 
-def needs_attention(status: DeviceStatus, fault: str | None) -> str:
+def needs_attention(seen: Seen) -> str:
     """Returns the words that follow a device's name at the top of the page, or nothing if all is well."""
-    if problem := fault or status.problem:
+    if problem := seen.problem:
         return "is not answering" if problem.startswith("silent") else "has a problem"
-    return "won't be ready in time" if any(note.startswith(LATE) for note in status.notes) else ""
+    return "won't be ready in time" if any(note.startswith(LATE) for note in seen.notes) else ""
 
 
 def doing(seen: Seen, power_kw: float) -> str:
@@ -110,14 +144,16 @@ def why(seen: Seen, tariff: Tariff, has_a_price: bool) -> str:
     told_kw, power_kw = seen.status.setpoint_kw, seen.readings.get("power_kw")
     if isinstance(seen.model, BaseLoad):
         return f"{_what_it_measures(seen.includes)} Smart control never switches your lights or appliances."
+    if seen.takes_no_charge:
+        return _TAKES_NO_CHARGE if seen.fault else _UNTIL_A_PRICE
     if seen.is_an_idle_car:
         return "It is unplugged, or has had all the charge that it needs."
     if seen.status.paused:
-        return "Smart control is paused, so it follows its own settings."
-    if seen.status.problem:
+        return _WHY_LET_GO.get(seen.control, _UNTIL_A_PRICE)
+    if seen.problem:
         return "Smart control can't steer it properly just now."
     if told_kw is None:
-        return "It follows its own settings until your home gets a new price."
+        return _UNTIL_A_PRICE
     reason = (
         _for_the_price(seen, told_kw, tariff)
         if has_a_price
@@ -155,9 +191,12 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
             else "It is free to make all that it can from the sun."
         )
     if seen.has_a_new_choice:
-        return "It goes by your new choice from the next price."
-    if isinstance(model, Car) and model.charge_now and least_kw >= AT_REST_KW:
+        return _NEW_CHOICE
+    is_hurried = isinstance(model, Car) and model.charge_now
+    if is_hurried and told_kw >= AT_REST_KW:
         return 'You chose "Charge now", so it charges at any price until it is done or unplugged.'
+    if seen.status.is_resumed:
+        return _NEW_CHOICE if is_hurried else _AS_AGREED
     if least_kw >= AT_REST_KW and told_kw < least_kw + AT_REST_KW:
         return seen.verbs.duty
     moving = [segment for segment in bid if segment[0] - segment[1] >= AT_REST_KW]
@@ -196,15 +235,20 @@ def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:
             return "It supplies only your own home, which needs nothing from it just now."
         if charge >= 100 - _NEARLY_PERCENT:
             return "It is full, and is waiting for a higher price."
+        waits = ", and is waiting for cheaper power" * would_buy
+        if charge < seen.model.reserve_percent - _NEARLY_PERCENT:
+            return f"It is below your reserve of {seen.model.reserve_percent:g}%, so supplies nothing{waits}."
         if not has_some:
-            return "It is keeping your reserve, and is waiting for cheaper power."
+            return f"It is keeping your reserve{waits}."
     if would_buy and would_sell:
         return "Neither charging nor supplying pays at this price."
     if would_buy or would_sell:
         return f"It is waiting for {'cheaper power' if would_buy else 'a higher price'}."
+    if seen.status.wished_kw >= AT_REST_KW:
+        return _has_enough(seen) or "Your home's power limit leaves it too little for now."
     if isinstance(seen.model, Car):
-        return "Your home's power limit leaves it too little for now."
-    return _has_enough(seen) or "It is between runs, or your home's power limit leaves it too little."
+        return "It needed no charge when the last price was set, so it is planned from the next."
+    return _has_enough(seen) or "It is between runs."
 
 
 def _has_enough(seen: Seen) -> str:
