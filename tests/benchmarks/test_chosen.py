@@ -1,5 +1,7 @@
 """The attacks on one chosen home win where they should, and a blur stops them."""
 
+from functools import cache, partial
+
 import numpy as np
 import pytest
 
@@ -40,6 +42,28 @@ def test_half_of_the_fleet_is_no_cover_and_nine_tenths_is() -> None:
     alone = {(share, device): last for share, device, *_, last in thin_sets.study(HOMES, range(100, 101))}
     assert alone["50%", "battery"] == "100.0 / 100.0"
     assert alone["90%", "battery"] == "0.0 / 0.0"
+
+
+@cache
+def through_the_census(is_signed: bool) -> dict[str, np.ndarray]:
+    """By share: the most that is gained on each target, and the share that is read exactly, in points."""
+    choose = partial(thin_sets.cover_by_the_census, is_signed=is_signed)
+    rows = [*thin_sets.study(20_000, range(100, 101), thin_sets.SHARES_FOR_THE_CENSUS, choose)]
+    points = np.array([[float(cell.split()[0]) for cell in row[2:]] for row in rows])
+    return {share: points[[row[0] == share for row in rows]].max(axis=0) for share in ("45%", "75%")}
+
+
+@pytest.mark.slow
+def test_with_the_boards_count_members_who_claim_every_kind_expose_no_home() -> None:
+    assert (through_the_census(is_signed=True)["75%"] < 1).all()
+    assert through_the_census(is_signed=True)["45%"][-1] < 1
+    assert through_the_census(is_signed=False)["45%"][-1] > 50
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="few owners of a car respond at some prices")
+def test_nor_do_they_gain_a_point_while_the_share_is_lowered_for_an_outage() -> None:
+    assert (through_the_census(is_signed=True)["45%"] < 1).all()
 
 
 @pytest.mark.slow

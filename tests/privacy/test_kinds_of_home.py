@@ -21,6 +21,7 @@ from hushgrid.protocol.auditor import census
 from hushgrid.protocol.auditor.warnings import Lookout
 from hushgrid.services.host.host import Host
 from hushgrid_testbed.faults import injection
+from hushgrid_testbed.scenario.plain_sums import plain_fleet
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from tests.privacy.support import HomeRead, still_open
 from tests.protocol.auditor.support import LADDER, TIMETABLE, Replica, fleet_of, opening, proofs_of, refused
@@ -118,6 +119,60 @@ def test_the_operators_own_homes_cannot_take_their_place_by_claiming_that_kind()
     assert market.refusal(THE_VICTIM_ALONE) == REFUSED
 
 
+LIARS = (AGENT >= 2) & (AGENT < 202)
+COUNTED = dataclasses.replace(FLEET, homes_with=(("battery", 120),))
+
+
+@pytest.mark.parametrize(("fleet", "reason"), [(FLEET, None), (COUNTED, REFUSED)], ids=["unsigned", "signed"])
+def test_nor_can_enough_of_them_to_outnumber_its_owners_once_the_board_has_counted_those(fleet, reason):
+    market = after_a_full_set(np.where(A_FIFTH | LIARS, WITH_A_BATTERY, HOUSE), fleet)
+    assert market.refusal(~A_FIFTH | LIARS | (AGENT == 600)) == reason
+
+
+def test_the_boards_count_turns_the_census_on_in_a_smaller_fleet():
+    market = after_a_full_set(
+        np.where(A_FIFTH, WITH_A_BATTERY, HOUSE), dataclasses.replace(COUNTED, min_homes=1)
+    )
+    assert market.refusal(THE_VICTIM_ALONE) == REFUSED
+
+
+def accepted(present, says_battery, signed, share):
+    """Returns under how many of 40 secrets the census of a large fleet accepts that set."""
+    homes = len(present)
+    fleet = dataclasses.replace(
+        plain_fleet(homes, 0, homes), homes_with=(("battery", signed),) if signed else ()
+    )
+    said = np.where(says_battery, WITH_A_BATTERY, HOUSE).astype(np.int16)
+    taken = (census.Census.after(b"", said, fleet, bytes([secret])) for secret in range(40))
+    return sum(each.is_covered_by(present, ~fleet.active, 1, share) for each in taken)
+
+
+LOT, OTHER_LOT, THIRD_LOT = np.random.default_rng(0).random((3, 50_000))
+
+
+@pytest.mark.parametrize(("share", "at_most"), [(0.75, 0), (0.45, 4)])
+@pytest.mark.parametrize("lying", [0.12, 0.3])
+def test_members_who_claim_a_kind_do_not_stand_in_for_its_owners_in_a_large_fleet(share, at_most, lying):
+    owns, lies = LOT < 0.2, lying > OTHER_LOT
+    assert accepted(~owns | lies, owns | lies, 10_000, share) <= at_most
+    assert lying < 0.3 or accepted(~owns | lies, owns | lies, None, share) > at_most
+
+
+def test_members_who_deny_their_kind_do_not_make_it_too_rare_to_count():
+    says = (LOT < 0.11) & (OTHER_LOT > 0.3)
+    assert accepted(~says | (THIRD_LOT < 0.1), says, 5500, 0.75) == 0
+
+
+@pytest.mark.parametrize(("share", "lost"), [(0.75, 0.24), (0.45, 0.5)])
+@pytest.mark.parametrize("signed", [9500, 10_000, 20_000])
+def test_an_outage_that_strikes_by_chance_is_accepted_beside_the_boards_count(share, lost, signed):
+    assert accepted(lost < THIRD_LOT, LOT < 0.2, signed, share) == 40
+
+
+def test_a_count_that_is_far_too_low_does_not_stop_a_market_with_its_usual_absences():
+    assert accepted(THIRD_LOT > 0.02, LOT < 0.45, 1, 0.75) == 40
+
+
 @pytest.mark.parametrize("relayed", [lambda salt: b"", lambda salt: salt[:16] + bytes(16)])
 def test_nor_can_it_make_the_auditor_forget_them_by_altering_their_salts(relayed):
     market = after_a_full_set(np.where(A_FIFTH, WITH_A_BATTERY, HOUSE))
@@ -138,7 +193,7 @@ def test_the_largest_outage_that_min_share_allows_is_never_refused_if_it_strikes
     owns = draw.random((len(agents), 8)) < [0.02, 0.05, 0.1, 0.2, 0.5, 0.9, 1, 0]
     taken = census.Census.after(b"", np.packbits(owns).astype(np.int16), fleet, b"secret")
     for interval in range(100):
-        assert taken.is_covered_by(draw.permutation(agents) >= homes // 4, ~fleet.active, interval)
+        assert taken.is_covered_by(draw.permutation(agents) >= homes // 4, ~fleet.active, interval, 0.75)
 
 
 @pytest.mark.parametrize("left", [1, 60])

@@ -95,6 +95,8 @@ class Fleet:
     terms: tuple[HomeTerms, ...] = ()
     """The fee and the envelopes: those in force when the board last changed them, and all later ones."""
     lowered_share: LoweredShare | None = None
+    homes_with: tuple[tuple[str, int], ...] = ()
+    """By the name of a kind of home: how many there are, as far as the board has signed that."""
     programme: Programme | None = None
     calendar: Calendar = Calendar()  # noqa: RUF009
     protocols: Protocols = Protocols()  # noqa: RUF009
@@ -272,6 +274,7 @@ class Fleet:
                 min_homes=0,
                 min_share=0.0,
                 lowered_share=None,
+                homes_with=(),
                 hosts=len(hosts),
                 host=np.searchsorted(hosts, self.host[agents]).astype(np.int32),
                 generator=self.generator[agents],

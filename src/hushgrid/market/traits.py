@@ -19,3 +19,7 @@ class Traits(IntFlag):
     HEAT_PUMP = auto()
     WATER_HEATER = auto()
     SOLAR = auto()
+
+
+KINDS = {str(each.name).lower(): each for each in Traits if each is not Traits.NO_METER}
+"""The traits whose homes need cover from their like, by the names under which the board counts them."""

@@ -1,4 +1,4 @@
-"""`hushgrid enroll DIR rules` and `outage`: how many homes a fresh interval needs."""
+"""`hushgrid enroll DIR rules` and `outage`: how many homes a fresh interval needs, and of what kinds."""
 
 import argparse
 from datetime import UTC, datetime
@@ -8,12 +8,30 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.register import check_min_homes
 from hushgrid.cli.fleet_size import what_it_costs
 from hushgrid.fleet.fleet import PRIVATE_HOMES, homes_needed
+from hushgrid.market.traits import KINDS
 from hushgrid.system.errors import BadInput
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--min-share", type=float, help="from 0 to 1")
     parser.add_argument("--min-homes", type=int, help=f"privacy needs {PRIVATE_HOMES}")
+    parser.add_argument(
+        "--homes-with",
+        nargs="+",
+        action="extend",
+        default=[],
+        metavar="KIND=N",
+        help=f"by the board's own count, rounded down; `none` withdraws one. Kinds: {', '.join(KINDS)}",
+    )
+
+
+def _parse_kind(text: str) -> tuple[str, int | None]:
+    name, _, number = (each.strip() for each in text.lower().replace("-", "_").partition("="))
+    if name not in KINDS:
+        raise BadInput(f"{text!r} names no kind of home. They are {', '.join(KINDS)}")
+    if number != "none" and not (number.isdecimal() and int(number) > 0):
+        raise BadInput(f"give a whole number from 1 up, as in {name}=8000, or {name}=none")
+    return name, None if number == "none" else int(number)
 
 
 def add_outage_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,18 +45,40 @@ def add_outage_arguments(parser: argparse.ArgumentParser) -> None:
 
 def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     servers, min_homes = deployment.register.servers, arguments.min_homes
-    if arguments.min_share is None and min_homes is None:
-        raise BadInput("give --min-share, --min-homes or both")
+    if arguments.min_share is None and min_homes is None and not arguments.homes_with:
+        raise BadInput("give --min-share, --min-homes or --homes-with")
     if arguments.min_share is not None:
         servers.change_charter(min_share=arguments.min_share)
     if min_homes is not None:
         check_min_homes(min_homes)
         servers.change_charter(min_homes=min_homes)
     needed, enrolled = homes_for(deployment, servers.charter.min_share), deployment.register.hosts.active()[0]
+    _sign_kinds(deployment, [*map(_parse_kind, arguments.homes_with)], enrolled)
     report = f"A fresh interval now needs {needed} homes."
     if needed > enrolled:
         report += f" Only {enrolled} are enrolled, so every interval will be stale."
+    if servers.charter.homes_with or servers.charter.min_homes >= PRIVATE_HOMES:
+        report += f"\n{_about_kinds(dict(servers.charter.homes_with))}"
     return report if min_homes is None else f"{report}\n{what_it_costs(min_homes, deployment.folder)}"
+
+
+def _sign_kinds(deployment: Deployment, given: list[tuple[str, int | None]], enrolled: int) -> None:
+    servers = deployment.register.servers
+    for name, homes in given:
+        if homes and homes > enrolled:
+            raise BadInput(f"--homes-with {name}={homes}: only {enrolled:,} homes are enrolled")
+        if dict(given)[name] != homes:
+            raise BadInput(f"--homes-with gives two numbers for {name}")
+    kinds = dict(servers.charter.homes_with) | dict(given)
+    servers.change_charter(homes_with=tuple(sorted((name, homes) for name, homes in kinds.items() if homes)))
+
+
+def _about_kinds(signed: dict[str, int]) -> str:
+    counts = ", ".join(f"{name} {homes:,}" for name, homes in signed.items()) or "none"
+    report = f"Signed numbers of homes, by kind: {counts}."
+    if unsigned := [name for name in KINDS if name not in signed]:
+        report += f" For {', '.join(unsigned)} the auditor takes members' word, until you give --homes-with."
+    return report
 
 
 def outage(deployment: Deployment, arguments: argparse.Namespace) -> str:

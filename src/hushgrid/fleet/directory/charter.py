@@ -123,6 +123,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """The board has said that there is no grid connection, though an early `init` configured one."""
     ended_etcd_keys: tuple[tuple[str, Count], ...] = ()
     """Each is a coordinator's or a replica's name, and a place among its keys. See `ledger_access`."""
+    homes_with: tuple[tuple[str, Count], ...] = ()
+    """As `Fleet.homes_with`. An auditor that does not know of it goes by the homes' own word."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap

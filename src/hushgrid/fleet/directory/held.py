@@ -333,6 +333,7 @@ def whole_fleet(
         min_homes=charter.min_homes,
         min_share=charter.min_share,
         lowered_share=charter.lowered_share,
+        homes_with=charter.homes_with,
         programme=charter.programme,
         calendar=charter.calendar,
         hosts=index.hosts,

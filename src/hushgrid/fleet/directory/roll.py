@@ -133,6 +133,7 @@ class Roll:
             min_homes=charter.min_homes if is_whole else 0,
             min_share=charter.min_share if is_whole else 0.0,
             lowered_share=charter.lowered_share if is_whole else None,
+            homes_with=charter.homes_with if is_whole else (),
             programme=charter.programme,
             calendar=charter.calendar,
             hosts=len(self.hosts),

@@ -61,6 +61,7 @@ def draft_of(flat: FlatDirectory) -> Draft:
         min_homes=int(fleet.min_homes),
         min_share=float(fleet.min_share),
         lowered_share=fleet.lowered_share,
+        homes_with=fleet.homes_with,
         programme=fleet.programme,
         fees=tuple(Fee(terms.version, terms.first_interval, float(terms.fee)) for terms in fleet.terms),
         coordinators=flat.coordinators,

@@ -3,6 +3,9 @@
 A set of enough homes may still hide a battery among none, or a house among meterless ones that bid zero. So
 it must hold `min_share` of each kind too, and homes with no meter don't count towards `min_homes`.
 
+Members name their own kinds, so the operator's could claim one to take its owners' place. The board therefore
+signs how many homes each kind has, and false claims then let no more of them be absent.
+
 An absent home says nothing, so its traits must be remembered. The log carries them from set to set,
 encrypted, for a secret sample of the homes. journal/design/kinds-of-home.md has the figures.
 """
@@ -19,7 +22,7 @@ from numpy.typing import NDArray
 
 from hushgrid.fleet.fleet import FIRST_PROTOCOL, PRIVATE_HOMES, Fleet
 from hushgrid.market.terms import ROOM_TO_HIDE_KW
-from hushgrid.market.traits import Traits
+from hushgrid.market.traits import KINDS, Traits
 from hushgrid.market.units import Flags, Floats
 
 Said = NDArray[np.int16]
@@ -32,7 +35,6 @@ _FEWEST_OF_A_KIND, _LEAST_SHARE_OF_A_KIND = 100, 0.1
 _SLACK = 2.0, 3.0
 """Times the root of a kind's number, which is over four times what chance moves it by. It is drawn anew in
 each interval, or a refusal at the very limit would tell the operator one home's kind."""
-_KINDS = [trait for trait in Traits if trait is not Traits.NO_METER]
 
 
 class _Sample(msgspec.Struct, frozen=True, array_like=True):
@@ -65,10 +67,11 @@ class Census:
         sample = _Sample(self._fleet.agents, self._share, self._traits[self._sampled].tobytes())
         return _cipher(self._secret).encrypt(msgspec.msgpack.encode(sample), None)
 
-    def is_covered_by(self, participants: Flags, yet_to_run: Flags, interval: int) -> bool:
-        """Homes whose envelopes leave them room are a kind too, which the directory gives.
+    def is_covered_by(self, participants: Flags, yet_to_run: Flags, interval: int, share: float) -> bool:
+        """Returns whether the set has that share of each kind.
 
-        Only homes on hosts of their own have a kind. A fault that strikes those alike is never refused.
+        Homes whose envelopes leave them room are a kind too, which the directory gives. Only homes on
+        hosts of their own have a kind. A fault that strikes those alike is never refused.
         """
         fleet, sampled = self._fleet, self._fleet.homes & ~yet_to_run & self._sampled
         slack = float(np.interp(_draws(self._secret, b"slack %d" % interval, 1)[0], (0, 1), _SLACK))
@@ -79,12 +82,15 @@ class Census:
         has_own_host = fleet.host_sizes[fleet.host] == 1
         has_room = (import_kw >= ROOM_TO_HIDE_KW) & has_own_host
         are_present = participants[sampled & has_own_host]
-        share = min(fleet.min_share_at(interval), int(are_present.sum()) / max(1, len(are_present)))
+        share = min(share, int(are_present.sum()) / max(1, len(are_present)))
         rarest = max(_FEWEST_OF_A_KIND, _LEAST_SHARE_OF_A_KIND * int(sampled.sum()))
-        for kind in (*map(self._having, _KINDS), has_room):
-            known, present = np.count_nonzero(kind & sampled), np.count_nonzero(kind & sampled & participants)
-            fewest = share * known - slack * math.sqrt(known)
-            if known >= rarest and present < fewest and (kind & participants).any():
+        signed = {name: homes * min(1.0, self._share) for name, homes in fleet.homes_with}
+        kinds = [(self._having(trait), signed.get(name)) for name, trait in KINDS.items()]
+        for kind, by_the_board in (*kinds, (has_room, None)):
+            known, absent = int((kind & sampled).sum()), int((kind & sampled & ~participants).sum())
+            number = _number_of_a_kind(known, by_the_board, rarest)
+            may_be_absent = (1 - share) * number + slack * math.sqrt(number)
+            if number and absent > may_be_absent and (kind & participants).any():
                 return False
         return True
 
@@ -92,13 +98,24 @@ class Census:
         return (self._traits & trait.value).astype(np.bool_)
 
 
+def _number_of_a_kind(known: int, signed: float | None, rarest: float) -> float:
+    """Returns the number of which a share must be there, or 0 if the kind is too rare. All are of the sample.
+
+    Members who claim the kind can't raise it above the board's. Those who deny theirs can't make it rare.
+    """
+    if known < _FEWEST_OF_A_KIND or max(known, signed or 0) < rarest:
+        return 0
+    return known if signed is None else min(known, max(signed, rarest))
+
+
 def is_taken_in(fleet: Fleet, interval: int) -> bool:
-    """A board that has chosen a smaller fleet has given up the promise that this rule keeps.
+    """A board that has chosen a smaller fleet has given up this rule, unless it has counted the kinds.
 
     Under the first protocol no home tells its kind, and 0.3.0 must be able to read the log.
     """
     protocols = (fleet.cell(cell).protocols.at(interval) for cell in fleet.cells)
-    return fleet.min_homes >= PRIVATE_HOMES and max(protocols) > FIRST_PROTOCOL
+    is_wanted = fleet.min_homes >= PRIVATE_HOMES or bool(fleet.homes_with)
+    return is_wanted and max(protocols) > FIRST_PROTOCOL
 
 
 def _draws(secret: bytes, purpose: bytes, count: int) -> Floats:

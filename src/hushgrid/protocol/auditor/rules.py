@@ -167,7 +167,8 @@ def take_census(
         return b""
     taken = census.Census.after(log.census, said, fleet, secret)
     yet_to_run = new_homes(fleet, log.begun.counted) & ~participants
-    return taken.to_keep() if taken.is_covered_by(participants, yet_to_run, log.interval) else None
+    is_covered = taken.is_covered_by(participants, yet_to_run, log.interval, fleet.min_share_at(log.interval))
+    return taken.to_keep() if is_covered else None
 
 
 def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants: Flags) -> None:
