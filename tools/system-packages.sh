@@ -27,6 +27,7 @@ else
     need_program systemd-analyze systemd
     need_program faketime faketime
     need_program npm npm
+    [ -f /usr/include/openssl/ssl.h ] || missing+=(libssl-dev)  # for the swarm
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
 

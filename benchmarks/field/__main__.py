@@ -1,6 +1,6 @@
 """Clears a town with `run --field`, and counts at the brokers what each home sends.
 
-    python -m benchmarks.field [--homes 2500] [--intervals 100] [--idle-s 300] [--starve] [--kill ...]
+    python -m benchmarks.field [--homes 2500] [--intervals 100] [--swarm] [--starve] [--kill ...]
 
 The town has the standard faults, price jumps, 60 ms round trips, 2% far homes, 1% slow disks and 1% thin
 lines. Home 0 is a real `hushgrid home`. After the last interval everything stays up for `--idle-s`, to count
@@ -27,6 +27,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from benchmarks.field.broker_counts import BrokerCounts
+from benchmarks.field.costs import acted_after_s, cpu_ms_by_phase
 from benchmarks.field.kills import VICTIMS, Kills
 from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
 from benchmarks.field.starving import shares_of_a_core, starved
@@ -59,6 +60,7 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     write_town(folder / "scenario", arguments)
     options = Options(
         field=True,
+        swarm=arguments.swarm,
         coordinators=max(arguments.sites, 1 + ("leader" in arguments.kill)),
         auditors=arguments.sites,
         ledger="etcd",
@@ -83,6 +85,7 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
             figures |= idle(launcher, counts, arguments.idle_s)
         figures["load_after"] = round(os.getloadavg()[0], 1)
         figures |= condense(launcher.collect(), figures["sent_by_interval"])
+        figures |= cpu_ms_by_phase(launcher, figures["clearing_s"], arguments.homes)
         figures["kills"] = kills.figures(figures["clearing_s"])
     verdict = check_run(folder / "scenario", folder / "run")
     return figures | {
@@ -102,14 +105,14 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
     They include the handshakes of homes that come back from a crash. Counting ends at the first kill.
     """
     progress = Progress(launcher)
-    totals: dict[int, int] = {}
+    totals: dict[int, np.ndarray] = {}
     cpu_s: list[Counter[str]] = []
     clearing_s: list[float] = []
 
     def watch() -> None:
         kills.tend()
         if 0 < len(launcher.records) <= kills.first and len(launcher.records) - 1 not in totals:
-            totals[len(launcher.records) - 1] = counts.messages()
+            totals[len(launcher.records) - 1] = np.array(counts.sent())
             cpu_s.append(cpu_s_by_role(launcher))
             clearing_s.append(clearing_cpu_s(launcher))
         progress.update()
@@ -120,9 +123,14 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
     behind = launcher.deliver(watch)
     progress.flush()
     sent = [
-        round((totals[n] - totals[n - 1]) / counts.homes, 2) if {n - 1, n} <= totals.keys() else None
+        round(int(totals[n][0, 0] - totals[n - 1][0, 0]) / counts.hosts, 2)
+        if {n - 1, n} <= totals.keys()
+        else None
         for n in range(len(launcher.records))
     ]
+    an_interval = (
+        (totals[max(totals)] - totals[min(totals)]) / max(1, max(totals) - min(totals)) / counts.hosts
+    )
     first_gate_s = round(launcher.records[0].gate_closed_at - started_at, 1)
     passes = sum(record.passes for record in launcher.records[min(totals) + 1 : max(totals) + 1])
     real_home_ms = 1000 * (cpu_s[-1][_REAL] - cpu_s[0][_REAL]) / max(1, len(cpu_s) - 1)
@@ -134,6 +142,12 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
         "until_first_gate_s": first_gate_s,
         "never_delivered": behind,
         "sent_by_interval": sent,
+        "brokers_took": {
+            sender: {"messages": round(messages, 2), "kb": round(payload_bytes / 1000, 2)}
+            for sender, (messages, payload_bytes) in zip(
+                ("hosts", "servers"), an_interval.tolist(), strict=True
+            )
+        },
         "cpu_ms_a_pass": {
             role: round(1000 * used_s / counts.homes / passes, 3)
             for role, used_s in (cpu_s[-1] - cpu_s[0]).items()
@@ -148,6 +162,7 @@ def processes(launcher: Launcher) -> Iterator[tuple[str, psutil.Process]]:
     for program in launcher.programs.values():
         if pid := launcher.nodes.pid(program.name):
             role, process = _REAL if program.agents == [REAL_HOME] else program.role, psutil.Process(pid)
+            role = "swarm" if role == "host" and program.index >= launcher.emulators else role
             yield from ((role, each) for each in (process, *process.children()))
 
 
@@ -174,12 +189,13 @@ def shares_by_tree(launcher: Launcher) -> list[float]:
 
 def idle(launcher: Launcher, counts: BrokerCounts, for_s: float) -> Figures:
     """For a home, in five minutes. A broker does not count pings as messages, but they are segments."""
-    emulators = [psutil.Process(launcher.nodes.pid(f"host-{host}")) for host in range(launcher.hosts - 1)]
+    emulators = [psutil.Process(launcher.nodes.pid(f"host-{host}")) for host in range(launcher.emulators - 1)]
 
     def so_far() -> np.ndarray:
         cpu_ms = 1000 * sum(sum(emulator.cpu_times()[:2]) for emulator in emulators)
         real_ms = 1000 * clearing_cpu_s(launcher) * counts.homes
-        return np.array([counts.messages(), *counts.segments(), cpu_ms, real_ms])
+        messages = counts.sent(exactly=True)[0].messages * counts.homes / counts.hosts
+        return np.array([messages, *counts.segments(), cpu_ms, real_ms])
 
     say(f"Idle for {_SETTLE_S + for_s:g} s.")
     time.sleep(_SETTLE_S)
@@ -227,7 +243,14 @@ def with_an_own_price(run: Path) -> list[float]:
 def who_took_part(launcher: Launcher, homes: int) -> Figures:
     """Times taken part, and chances: a home has one in each fresh interval in which it did not crash."""
     far = handicaps(launcher.scenario.settings.faults, np.arange(homes, dtype=np.int32)).far
-    groups = {"far_homes_took_part": far - {REAL_HOME}, "real_home_took_part": {REAL_HOME}}
+    emulated = set(np.flatnonzero(launcher.host[:homes] < launcher.emulators).tolist()) - {REAL_HOME}
+    of_the_swarm = set(np.flatnonzero(launcher.host >= launcher.emulators).tolist())
+    groups = {
+        "far_homes_took_part": far - {REAL_HOME},
+        "real_home_took_part": {REAL_HOME},
+        "emulated_took_part": emulated,
+        "swarm_took_part": of_the_swarm,
+    }
     figures = {name: [0, 0] for name in groups}
     faults = read_lines(launcher.run.root / "faults.jsonl")
     for record in (record for record in launcher.records if record.status == "fresh"):
@@ -235,7 +258,8 @@ def who_took_part(launcher: Launcher, homes: int) -> Figures:
         for name, group in groups.items():
             figures[name][0] += len(group - hit - set(record.left_out.tolist()))
             figures[name][1] += len(group - hit)
-    return figures
+    acts = {"emulated_acted_after_s": emulated, "swarm_acted_after_s": of_the_swarm}
+    return figures | {name: acted_after_s(launcher, group) for name, group in acts.items() if group}
 
 
 def describe(figures: Figures) -> str:
@@ -245,15 +269,25 @@ def describe(figures: Figures) -> str:
         "Far homes took part {far_homes_took_part[0]} times of {far_homes_took_part[1]},"
         " and the real home {real_home_took_part[0]} of {real_home_took_part[1]}.",
         "Messages from a home, counted at the brokers, by the interval's passes: {sent_by_passes}.",
+        "What the brokers took for each host in an interval, by its sender: {brokers_took}.",
         "In the worst interval, {lowest_own_price_share} of the participants had a right price of their own.",
         "The real home took {real_home_clearing_ms} ms of CPU an interval for the clearing,"
         " and {real_home_cpu_ms} with its meter's readings.",
         "The share of rows that trees carried, by pass: {by_tree}.",
         "CPU ms for a home and a pass, after the first interval: {cpu_ms_a_pass}.",
+        "CPU ms for a home before the gate: {cpu_ms_before_the_gate}.",
+        "CPU ms for a home from the gate to the last act: {cpu_ms_to_the_last_act}.",
+        "Emulated homes took part {emulated_took_part[0]} times of {emulated_took_part[1]}. The median and"
+        " the 95th centile of their acts came {emulated_acted_after_s} s after the commit.",
         "Memory: {memory_gb} GB at the peak. MB at the end: {memory_mb_by_role}.",
         "The homes' processes ran for {shares_range[0]:.0%} to {shares_range[1]:.0%} of the time that they"
         " wanted to.",
     ]
+    if "swarm_acted_after_s" in figures:
+        lines.append(
+            "The swarm's homes took part {swarm_took_part[0]} times of {swarm_took_part[1]}, and acted after"
+            " {swarm_acted_after_s} s."
+        )
     if "idle_messages" in figures:
         lines.append(
             "Idle, in five minutes: {idle_messages} messages. With pings, {idle_segments_with_data} TCP"
@@ -292,6 +326,7 @@ def main() -> int:
     add("--jitter-ms", type=float, default=0.0)
     add("--seed", type=int, default=11, help="draws the fleet and its faults")
     add("--idle-s", type=float, default=_FIVE_MINUTES_S, help="0 skips the idle count")
+    add("--swarm", action="store_true", help="the load generator plays all but 1%% of the homes")
     add("--starve", action="store_true", help="give each process of homes a tenth of a core")
     add("--kill", nargs="+", choices=VICTIMS, default=[], help="each takes three of the last intervals")
     add("--out", type=Path, help="keep the scenario and the run in this new folder")
@@ -301,6 +336,8 @@ def main() -> int:
         parser.error("--kill site needs --sites 3")
     if "carrier" in arguments.kill and arguments.emulators % 5:
         parser.error("--kill carrier needs a multiple of five --emulators")
+    if "carrier" in arguments.kill and arguments.swarm:
+        parser.error("--kill carrier freezes emulators, which have few homes beside --swarm")
     git = ["git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*"]
     commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
     settings = {key: value for key, value in vars(arguments).items() if key not in ("out", "save")}

@@ -5,13 +5,21 @@ import re
 import subprocess
 from contextlib import closing, suppress
 from http.client import HTTPConnection
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlencode
+
+import numpy as np
 
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE, server_name
 from hushgrid_testbed.cluster.launcher import Launcher
 
 _INBOX = re.compile(r"hushgrid\.host-(\d+)\.")
+_BUSIEST = 100
+
+
+class Sent(NamedTuple):
+    messages: int
+    payload_bytes: int
 
 
 class BrokerCounts:
@@ -19,8 +27,9 @@ class BrokerCounts:
 
     def __init__(self, launcher: Launcher, homes: int) -> None:
         self.homes = homes
+        self.hosts = launcher.scenario.agents
         self._monitors = {}
-        self._messages: dict[tuple[str, int], int] = {}
+        self._by_servers: dict[tuple[str, int], Sent] = {}
         """By broker and connection."""
         for number, broker in enumerate(launcher.brokers):
             path = launcher.run.setup / server_name(number) / SERVER_CONFIG_FILE
@@ -29,21 +38,31 @@ class BrokerCounts:
                 json.dumps(json.loads(path.read_text()) | {"http": self._monitors[broker.address]})
             )
 
-    def messages(self) -> int:
-        """So far. Call it at least once for every 500 connections that end."""
+    def sent(self, *, exactly: bool = False) -> tuple[Sent, Sent]:
+        """Returns what the hosts have sent so far, and what the servers have.
+
+        The hosts' is all but the servers'. Only `exactly` are servers looked for beyond the busiest
+        connections, since listing them all would load the brokers that are being measured.
+        """
+        everyone = np.zeros(2, np.int64)
         for broker in self._monitors:
-            ended = self._of_homes(broker, state="closed", sort="stop", limit=500)
-            for connection in self._of_homes(broker, limit=4 * self.homes + 1000) + ended:
-                key = broker, connection["cid"]
-                self._messages[key] = max(self._messages.get(key, 0), connection["in_msgs"])
-        return sum(self._messages.values())
+            most = 4 * self.hosts + 1000 if exactly else _BUSIEST
+            for each in self._connections(broker, sort="msgs_from", limit=most):
+                if _host_of(each) is None:
+                    self._by_servers[broker, each["cid"]] = Sent(each["in_msgs"], each["in_bytes"])
+            totals = self._ask(broker, "varz")
+            everyone += totals.get("in_client_msgs", 0), totals.get("in_client_bytes", 0)
+        servers = np.sum([(0, 0), *self._by_servers.values()], axis=0)
+        return Sent(*(everyone - servers).tolist()), Sent(*servers.tolist())
 
     def segments(self) -> tuple[int, int]:
         """Of TCP, on the connections that are open: those that carried data, and all of them."""
         with_data = every = 0
         for broker in self._monitors:
             ends = {
-                f"{each['ip']}:{each['port']}" for each in self._of_homes(broker, limit=4 * self.homes + 1000)
+                f"{each['ip']}:{each['port']}"
+                for each in self._connections(broker, limit=4 * self.hosts + 1000)
+                if (host := _host_of(each)) is not None and host < self.homes
             }
             command = ["ss", "-tinHO", "state", "established", "src", broker]
             for line in subprocess.run(
@@ -55,18 +74,21 @@ class BrokerCounts:
                     every += int(counters["segs_in"])
         return with_data, every
 
-    def _of_homes(self, broker: str, **query: str | int) -> list[dict[str, Any]]:
-        """A connection shows whose it is by the inbox that it reads."""
-        answer: dict[str, Any] = {"connections": []}  # of a broker that has been killed
+    def _connections(self, broker: str, **query: str | int) -> list[dict[str, Any]]:
+        return self._ask(broker, f"connz?subs=true&{urlencode(query)}").get("connections", [])
+
+    def _ask(self, broker: str, page: str) -> dict[str, Any]:
+        """A broker that has been killed says nothing."""
         with (
             closing(HTTPConnection(self._monitors[broker], timeout=60)) as monitor,
             suppress(ConnectionError),
         ):
-            monitor.request("GET", f"/connz?subs=true&{urlencode(query)}")
-            answer = json.load(monitor.getresponse())
-        return [
-            connection
-            for connection in answer["connections"]
-            if (inbox := _INBOX.search(" ".join(connection.get("subscriptions_list", []))))
-            and int(inbox[1]) < self.homes
-        ]
+            monitor.request("GET", f"/{page}")
+            return json.load(monitor.getresponse())
+        return {}
+
+
+def _host_of(connection: dict[str, Any]) -> int | None:
+    """A connection shows whose it is by the inbox that it reads."""
+    inbox = _INBOX.search(" ".join(connection.get("subscriptions_list", [])))
+    return int(inbox[1]) if inbox else None

@@ -72,8 +72,9 @@ class Kills:
         ]
 
     def _is_mid_clearing(self, interval: int) -> bool:
-        """An emulator's first note of an interval's faults shows that it has been announced."""
-        notes = read_lines(self._launcher.run.notes(0))
+        """A process's first note of an interval's faults shows that it has been announced."""
+        launcher = self._launcher
+        notes = read_lines(launcher.run.notes(launcher.hosts - 1 if launcher.options.swarm else 0))
         began_at = min((note["at"] for note in notes if note["interval"] == interval), default=None)
         shortest_s = min(record.committed_at - record.gate_closed_at for record in self._launcher.records)
         return began_at is not None and time.time() > began_at + shortest_s / 3

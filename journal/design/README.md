@@ -183,6 +183,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Breaking the real cluster](fault-campaign.md) | Faults on real processes | |
 | [Runs of the outside check](outside-check.md) | Each run, and what it found | |
 | [Emulating thousands of homes, each on its own connection](emulating-homes.md) | Many homes in one process | |
+| [A load generator for the servers](load-generator.md) | Homes that cost little enough to fill one machine with servers | |
 | [Stand-in cells](stand-in-cells.md) | Loading the servers as 2,000,000 homes would | |
 | [Playing large scenarios, and accounting for faults that nobody asked for](launcher.md) | Reading large scenarios, and kills from outside | |
 | [Measuring on many machines](real-machines.md) | Runs on up to 1,000 machines, with the earlier pass | |

@@ -39,6 +39,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # because every home then costs a proof and a TLS connection. Turn it on to test one-home hosts. See
     # journal/design/emulating-homes.md.
     add("--field", action="store_true", help="each agent is a host of its own, and hosts only emulate them")
+    # Gains: a home costs about a twentieth of the CPU. Off because its homes are not the product's code, so
+    # it tests only the servers. Turn it on to load them. See journal/design/load-generator.md.
+    add("--swarm", action="store_true", help="with --field: a load generator plays all but 1%% of the homes")
     add("--concentrators", type=int, metavar="N", help="by default one for each cell, if there are brokers")
     add("--cell-hosts", type=int, default=Options.cell_hosts, metavar="H", help="default %(default)s")
     add("--ledger", choices=["sqlite", "etcd"], default=Options.ledger, help="etcd starts three members")

@@ -56,6 +56,7 @@ from hushgrid_testbed.cluster.roles import StoreRole
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.summary import Summary, measure_usage, write_summary
 from hushgrid_testbed.cluster.supervisor import Program, Supervisor
+from hushgrid_testbed.cluster.swarm import SWARM_ENV, build_the_swarm, swarm_argv
 from hushgrid_testbed.scenario.grid import Meter
 from hushgrid_testbed.scenario.placement import place_agents
 from hushgrid_testbed.scenario.scenario import Scenario
@@ -67,6 +68,7 @@ _CRASHES_AT_START = 3
 _LOADING_S = 600.0
 _CONNECTING_S = 5.0
 _CONNECTING_S_A_HOME = 0.04  # in the largest emulator
+_SWARMS_CONNECTING_S_A_HOME = 0.008
 _OWN_PRICES_S = 5.0
 _DELIVERY_S = 120.0
 _LOG_BACK_S = 20.0
@@ -81,8 +83,9 @@ class RunFailed(Exception):
 class Launcher:
     def __init__(self, scenario: Scenario, out: Path, options: Options):
         self.scenario, self.options, self.run = scenario, options, RunFolder(out.absolute())
-        self.host = place_agents(scenario, options.hosts, field=options.field)
-        self.hosts = int(self.host.max()) + 1
+        self.host = place_agents(scenario, options.hosts, field=options.field, swarm=options.swarm)
+        self.hosts = self.emulators = int(self.host.max()) + 1
+        """Any of the swarm's processes are added to `hosts`, after the emulators."""
         self.records: list[Record] = []
         """What the ledger has shown so far."""
         self.programs: dict[str, Program] = {}
@@ -133,7 +136,9 @@ class Launcher:
             # Loading shows how quick this machine is. Building the graph and connecting are still to come.
             ready_in_s = 2 + (time.monotonic() - started_s) + self.scenario.agents / 100_000
             if self.options.field:
-                ready_in_s += _CONNECTING_S + _CONNECTING_S_A_HOME * np.bincount(self.host).max()
+                is_swarm = np.arange(self.hosts) >= self.emulators
+                each_s = np.where(is_swarm, _SWARMS_CONNECTING_S_A_HOME, _CONNECTING_S_A_HOME)
+                ready_in_s += _CONNECTING_S + (each_s * np.bincount(self.host)).max()
             self.first_gate_at = math.ceil((time.time() + ready_in_s) / period_s) * period_s
         if self._grid_meter:
             self._grid_meter.start()
@@ -246,6 +251,8 @@ class Launcher:
 
     def _prepare(self) -> None:
         options = self.options
+        if options.swarm:
+            build_the_swarm()
         if options.http is not None:
             check_free(options.http, options.coordinators)
         stores = Stores(
@@ -259,6 +266,7 @@ class Launcher:
         self.prepared = prepare(
             self.run, self.scenario, self.host, self.addresses, stores, options, self.brokers
         )
+        self.host, self.hosts = self.prepared.host, int(self.prepared.host.max()) + 1
         self.ledger = load_table(self.run.config("coordinator-0"), LedgerFile).ledger
         self.audit_log = load_config(self.run.config("auditor-0"), AuditorConfig).log
         for peer in nodes:
@@ -266,6 +274,9 @@ class Launcher:
             name = peer_name(peer)
             env = HUGE_PAGES if options.field and peer.role == "host" else {}
             self.programs[name] = Program(peer.role, peer.number, node_argv(self.run, name), agents, env)
+        for number in range(self.emulators, self.hosts):
+            name, agents = f"host-{number}", np.flatnonzero(self.host == number).tolist()
+            self.programs[name] = Program("host", number, swarm_argv(self.run, name), agents, SWARM_ENV)
 
     def _add_broker(self, number: int) -> Server:
         name = server_name(number)
@@ -282,7 +293,8 @@ class Launcher:
         return etcd.ledger
 
     def _loaded(self) -> bool:
-        if not all(self.run.loaded(peer_name(peer)).exists() for peer in self.addresses):
+        swarm = (f"host-{number}" for number in range(self.emulators, self.hosts))
+        if not all(self.run.loaded(name).exists() for name in (*map(peer_name, self.addresses), *swarm)):
             return False
         return self.stores_serve and self._begin_log()
 

@@ -34,8 +34,9 @@ from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import NodeConfig
 from hushgrid_testbed.cluster.feed import write_feeds
-from hushgrid_testbed.cluster.provision import Provisioned, provision
+from hushgrid_testbed.cluster.provision import Provisioned, provision, write_nodes
 from hushgrid_testbed.cluster.run_folder import Field, Plan, RunFolder
+from hushgrid_testbed.cluster.swarm import with_the_swarm, write_roster
 from hushgrid_testbed.scenario.placement import links_between
 from hushgrid_testbed.scenario.scenario import Scenario
 
@@ -65,6 +66,7 @@ class Options:
     concentrators: int | None = None
     cell_hosts: int = CELL_HOSTS
     sites: int = 1
+    swarm: bool = False
 
     def __post_init__(self) -> None:
         if not 1 <= self.coordinators <= _MAX_REPLICAS:
@@ -79,6 +81,10 @@ class Options:
             raise BadInput(
                 "--concentrators needs --brokers or --field: they reach hosts only through brokers"
             )
+        if self.swarm and not self.field:
+            raise BadInput("--swarm needs --field: each of its homes has a connection of its own")
+        if self.swarm and (self.record_transcripts or self.tuning.consensus == "gossip"):
+            raise BadInput("--swarm can't gossip or record transcripts: leave it out, and emulate every home")
         if self.sites < 1:
             raise BadInput("--sites must be at least 1")
         if self.cell_hosts < _SMALLEST_CELL:
@@ -106,6 +112,8 @@ class Prepared:
     provisioned: Provisioned
     console_links: list[str]
     """By coordinator. Each carries the run's token, which is kept nowhere else."""
+    host: Index
+    """Each agent's process, once the swarm has taken its homes."""
 
 
 class Stores(NamedTuple):
@@ -149,20 +157,18 @@ def prepare(
 
     Emulators on other machines make their own homes' folders and feeds, and are prepared without hosts.
     """
-    settings, processes = scenario.settings, int(host.max()) + 1
+    settings, emulators = scenario.settings, int(host.max()) + 1
     fleet = _fleet(scenario, np.arange(scenario.agents, dtype=np.int32) if options.field else host)
     timetable = Timetable(options.period_s, deadline_s=options.deadline_s, intervals=settings.intervals)
     consoles, links = _consoles(options)
-    nodes: list[tuple[str, NodeConfig]] = []
     has_cells = options.cells_of_homes(fleet.hosts) > 0 and fleet.links is None
     if has_cells and options.tuning.consensus == "gossip":
         raise BadInput(
             f"gossip needs a fleet of one cell, and {fleet.hosts:,} hosts make several: use the tree"
         )
     concentrators = options.concentrator_count(fleet.hosts)
-    for peer in peers(
-        fleet.hosts if with_hosts else 0, options.coordinators, options.auditors, concentrators
-    ):
+
+    def node(peer: Peer) -> tuple[str, NodeConfig]:
         config: NodeConfig
         if peer.role == "host":
             config = HostConfig(number=peer.number, keep_intervals=None)
@@ -182,15 +188,30 @@ def prepare(
         emulated = options.field and peer.role == "host"
         disk = _disk(f"host-{host[peer.number]}") / peer_name(peer) if emulated else _disk(peer_name(peer))
         placed = msgspec.structs.replace(config, data_dir=disk, timetable=timetable)
-        nodes.append(("" if emulated else addresses[peer], placed))
+        return "" if emulated else addresses[peer], placed
+
+    hosts = fleet.hosts if with_hosts and not options.swarm else 0
+    nodes = [*map(node, peers(hosts, options.coordinators, options.auditors, concentrators))]
     provisioned = provision(
         run.setup, fleet, nodes, brokers, _PAIR if has_cells else None, options.cell_hosts, options.sites
     )
+    if options.swarm:  # only now are the cells known
+        must_stay = scenario.generator | np.isin(np.arange(scenario.agents), scenario.liars)
+        host = with_the_swarm(host, _cells_of_hosts(provisioned.directory.fleet), must_stay)
+    processes = int(host.max()) + 1
+    swarm = [*range(emulators, processes)]
     if with_hosts:
         feeds = [run.feed(number) for number in range(processes)]
         for feed in feeds:
             feed.parent.mkdir(exist_ok=True)
         write_feeds(feeds, host, settings.intervals, scenario.each_interval())
+    if with_hosts and options.swarm:
+        configs = [node(Peer("host", agent))[1] for agent in np.flatnonzero(host < emulators).tolist()]
+        write_nodes(run.setup, provisioned.authority, provisioned.directory, configs)
+        for number in swarm:
+            homes = np.flatnonzero(host == number).tolist()
+            write_roster(run.roster(number), provisioned.authority, provisioned.published, homes)
+    generators = np.flatnonzero(scenario.generator).tolist()
     plan = Plan(
         faults=settings.faults,
         record_transcripts=options.record_transcripts,
@@ -202,11 +223,11 @@ def prepare(
         intervals=settings.intervals,
         deadline_s=options.deadline_s,
         period_s=options.period_s,
-        field=Field(host.tolist(), np.flatnonzero(scenario.generator).tolist()) if options.field else None,
+        field=Field(host.tolist(), generators, swarm) if options.field else None,
         liars=scenario.liars.tolist(),
     )
     run.plan.write_bytes(msgspec.json.encode(plan))
-    return Prepared(provisioned, links)
+    return Prepared(provisioned, links, host)
 
 
 def release(run: RunFolder, first_gate_at: float | None) -> None:
@@ -222,6 +243,10 @@ def release(run: RunFolder, first_gate_at: float | None) -> None:
             config["timetable"]["first_gate_at"] = first_gate_at
             path.write_text(tomli_w.dumps(config))
     run.released.touch()
+
+
+def _cells_of_hosts(fleet: Fleet) -> Index:
+    return np.array([*map(fleet.cell_of, range(fleet.hosts))], np.int32)
 
 
 def _disk(name: str) -> Path:

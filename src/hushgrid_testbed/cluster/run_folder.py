@@ -23,6 +23,8 @@ class Field(msgspec.Struct, frozen=True):
     emulator: list[int]
     """By agent."""
     generators: list[int]
+    swarm: list[int] = []
+    """With `--swarm`, the processes that are the load generator's."""
 
     def homes(self) -> Index:
         return np.setdiff1d(np.arange(len(self.emulator)), self.generators).astype(np.int32)
@@ -107,6 +109,9 @@ class RunFolder:
 
     def feed(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "feed"
+
+    def roster(self, host: int) -> Path:
+        return self.setup / f"host-{host}" / "roster"
 
     def notes(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "faults.jsonl"

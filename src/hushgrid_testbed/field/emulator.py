@@ -3,11 +3,6 @@
 Its homes share an event loop, the fsyncs of one file, and what follows from public bytes alone: the parsed
 directory, the graph and checked signatures. Every message between two of them goes through the broker.
 They prove their bids with `prove_openly`, which is cheap and hides nothing, unless transcripts are recorded.
-
-Victims crash at uniform moments of the clearing, whose length is taken from recent intervals. Any that are
-left crash just before the record reaches the first home here. They stay down until then, so that nothing
-but their silence tells of the crash. If churn is spread over the period instead, each crashes at its own
-moment, unless the next gate has closed by then. One that crashes after the record starts again at once.
 """
 
 import asyncio
@@ -18,7 +13,7 @@ import random
 import signal
 import socket
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable
 from contextlib import closing
 from functools import cache
@@ -29,7 +24,6 @@ import uvloop
 
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.proof import commit_sealed, prove
-from hushgrid.protocol import messages as m
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
 from hushgrid.services.host.host import Host
@@ -40,10 +34,9 @@ from hushgrid.system.process import locked, tune_process
 from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid_testbed.cluster.feed import SharedFeed
 from hushgrid_testbed.cluster.run_folder import RunFolder
-from hushgrid_testbed.cluster.stage import ProcessStage, note_start
+from hushgrid_testbed.cluster.stage import note_start
 from hushgrid_testbed.emulated_proof import prove_openly
-from hushgrid_testbed.faults.injection import reaching
-from hushgrid_testbed.field.faults import Crash, crashes, handicaps
+from hushgrid_testbed.field.churn import Churn
 from hushgrid_testbed.field.home import Home
 from hushgrid_testbed.field.journals import JOURNALS_FILE, HomeJournal, SharedDisk
 from hushgrid_testbed.field.line import Delays
@@ -57,8 +50,6 @@ _TURN_S = 0.05
 _STARTS_A_TURN = 20
 _BEHIND_S = 0.2  # between two turns; then one home starts, or the handshakes of all would time out
 _FAR_BEHIND_S = 1.0
-_RESTART_S = 5.0  # to start from its journal, connect and say hello
-_PACKET_BYTES = 35 + 40 + 22  # around a frame: the session's header and tag, the broker's line, and TLS
 _MOST_UNCOLLECTED = 0.2  # crashed homes, as a share of all
 
 log = logging.getLogger(__name__)
@@ -82,10 +73,10 @@ class Emulator:
         self.workers = Workers(self.loop)
         self.faults = plan.faults
         self.draw = random.Random(f"{plan.faults.seed} {number}")
-        self._all_homes = plan.field.homes()
         self._agents = plan.field.agents_of(number)
-        self._counted = set(self._agents).intersection(self._all_homes.tolist())
-        self.handicaps = handicaps(plan.faults, self._all_homes)
+        self._churn = Churn(run, plan, number, self, self.loop.call_later)
+        self.handicaps = self._churn.handicaps
+        self.overhear, self.count = self._churn.overhear, self._churn.count
         self._run = run
         self._number = number
         self._wrap = wrap
@@ -93,7 +84,6 @@ class Emulator:
         # The points are the same. In constant time, sixty homes' evidence would hold this loop for 10 s.
         patch("hushgrid.protocol.device.masking.commit", commit_sealed).start()
         self._make_proof_tables = cache(make_proof_tables)
-        self._stage = ProcessStage(run.notes(number), run.counts(number))
         self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop, self.workers.resume)
         self._feed = SharedFeed(run.feed(number), plan.intervals)
         self._directory = Watch(run.setup / DIRECTORY_FILE)
@@ -102,15 +92,6 @@ class Emulator:
         self._to_start = deque(self._agents)
         self._started = False
         """Every home has, at least once."""
-        self._interval = -1
-        self._opened_at: float | None = None
-        """None once the interval's record has come."""
-        self._lengths_s: deque[float] = deque(maxlen=3)
-        self._to_crash: deque[Crash] = deque()
-        self._crashed_idle: list[tuple[Crash, float]] = []
-        """Since the record came, and when."""
-        self._bytes: Counter[int] = Counter()
-        self._messages = 0
         self._uncollected = 0
         self._turned_at = time.monotonic()
         self._failed = False
@@ -121,7 +102,7 @@ class Emulator:
         self.loop.set_exception_handler(self._callback_failed)
         self.loop.call_soon(self._turn)
         self.loop.run_forever()
-        self._report_counts()
+        self._churn.report_counts()
         if self._failed:
             raise SystemExit(1)
 
@@ -129,21 +110,6 @@ class Emulator:
         self._disk.close()
 
     # The homes' side.
-
-    def overhear(self, message: m.Message) -> None:
-        if isinstance(message, m.Begin) and message.announce.interval > self._interval:
-            self._open(message.announce)
-        elif isinstance(message, m.Commit) and self._opened_at is not None:
-            for record in reaching(message, self._interval):
-                self._lengths_s.append(time.monotonic() - self._opened_at)
-                if not self.faults.is_spread:
-                    self._crash_until(1.0, record.committed_at)
-                self._close()
-
-    def count(self, home: int, frame_bytes: int) -> None:
-        if home in self._counted:
-            self._bytes[home] += frame_bytes + _PACKET_BYTES
-            self._messages += 1
 
     def fail(self) -> None:
         self._failed = True
@@ -166,7 +132,7 @@ class Emulator:
             self._start_some(_STARTS_A_TURN if gap_s < _BEHIND_S else 1)
         self._follow_directory()
         if self._down and not self._up and not self._to_start:
-            self._close()  # no home is left to hear the record
+            self._churn.end_the_clearing()  # no home is left to hear the record
 
     def _start_some(self, most: int) -> None:
         for _ in range(min(most, len(self._to_start))):
@@ -220,59 +186,12 @@ class Emulator:
             for home, context in self._up.values():
                 context.run(home.refresh)
 
-    # An interval's faults.
+    # The churn's side.
 
-    def _open(self, announce: m.Announce) -> None:
-        self._close()
-        self._report_counts()
-        self._interval = announce.interval
-        self._opened_at = time.monotonic()
-        if stalling := self._counted & self.handicaps.stalling:
-            self._note("slow_host", sorted(stalling), announce.gate_closed_at)
-        for crash, at in self._crashed_idle:
-            if at + _RESTART_S > announce.gate_closed_at:  # so it is a fault of this interval too
-                self._note(crash.kind, [crash.home], at)
-        self._crashed_idle.clear()
-        everywhere = crashes(self.faults, self._all_homes, announce.interval)
-        self._to_crash = deque(crash for crash in everywhere if crash.home in self._counted)
-        window_s = self.faults.window_s(self._lengths_s)
-        for crash in self._to_crash:
-            self.loop.call_later(
-                crash.moment * window_s, self._crash_on_time, announce.interval, crash.moment
-            )
+    def crash(self, home: int, *, reset: bool) -> None:
+        if home in self._up:
+            crashed, _ = self._up.pop(home)
+            self._down[home] = crashed, crashed.crash(reset=reset)
 
-    def _crash_on_time(self, interval: int, moment: float) -> None:
-        if interval == self._interval:
-            self._crash_until(moment, time.time())
-
-    def _crash_until(self, moment: float, at: float) -> None:
-        while self._to_crash and self._to_crash[0].moment <= moment:
-            crash = self._to_crash.popleft()
-            self._note(crash.kind, [crash.home], at)
-            if crash.home in self._up:
-                home, _ = self._up.pop(crash.home)
-                self._down[crash.home] = home, home.crash(reset=crash.reset)
-            if self._opened_at is None:
-                self._crashed_idle.append((crash, at))
-                self._close()
-
-    def _close(self) -> None:
-        self._opened_at = None
+    def restart_the_crashed(self) -> None:
         self._to_start.extend(self._down.keys() - set(self._to_start))
-
-    def _note(self, kind: str, agents: list[int], at: float) -> None:
-        self._stage.note({"interval": self._interval, "kind": kind, "agents": agents, "at": at})
-
-    def _report_counts(self) -> None:
-        """Of what was sent from the interval's first announcement to the next interval's."""
-        if self._interval >= 0:
-            line = {
-                "interval": self._interval,
-                "homes": len(self._counted),
-                "bytes": self._bytes.total(),
-                "bytes_max": max(self._bytes.values(), default=0),
-                "messages": self._messages,
-            }
-            self._stage.count(line)
-        self._bytes.clear()
-        self._messages = 0

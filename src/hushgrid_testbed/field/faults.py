@@ -19,6 +19,7 @@ from hushgrid_testbed.faults.injection import Faults
 HOMES_A_SLOW_HOST = 50
 
 _BACK_WITHIN_S = 30.0
+_THIN_LINE_BITS_S = 500_000
 
 
 class Crash(NamedTuple):
@@ -39,6 +40,14 @@ class Handicaps(NamedTuple):
     thin_line: set[int]
 
 
+class LineTerms(NamedTuple):
+    up_s: float
+    jitter_s: float
+    down_s: float
+    """Beyond the delay that its sender has added."""
+    up_bits_s: float
+
+
 def handicaps(faults: Faults, homes: Index) -> Handicaps:
     """A liar has none, and a home that stalls no other. The rest have one at most, while there are enough."""
     drawn = faults.generator(0).permutation(np.setdiff1d(homes, faults.liars_among(homes))).tolist()
@@ -47,6 +56,15 @@ def handicaps(faults: Faults, homes: Index) -> Handicaps:
     shares = faults.far_homes, faults.slow_disks, faults.thin_lines
     counts = (math.ceil(round(share * len(homes), 6)) for share in shares)
     return Handicaps(set(drawn[:stalling]), *(set(islice(healthy, count)) for count in counts))
+
+
+def line_of(home: int, faults: Faults, handicaps: Handicaps) -> LineTerms:
+    """A far home's line makes up the rest of its round trip, half each way."""
+    further_ms = max(0.0, faults.far_ms / 2 - faults.delay_ms) if home in handicaps.far else 0.0
+    up_bits_s = _THIN_LINE_BITS_S if home in handicaps.thin_line else math.inf
+    return LineTerms(
+        (further_ms + faults.delay_ms) / 1000, faults.jitter_ms / 1000, further_ms / 1000, up_bits_s
+    )
 
 
 def crashes(faults: Faults, homes: Index, interval: int) -> list[Crash]:

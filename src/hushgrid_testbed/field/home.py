@@ -6,7 +6,6 @@ it sends, by where that is going and whatever its type.
 
 import asyncio
 import contextlib
-import math
 import os
 import random
 import socket
@@ -24,15 +23,13 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.membership import KEPT_FILE, KEPT_KEY_FILE, FileMembership
 from hushgrid.transport.runtime import NodeRuntime
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.field.faults import Handicaps
+from hushgrid_testbed.field.faults import Handicaps, line_of
+from hushgrid_testbed.field.frame_faults import FrameFaults
 from hushgrid_testbed.field.journals import Crashed, HomeJournal
 from hushgrid_testbed.field.line import Delays, Line
 from hushgrid_testbed.field.workers import Workers
 
 T = TypeVar("T")
-
-_OVERTAKE_WITHIN_S = 0.2
-_THIN_LINE_BITS_S = 500_000
 
 
 class Street(Protocol):
@@ -90,7 +87,9 @@ class Home(NodeRuntime):
         self._journal = journal
         self._is_slow = config.number in street.handicaps.stalling
         self._jobs: list[_Outcome[Any]] = []
-        self._to_be_overtaken: dict[Peer, bytes] = {}
+        self._frame_faults = FrameFaults(
+            street.faults, street.draw.random, street.loop.call_later, self._pass_on
+        )
         self._stalled_for: int | None = None
         self._cleanup = contextlib.ExitStack()
 
@@ -142,41 +141,18 @@ class Home(NodeRuntime):
         self._street.fail()
 
     def _new_line(self, *arguments: Any) -> Line:
-        """A far home's line makes up the rest of its round trip, half each way."""
-        faults, draw = self._street.faults, self._street.draw
-        far = self._config.number in self._street.handicaps.far
-        thin = self._config.number in self._street.handicaps.thin_line
-        further_ms = max(0.0, faults.far_ms / 2 - faults.delay_ms) if far else 0.0
+        street = self._street
+        line = line_of(self._config.number, street.faults, street.handicaps)
 
         def up_s() -> float:
-            return (further_ms + faults.delay_ms + faults.jitter_ms * draw.random()) / 1000
+            return line.up_s + line.jitter_s * street.draw.random()
 
-        up_bits_s = _THIN_LINE_BITS_S if thin else math.inf
-        self._line = Line(self._street.delays, up_s, further_ms / 1000, *arguments, up_bits_s=up_bits_s)
+        self._line = Line(street.delays, up_s, line.down_s, *arguments, up_bits_s=line.up_bits_s)
         return self._line
 
     def _send_frame(self, peer: Peer, frame: bytes) -> None:
-        faults, chance = self._street.faults, self._street.draw.random
         self._street.count(self._me.number, len(frame))
-        to_neighbour = peer.role == "host"
-        if chance() < (faults.loss if to_neighbour else faults.control_loss):
-            return
-        if chance() < (faults.duplicate if to_neighbour else faults.control_duplicate):
-            self._pass_on(peer, frame)
-        if chance() < faults.late:
-            self._loop.call_later(faults.late_ms / 1000, self._pass_on, peer, frame)
-        elif to_neighbour and chance() < faults.reorder and peer not in self._to_be_overtaken:
-            self._to_be_overtaken[peer] = frame
-            self._loop.call_later(_OVERTAKE_WITHIN_S, self._let_go, peer)
-        else:
-            self._pass_on(peer, frame)
-            if self._to_be_overtaken:
-                self._let_go(peer)
-
-    def _let_go(self, peer: Peer) -> None:
-        """A message that nothing follows can't be overtaken, and is only late."""
-        if frame := self._to_be_overtaken.pop(peer, None):
-            self._pass_on(peer, frame)
+        self._frame_faults.send(peer, frame, to_neighbour=peer.role == "host")
 
     def _pass_on(self, peer: Peer, frame: bytes) -> None:
         if self._node is not None:

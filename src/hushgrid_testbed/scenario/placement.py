@@ -11,16 +11,20 @@ from hushgrid_testbed.field.faults import HOMES_A_SLOW_HOST
 from hushgrid_testbed.scenario.columns import table_path
 from hushgrid_testbed.scenario.scenario import MAX_HOSTS, Scenario
 
+PRODUCTS_SHARE = 0.01
+"""Beside the swarm, at least so many of each cell's homes are emulated, and run the product's own code."""
+
 _FEWEST_HOSTS = 12  # a home's neighbours can be on different hosts, with some to spare for a stalled one
 _MOST_HOSTS = 32
 _AGENTS_WORTH_A_CORE = 1500
 _EMULATED_AGENTS_WORTH_A_CORE = 100
 
 
-def place_agents(scenario: Scenario, hosts: int | None, *, field: bool = False) -> Index:
+def place_agents(scenario: Scenario, hosts: int | None, *, field: bool = False, swarm: bool = False) -> Index:
     """Each agent's host, or in the `field` its emulator. Without a host column, never more than agents."""
     if scenario.host is None:
-        host = spread_evenly(scenario, hosts, field=field)
+        emulated = scenario.generator.sum() + math.ceil(PRODUCTS_SHARE * scenario.agents)
+        host = spread_evenly(scenario, hosts or _default_emulators(emulated) if swarm else hosts, field=field)
     else:
         host = scenario.host
         if hosts not in (None, host.max() + 1):

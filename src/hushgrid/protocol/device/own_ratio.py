@@ -12,12 +12,13 @@ import math
 import numpy as np
 
 from hushgrid.consensus.ratio import TOLERANCE_KW, Mass, own_totals_kw
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import peers
 from hushgrid.market.bracket import prices_between
 from hushgrid.market.connection import ends_kw
 from hushgrid.market.own_prices import OwnPrices
-from hushgrid.market.units import among
+from hushgrid.market.units import Limits, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.device_pass import DevicePass
@@ -27,7 +28,7 @@ from hushgrid.protocol.step import Context
 
 _QUEUES = 2
 """The ratio waits behind the record, and behind the answers to that."""
-_PASSED_TO = 3
+PASSED_TO = 3
 """So many neighbours get it from a single home. Any other host gives it to all, as on imposed links."""
 
 
@@ -47,13 +48,12 @@ class OwnRatio:
 
     def take_record(self, record: Record) -> None:
         self._record = record
-        queues_s = _QUEUES * timeouts.QUEUE_S_A_HOST * self._played.wiring.fleet.hosts
         is_passed_on = record.consensus != "gossip"
-        within_s = (timeouts.RATIO_COMES_WITHIN_S + queues_s) * is_passed_on
+        within_s = comes_within_s(self._played.wiring.fleet) * is_passed_on
         self._ask = Resend(self._context.now() + within_s, timeouts.RATIO_COMES_WITHIN_S)
         gossiping = self._played.gossiping
         if record.consensus == "gossip" and gossiping and gossiping.reported:
-            self._totals_kw = _borne_out(record, gossiping.reported)
+            self._totals_kw = borne_out(record, gossiping.reported)
         for sender, mass in self._early.items():
             self.hear(sender, mass)
 
@@ -62,9 +62,9 @@ class OwnRatio:
         if record is None:
             self._early[sender] = mass
         elif not self.has_come and played.alive.any():
-            self._totals_kw = _borne_out(record, mass.scaled_to(record.homes + len(record.generators)))
+            self._totals_kw = borne_out(record, mass.scaled_to(record.homes + len(record.generators)))
             is_one_of_many = len(played.alive) == 1 and played.wiring.fleet.links is None
-            neighbours = played.role.out[:_PASSED_TO] if is_one_of_many else played.role.out
+            neighbours = played.role.out[:PASSED_TO] if is_one_of_many else played.role.out
             if self.has_come:
                 self._context.send(
                     peers(played.wiring.fleet, neighbours), m.Ratio(self.pass_id, mass.to_bytes())
@@ -81,16 +81,25 @@ class OwnRatio:
         record, wiring = self._record, self._played.wiring
         assert record
         agents = wiring.agent_numbers[self._played.alive & ~among(wiring.agent_numbers, record.left_out)]
-        price = np.full(len(agents), np.nan)
-        if self._totals_kw and (bracket := record.bracket):
-            limits = wiring.fleet.limits
-            short_kw, long_kw = np.add(self._totals_kw, ends_kw(record.grid, bracket, limits))
-            fill = short_kw / (short_kw - long_kw) if short_kw > long_kw else 0.0
-            price[:] = prices_between(bracket.price_lo, bracket.price_hi, np.clip([fill], 0, 1), limits)
-        return OwnPrices(record.interval, agents, price)
+        price = price_of(record, self._totals_kw, wiring.fleet.limits) if self._totals_kw else np.nan
+        return OwnPrices(record.interval, agents, np.full(len(agents), price))
 
 
-def _borne_out(record: Record, total: Mass) -> tuple[float, float] | None:
+def comes_within_s(cell: Fleet) -> float:
+    """Returns how long after the record a host waits for its neighbours' ratio, before it asks its cell."""
+    return timeouts.RATIO_COMES_WITHIN_S + _QUEUES * timeouts.QUEUE_S_A_HOST * cell.hosts
+
+
+def price_of(record: Record, totals_kw: tuple[float, float], limits: Limits) -> float:
+    """Returns the price at which totals that bear the record out would balance."""
+    bracket = record.bracket
+    assert bracket
+    short_kw, long_kw = np.add(totals_kw, ends_kw(record.grid, bracket, limits))
+    fill = short_kw / (short_kw - long_kw) if short_kw > long_kw else 0.0
+    return float(prices_between(bracket.price_lo, bracket.price_hi, np.clip([fill], 0, 1), limits)[0])
+
+
+def borne_out(record: Record, total: Mass) -> tuple[float, float] | None:
     """Returns the totals that a sealed mass gives, if they are the record's."""
     if record.bracket is None or len(record.ratio_terms) != len(total):
         return None

@@ -1,0 +1,106 @@
+"""Hands most of a run's homes to the swarm, the load generator in tools/swarm of the repository.
+
+Its processes come after the emulators. Each plays whole cells as far as it can, and is given one file, its
+*roster*, in place of a folder for each home.
+"""
+
+import math
+import os
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from hushgrid.fleet.authority import Authority
+from hushgrid.fleet.broker_access import BrokerAccess
+from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.names import Peer
+from hushgrid.market.units import Flags, Index
+from hushgrid.system.errors import BadInput
+from hushgrid.system.forks import map_in_forks
+from hushgrid_testbed.cluster.provision import host_key
+from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.scenario.placement import PRODUCTS_SHARE
+
+_TOOLS = Path(__file__).parents[3] / "tools"
+SWARM_ENV = {"PYTHONPATH": str(_TOOLS)}
+_HOMES_WORTH_A_CORE = 2000
+_MOST_HOMES_A_PROCESS = 15_000  # each has a socket, and some systems allow a process 20,000
+
+
+class Enrolled(msgspec.Struct, frozen=True, array_like=True):
+    number: int
+    key: bytes
+    certificate: bytes
+    token: str
+
+
+class CellRoster(msgspec.Struct, frozen=True):
+    directory: bytes
+    homes: list[Enrolled]
+
+
+class Roster(msgspec.Struct, frozen=True):
+    authority: bytes
+    broker_authority: bytes
+    """Both are certificates."""
+    cells: list[CellRoster]
+
+
+def build_the_swarm() -> None:
+    """Raises `BadInput` if it is not here, or can't be built."""
+    if not (_TOOLS / "swarm").is_dir():
+        raise BadInput("--swarm needs the folder tools/swarm, which is in no wheel: run it from a clone")
+    command = [sys.executable, "-P", "-m", "swarm.build"]
+    built = subprocess.run(command, env=os.environ | SWARM_ENV, capture_output=True, text=True, check=False)
+    if built.returncode:
+        raise BadInput(built.stderr.strip())
+
+
+def swarm_argv(run: RunFolder, name: str) -> list[str]:
+    return [sys.executable, "-P", "-m", "swarm", str(run.root.absolute()), name]
+
+
+def with_the_swarm(emulator: Index, cell: Index, must_stay: Flags) -> Index:
+    """Returns each agent's process. Every emulator keeps its first agent, so none is left empty."""
+    stays = must_stay.copy()
+    stays[np.unique(emulator, return_index=True)[1]] = True
+    lot = np.random.default_rng(0)
+    for each in np.unique(cell):
+        agents = np.flatnonzero(cell == each)
+        drawn = lot.permutation(agents[~must_stay[agents]])
+        stays[drawn[: math.ceil(PRODUCTS_SHARE * len(agents))]] = True
+    by_cell = np.argsort(cell, kind="stable")
+    moved = by_cell[~stays[by_cell]]
+    process = emulator.copy()
+    process[moved] = emulator.max() + 1 + np.arange(len(moved)) * _processes_for(len(moved)) // len(moved)
+    return process
+
+
+def write_roster(path: Path, authority: Authority, directory: Directory, homes: list[int]) -> None:
+    """It takes only the authority's key, so a machine can make its own."""
+    access, cells = BrokerAccess(authority), dict[int, list[Enrolled]]()
+    for home in map_in_forks(partial(_enrol, authority, access), homes):
+        cells.setdefault(directory.fleet.cell_of(home.number), []).append(home)
+    roster = Roster(
+        authority.certificate.public_bytes(Encoding.DER),
+        access.authority.certificate.public_bytes(Encoding.DER),
+        [CellRoster(directory.for_hosts(cell), own) for cell, own in cells.items()],
+    )
+    path.write_bytes(msgspec.msgpack.encode(roster))
+
+
+def _processes_for(homes: int) -> int:
+    worth_a_core = min(len(os.sched_getaffinity(0)), math.ceil(homes / _HOMES_WORTH_A_CORE))
+    return max(worth_a_core, math.ceil(homes / _MOST_HOMES_A_PROCESS))
+
+
+def _enrol(authority: Authority, access: BrokerAccess, number: int) -> Enrolled:
+    peer, key = Peer("host", number), host_key(authority, number)
+    certificate = authority.issue(peer, key.public_key())
+    token = access.token(peer, certificate.serial_number, certificate.not_valid_after_utc.timestamp(), 1)
+    return Enrolled(number, key.private_bytes_raw(), certificate.public_bytes(Encoding.DER), token)

@@ -1,0 +1,57 @@
+"""native/module.c. A *seat* is a home's place in this process, from zero. `peers.py` numbers the peers."""
+
+from hushgrid.market.units import Floats
+
+FRAME: int
+"""A whole frame has come in a session."""
+PACKET: int
+"""Any other packet has come from a peer: a step of a handshake, or a part of an unknown session."""
+BEACON: int
+OPENED: int
+"""The TLS handshake is over."""
+PONG: int
+LOST: int
+"""The connection has ended, and the data says why."""
+
+def start(seats: int, broker_authority: bytes, /) -> None: ...
+def lay_line(seat: int, number: int, delay_s: float, jitter_s: float, bits_s: float, /) -> None: ...
+def poll(longest_s: float, /) -> list[tuple[int, int, int, bytes]]:
+    """Sends what is due, and reads a few sockets. Returns each event's seat, kind, peer and data."""
+
+def dial(seat: int, name: str, port: str, /) -> None:
+    """Raises `OSError`."""
+
+def write(seat: int, lines: bytes, /) -> None:
+    """Writes to the broker itself, with no delay."""
+
+def heard_at(seat: int, /) -> float:
+    """Returns when the broker last said anything or was dialled, by the monotonic clock."""
+
+def hang_up(seat: int, /) -> None: ...
+def crash(seat: int, /) -> None:
+    """Loses the sessions, and all that is under way. The socket stays open until `hang_up` or `dial`."""
+
+def stall(seat: int, until: float, /) -> None: ...
+def add_session(seat: int, peer: int, is_calling: bool, id: bytes, out: bytes, into: bytes, /) -> None: ...
+def session_id(seat: int, peer: int, is_calling: bool, /) -> bytes | None: ...
+def end_session(seat: int, peer: int, is_calling: bool, /) -> None: ...
+def say(seat: int, peer: int, packet: bytes, /) -> None: ...
+def send(seat: int, peer: int, frame: bytes, /) -> bool:
+    """Returns whether there was a session to send it in."""
+
+def addends(points: bytes, /) -> bytes: ...
+def prove(
+    shape: tuple[int, int, bytes, bytes, bytes, bytes], digest: bytes, entry: bytes, key: bytes, kw: Floats, /
+) -> tuple[bytes, bytes]:
+    """Returns the proof and the input row. See `bidding.py`."""
+
+def hide(
+    row: bytes,
+    pass_digest: bytes,
+    digest: bytes,
+    entry: bytes,
+    seal_keys: list[bytes],
+    edges: list[tuple[bytes, int, int, bool]],
+    /,
+) -> bytes:
+    """Adds each key's seal, and each edge's mask. An edge is its seed, number, layer, and if it is sent."""

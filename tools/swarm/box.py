@@ -1,0 +1,80 @@
+"""A home's machine, from one start to the next crash: its timers, its disk and its stalls."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Callable
+from time import monotonic
+from typing import Any
+
+from .compiled import native
+
+USUAL_SAVE_S = 0.005
+_SLICE_S = 0.001
+
+
+class Timers:
+    """Those of a whole process."""
+
+    def __init__(self) -> None:
+        self._due: list[tuple[float, int, Box | None, Callable[..., object], tuple[Any, ...]]] = []
+        self._serial = itertools.count()
+
+    def call_at(self, at: float, box: "Box | None", action: Callable[..., object], *arguments: Any) -> None:
+        heapq.heappush(self._due, (at, next(self._serial), box, action, arguments))
+
+    def call_later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None:
+        self.call_at(monotonic() + seconds, None, action, *arguments)
+
+    def run_some(self) -> float:
+        """Runs those that are due, but only for a moment. Returns the seconds until the next is."""
+        due, now = self._due, monotonic()
+        ends_at = now + _SLICE_S
+        while due and due[0][0] <= now < ends_at:
+            _, serial, box, action, arguments = heapq.heappop(due)
+            if box and box.stalled_until > now:
+                heapq.heappush(due, (box.stalled_until, serial, box, action, arguments))
+            elif box is None or box.is_up:
+                action(*arguments)
+            now = monotonic()
+        return due[0][0] - now if due else math.inf
+
+
+class Box:
+    __slots__ = ("_saved_at", "_timers", "is_up", "save_s", "seat", "stalled_until")
+
+    def __init__(self, timers: Timers, seat: int, save_s: float) -> None:
+        self.seat = seat
+        self.save_s = save_s
+        self.is_up = True
+        self.stalled_until = 0.0
+        self._timers = timers
+        self._saved_at = 0.0
+        """When its disk will have finished all that it has been given."""
+
+    def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None:
+        """The action waits for the end of a stall, and is forgotten in a crash."""
+        self._timers.call_at(monotonic() + seconds, self, action, *arguments)
+
+    def save(self) -> float:
+        """Takes the time of one sync, after any that are under way. Returns the seconds until it is done."""
+        now = monotonic()
+        self._saved_at = max(now, self._saved_at) + self.save_s
+        return self._saved_at - now
+
+    def once_saved(self, action: Callable[..., object], *arguments: Any) -> None:
+        """A usual disk's wait is not worth a timer."""
+        if self.save_s > USUAL_SAVE_S and self._saved_at > monotonic():
+            self._timers.call_at(self._saved_at, self, action, *arguments)
+        else:
+            action(*arguments)
+
+    def stall(self, seconds: float) -> None:
+        self.stalled_until = max(monotonic(), self.stalled_until) + seconds
+        native.stall(self.seat, self.stalled_until)
+
+    def crash(self, *, reset: bool) -> None:
+        self.is_up = False
+        native.crash(self.seat)
+        if reset:
+            native.hang_up(self.seat)

@@ -1,0 +1,101 @@
+"""A home's connection to its cell's pair of brokers: when to dial which, and when to give one up."""
+
+import json
+import logging
+import random
+from collections.abc import Callable
+
+import msgspec
+
+from hushgrid.fleet.broker_access import QUEUE_GROUPS, beacon_subject, subject
+from hushgrid.system.addresses import parse_address
+from hushgrid.transport.beacon import BEACON_EVERY_S, Beacon
+from hushgrid.transport.broker_links import CONNECTED
+from hushgrid.transport.nats import ANSWER_S
+from hushgrid.transport.route_check import MOST_REDIAL_S
+
+from .box import Box
+from .cell import Cell
+from .compiled import native
+from .keys import Keys
+
+_PING_AFTER_S = BEACON_EVERY_S + 2
+_DIAL_S = 3 * ANSWER_S
+_REDIAL_WITHIN_S_A_HOST = 0.001
+_GO_BACK_SHARE = 0.2
+
+_read_beacon = msgspec.msgpack.Decoder(Beacon).decode
+log = logging.getLogger("hushgrid.swarm")
+
+
+class Broker:
+    """It outlives its home's crashes, as the number of its queue group must."""
+
+    __slots__ = ("_address", "_box", "_cell", "_group", "_keys", "_pinged_at", "_state")
+
+    def __init__(self, cell: Cell, keys: Keys) -> None:
+        self._cell = cell
+        self._keys = keys
+        self._group = random.randrange(QUEUE_GROUPS)
+        self._state = "down"
+
+    @property
+    def is_up(self) -> bool:
+        return self._state == "up"
+
+    def start(self, box: Box) -> None:
+        self._box, brokers = box, self._cell.brokers
+        self._address = self._cell.first_broker or brokers[self._keys.number % len(brokers)]
+        self._dial()
+
+    def log_in(self) -> None:
+        options = {"jwt": self._keys.token, "verbose": False, "tls_required": True}
+        native.write(self._box.seat, f"CONNECT {json.dumps(options)}\r\nPING\r\n".encode())
+
+    def hear_pong(self, speak_first: Callable[[], None]) -> None:
+        if self._state != "dialling":
+            return
+        self._state, self._pinged_at, self._group = "up", 0.0, (self._group + 1) % QUEUE_GROUPS
+        name = f"host-{self._keys.number}"
+        beacons, inbox = beacon_subject(self._cell.fleet.cell_number, "*"), subject("*", name)
+        native.write(self._box.seat, f"SUB {beacons} 1\r\nSUB {inbox} {self._group} 2\r\n".encode())
+        log.info(CONNECTED, extra={"fields": {"node": name, "address": self._address}})
+        speak_first()
+
+    def hear_beacon(self, payload: bytes) -> bool:
+        """Returns whether its sender has just connected. Between gates, the home may follow it back."""
+        beacon = _read_beacon(payload)
+        is_astray = self._address != beacon.broker == self._cell.first_broker
+        if is_astray and beacon.is_calm and random.random() < _GO_BACK_SHARE:
+            self.leave("it goes back to its cell's first broker")
+        return beacon.number == 1
+
+    def look(self, now: float) -> None:
+        """Pings a broker that has been quiet, and leaves one that stays so."""
+        heard_at = native.heard_at(self._box.seat)
+        if self._state == "down" or now < heard_at + (_PING_AFTER_S if self.is_up else _DIAL_S):
+            return
+        if self.is_up and self._pinged_at < heard_at:
+            self._pinged_at = now
+            native.write(self._box.seat, b"PING\r\n")
+        elif not self.is_up or now > self._pinged_at + ANSWER_S:
+            self.leave("it does not answer")
+
+    def leave(self, why: str) -> None:
+        if self._state == "down":
+            return
+        native.hang_up(self._box.seat)
+        fields = {"node": f"host-{self._keys.number}", "address": self._address, "error": why}
+        log.warning("can't use a broker", extra={"fields": fields})
+        others = [each for each in self._cell.brokers if each != self._address]
+        self._state, self._address = "down", random.choice(others or self._cell.brokers)
+        within_s = min(_REDIAL_WITHIN_S_A_HOST * self._cell.fleet.hosts, MOST_REDIAL_S)
+        self._box.later(random.uniform(0, max(1.0, within_s)), self._dial)
+
+    def _dial(self) -> None:
+        self._state = "dialling"
+        name, port = parse_address(self._address)
+        try:
+            native.dial(self._box.seat, name, str(port))
+        except OSError as error:
+            self.leave(str(error))

@@ -1,0 +1,128 @@
+"""A home's sessions: whom it calls, and how it answers stray packets, as the product's `Contact` does."""
+
+import random
+
+from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WELCOME
+
+from .box import Box
+from .cell import Cell
+from .compiled import native
+from .handshakes import Handshake, Handshakes, keys_of
+from .keys import Keys
+
+_FIRST_RETRY_S = 0.4
+_LONGEST_RETRY_S = 20.0
+
+
+class Contacts:
+    __slots__ = ("_box", "_calls", "_cell", "_handshakes", "_keys", "_retry_s", "servers")
+
+    def __init__(self, box: Box, cell: Cell, keys: Keys, handshakes: Handshakes) -> None:
+        self.servers: list[int] = []
+        """Those that it has a session with."""
+        self._box = box
+        self._cell = cell
+        self._keys = keys
+        self._handshakes = handshakes
+        self._calls: dict[int, tuple[Handshake, list[bytes]]] = {}
+        """By peer: a hello that has had no welcome, and the frames that wait for it."""
+        self._retry_s: float | None = None
+        """None while no retry is booked."""
+
+    def send(self, peer: int, frame: bytes) -> None:
+        """A frame for a neighbour waits for its session. One for a server is lost."""
+        if self._box.is_up and not native.send(self._box.seat, peer, frame) and peer >= 0:
+            if peer not in self._calls or not self._calls[peer][1]:
+                self._call(peer)
+                self._keep_trying()
+            self._calls[peer][1].append(frame)
+
+    def speak_first(self) -> None:
+        """The home has just connected to a broker."""
+        for peer in {*self._to_call(), *self.servers}:
+            self._show_life_or_call(peer)
+        for peer in self._callers():
+            native.say(self._box.seat, peer, KNOCK)
+        self._keep_trying()
+
+    def hear_beacon(self, server: int, *, sender_is_new: bool) -> None:
+        if sender_is_new or server not in self.servers:
+            self._show_life_or_call(server)
+
+    def hear(self, peer: int, packet: bytes) -> bool:
+        """Returns whether it has brought up a session with a server. Raises `Rejected`."""
+        kind, named, seat = packet[:1], packet[SESSION_ID], self._box.seat
+        if kind == PART:
+            native.say(seat, peer, RESET + named)
+        elif kind == HELLO and peer >= 0:
+            answer = self._handshakes.answer(self._keys, peer, packet)
+            native.add_session(seat, peer, False, answer.id, *keys_of(answer))
+            native.say(seat, peer, answer.greeting)
+        elif kind == WELCOME and peer in self._calls and self._calls[peer][0].id == named:
+            self._take_welcome(peer, packet)
+            return peer < 0
+        elif kind == RESET:
+            self._end(peer, named)
+        elif kind == KNOCK:
+            self._show_life_or_call(peer)
+        return False
+
+    def _take_welcome(self, peer: int, welcome: bytes) -> None:
+        self._handshakes.take_welcome(self._keys, self._calls[peer][0], welcome)
+        handshake, frames = self._calls.pop(peer)
+        if not self._calls:
+            self._calls = {}  # an emptied one stays large
+        native.add_session(self._box.seat, peer, True, handshake.id, *keys_of(handshake))
+        for frame in (b"", *frames):
+            native.send(self._box.seat, peer, frame)
+        if peer < 0:
+            self.servers.append(peer)
+
+    def _end(self, peer: int, named: bytes) -> None:
+        seat = self._box.seat
+        if native.session_id(seat, peer, False) == named:
+            native.end_session(seat, peer, False)
+        elif native.session_id(seat, peer, True) == named:
+            native.end_session(seat, peer, True)
+            if peer < 0:
+                self.servers.remove(peer)
+            if peer in self._to_call():
+                self._call(peer)
+                self._keep_trying()
+
+    def _show_life_or_call(self, peer: int) -> None:
+        if not native.send(self._box.seat, peer, b""):
+            self._call(peer)
+            self._keep_trying()
+
+    def _call(self, peer: int) -> None:
+        if peer not in self._calls:
+            self._calls[peer] = self._handshakes.call(self._keys, peer), []
+        native.say(self._box.seat, peer, self._calls[peer][0].greeting)
+
+    def _keep_trying(self) -> None:
+        if self._retry_s is None:
+            self._retry_in(_FIRST_RETRY_S)
+
+    def _retry_in(self, seconds: float) -> None:
+        self._retry_s = seconds
+        self._box.later(seconds * random.uniform(0.5, 1.0), self._retry, 2 * seconds)
+
+    def _retry(self, next_s: float) -> None:
+        """It stops after a while, since a peer that comes back speaks first itself."""
+        silent = [peer for peer in self._callers() if not native.session_id(self._box.seat, peer, False)]
+        for peer in silent:
+            native.say(self._box.seat, peer, KNOCK)
+        for peer in self._calls:
+            self._call(peer)
+        self._retry_s = None
+        if (silent or self._calls) and next_s <= _LONGEST_RETRY_S:
+            self._retry_in(next_s)
+
+    def _to_call(self) -> list[int]:
+        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._keys.number]
+        return [*(numbers[host] for host in place.out), *self._cell.servers_to_call]
+
+    def _callers(self) -> list[int]:
+        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._keys.number]
+        return [numbers[host] for host in place.into]

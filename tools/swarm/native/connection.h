@@ -1,0 +1,95 @@
+/* A home's TCP connection to its broker, from the dial to a stream of plain bytes each way. */
+#pragma once
+#include <errno.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include "tls.h"
+
+/* A broker says one line before TLS. An abandoned socket is open, but nobody reads it. */
+typedef enum { CLOSED, AWAITING_GREETING, SHAKING_HANDS, OPEN, ABANDONED } phase;
+
+typedef struct {
+    phase phase;
+    int socket;
+    bool is_blocked; /* the socket has not taken all that was written */
+    tls tls;
+    bytes unsent, sealed, received;
+} connection;
+
+static int poller;
+
+static void watch(connection *c, int operation) {
+    struct epoll_event wanted = {EPOLLIN | (c->is_blocked ? EPOLLOUT : 0), {.ptr = c}};
+    epoll_ctl(poller, operation, c->socket, &wanted);
+}
+
+/* Nothing more passes, and the broker sees no end. */
+static void abandon(connection *c) {
+    if (c->phase == CLOSED || c->phase == ABANDONED) return;
+    watch(c, EPOLL_CTL_DEL);
+    end_handshake(&c->tls);
+    clear(&c->unsent);
+    clear(&c->sealed);
+    clear(&c->received);
+    c->phase = ABANDONED;
+    c->is_blocked = false;
+}
+
+/* It resets the connection, so that the port is free at once. */
+static void hang_up(connection *c) {
+    if (c->phase == CLOSED) return;
+    abandon(c);
+    setsockopt(c->socket, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+    close(c->socket);
+    c->phase = CLOSED;
+}
+
+/* The kernel picks the port, and uses each once for every broker. Returns false, and leaves `errno` set. */
+static bool dial(connection *c, const struct addrinfo *broker) {
+    hang_up(c);
+    if ((c->socket = socket(broker->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) < 0) return false;
+    c->phase = AWAITING_GREETING;
+    setsockopt(c->socket, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
+    setsockopt(c->socket, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+    if (connect(c->socket, broker->ai_addr, broker->ai_addrlen) && errno != EINPROGRESS) return false;
+    watch(c, EPOLL_CTL_ADD);
+    return true;
+}
+
+/* A socket that has failed shows that when it is next read. */
+static void send_unsent(connection *c) {
+    ssize_t sent = send(c->socket, c->unsent.data, c->unsent.size, MSG_NOSIGNAL);
+    if (sent > 0) drop_front(&c->unsent, sent);
+    if (c->is_blocked != (c->unsent.size > 0)) {
+        c->is_blocked = !c->is_blocked;
+        watch(c, EPOLL_CTL_MOD);
+    }
+}
+
+/* The bytes are lost unless the connection is open. */
+static void write_plain(connection *c, const void *data, size_t size) {
+    if (c->phase != OPEN) return;
+    seal_records(&c->tls, &c->unsent, data, size);
+    if (!c->is_blocked) send_unsent(c);
+}
+
+/* Goes on with the handshake, or adds to `received`. Returns why the connection has failed, or NULL. */
+static const char *read_some(connection *c) {
+    static u8 chunk[1 << 16];
+    if (c->phase != SHAKING_HANDS) {
+        ssize_t size = recv(c->socket, chunk, sizeof chunk, 0);
+        if (size < 0) return errno == EAGAIN ? NULL : strerror(errno);
+        if (size == 0) return "it hung up";
+        if (c->phase == OPEN) {
+            append(&c->sealed, chunk, size);
+            return open_records(&c->tls, &c->sealed, &c->received) ? NULL : "a TLS record is forged";
+        }
+        if (chunk[size - 1] != '\n') return NULL;
+    }
+    progress handshake = shake_hands(&c->tls, c->socket);
+    c->phase = handshake == AGREED ? OPEN : SHAKING_HANDS;
+    return handshake == FAILED ? "the TLS handshake failed" : NULL;
+}
