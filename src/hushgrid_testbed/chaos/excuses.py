@@ -3,8 +3,8 @@
 A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
 several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
 single path between two hosts, a wrong clock, and a blow to any other node excuse no host. A storm may take
-all of a cell's brokers or concentrators, so its blows to those excuse every host. An ambush takes one, and
-excuses none.
+all of a cell's brokers or concentrators, so its blows to those may put every host out of reach, which excuses
+no false answer. An ambush takes one, and excuses no host.
 
 Any blow may cost an interval, as far as `hushgrid check` goes, since a campaign's deadline may be very short:
 `ledger_rules` is stricter. Only a blow to a server excuses other hosts for hearing late.
@@ -18,6 +18,7 @@ from typing import Any
 from hushgrid_testbed.chaos.history import History
 from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
 from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow, of_role, role_of
+from hushgrid_testbed.cluster.outages import MOVING_S
 
 REJOIN_S = 12.0
 _KIND_NAMES = {
@@ -40,12 +41,14 @@ def excuses(history: History, intervals: int, agents: Mapping[str, list[int]]) -
     for struck in history.struck:
         blow = struck.blow
         hit = sorted(agent for host in excused_hosts(blow) for agent in agents[host])
+        reach = {}
         if blow.kind != "ambush" and role_of(blow.victims[0]) in ("broker", "concentrator"):
             hit = sorted(agent for own in agents.values() for agent in own)
+            reach = {"out_of_reach_s": MOVING_S}
         lines = [(_KIND_NAMES.get(blow.kind, blow.kind), struck.until + REJOIN_S)]
         lines += [(f"disk_{blow.kind}", struck.until)] if blow.kind in DISK_LOSSES else []
         for kind, until in lines if hit or blow.kind == "clock" else []:
-            yield _line(spans, kind, hit, struck.at, until)
+            yield _line(spans, kind, hit, struck.at, until) | reach
         at_a_server = blow.kind != "clock" and of_role(blow.victims, "host") != blow.victims
         yield _line(
             spans, "server_fault" if at_a_server else "storm", [], struck.at, struck.until + RECOVERY_S

@@ -37,7 +37,7 @@ def judge_fresh(
     if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
         blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
         return np.zeros(len(offers.agent), np.bool_), np.zeros(len(offers.agent))
-    slack_kw = max(BID_RESOLUTION_KW * int(taking_part.sum()), _bound_kw(entry, taking_part))
+    slack_kw = _slack_kw(entry, taking_part)
     truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap, slack_kw)
     _judge_price(terms, entry.price, truth, blame)
 
@@ -69,8 +69,10 @@ def judge_fresh(
     return _within_tolerance(conduct.own_price, truth), power_kw
 
 
-def _bound_kw(entry: Entry, taking_part: Flags) -> float:
-    return min(entry.bound_kw or 0.0, _MOST_ROUNDING_KW * int(taking_part.sum()))
+def _slack_kw(entry: Entry, agents: Flags) -> float:
+    """Returns how far from zero these agents' total may be, and still balance."""
+    count = int(agents.sum())
+    return min(max(entry.bound_kw or 0.0, BID_RESOLUTION_KW * count), _MOST_ROUNDING_KW * count)
 
 
 def _power_kw(terms: Terms, curves: Curves, price: float) -> Floats:
@@ -95,40 +97,45 @@ def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offe
             blame.say(4, f"imbalance_kw is {entry.imbalance_kw}, and the truth is {truth.net_kw:.10g}")
 
 
-def judge_refusal(
-    terms: Terms,
-    entry: Entry,
-    taking_part: Flags,
-    healthy: Flags,
-    at_most: Flags,
-    offers: Offers,
-    blame: Blame,
-) -> None:
-    """For a stale record that no fault excuses. Enough healthy homes must get a price, or an imbalance.
+def judge_refusal(terms: Terms, entry: Entry, healthy: Flags, at_most: Flags, blame: Blame) -> None:
+    """Judges a stale record that no fault excuses. Enough healthy homes must get a price, or an imbalance.
 
     `at_most` are the healthy agents, and those that may be healthy again although they still have an excuse.
     """
-    if entry.reason not in IMBALANCES:
-        if _enough_homes(terms, healthy) and not _may_lack_cover(terms, entry, healthy, at_most):
-            blame.say(5, f"stale for {entry.reason!r}, with no fault to explain it")
-    elif could_clear(terms, healthy, offers) and could_clear(terms, healthy | taking_part, offers):
-        blame.say(5, f"there is a {entry.reason} only because healthy agents were left out")
-
-
-def judge_with_all_generators(
-    terms: Terms, entry: Entry, taking_part: Flags, healthy: Flags, offers: Offers, blame: Blame
-) -> None:
-    """Holds a price or an imbalance against that of the same interval with no healthy generator left out."""
-    if not (missing := healthy & terms.generator & ~taking_part).any():
+    if entry.reason in IMBALANCES:
         return
-    slack_kw = BID_RESOLUTION_KW * int(taking_part.sum())
-    truth = solve(offers.curves_of(taking_part | missing), terms.price_floor, terms.price_cap, slack_kw)
+    if _enough_homes(terms, healthy) and not _may_lack_cover(terms, entry, healthy, at_most):
+        blame.say(5, f"stale for {entry.reason!r}, with no fault to explain it")
+
+
+def judge_against_all(
+    terms: Terms, entry: Entry, taking_part: Flags, awaited: Flags, offers: Offers, blame: Blame
+) -> None:
+    """Holds a price or an imbalance against that of the same interval with no `awaited` agent left out.
+
+    A server's fault may cost an interval, but it excuses no false answer.
+    """
+    missing = awaited & ~taking_part
+    if not missing.any():
+        return
+    everyone = taking_part | missing
+    curves, limits = offers.curves_of(everyone), (terms.price_floor, terms.price_cap)
     if entry.status == "fresh" and entry.price is not None:
-        is_the_same = bool(_within_tolerance(np.array([entry.price]), truth).all())
+        truth = solve(curves, *limits, _slack_kw(entry, everyone))
+        said, is_true = f"a price of {entry.price:.6g}", _within_tolerance(np.array([entry.price]), truth)[0]
+    elif entry.reason in IMBALANCES:
+        truth = solve(curves, *limits)
+        said, is_true = f"a {entry.reason}", isinstance(truth, Imbalance) and truth.reason == entry.reason
     else:
-        is_the_same = entry.reason not in IMBALANCES or isinstance(truth, Imbalance)
-    if not is_the_same:
-        blame.say(5, f"the answer would differ with generator {missing.argmax()}, which was healthy")
+        return
+    if not is_true:
+        true = truth.reason if isinstance(truth, Imbalance) else f"price of {truth.middle:.6g}"
+        what = f"there is {said}, and not a {true}, only because healthy agents were left out"
+        first = int(
+            (missing & terms.generator).argmax() if missing[terms.generator].any() else missing.argmax()
+        )
+        role = "generator" if terms.generator[first] else "home"
+        blame.say(5, f"{what}: it would differ with {role} {first} ({missing.sum()} in all)")
 
 
 def could_clear(terms: Terms, agents: Flags, offers: Offers) -> bool:

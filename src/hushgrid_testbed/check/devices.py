@@ -135,7 +135,7 @@ class Conduct:
 
 @dataclass(frozen=True)
 class Blame:
-    """Turns a flag for each device into one finding, with a count and an example."""
+    """Turns a flag for each device or agent into one finding, with a count and an example."""
 
     interval: int
     seating: Seating
@@ -147,6 +147,10 @@ class Blame:
             shown = "".join(f", {name} {values[seat]:.10g}" for name, values in figures.items())
             example = f"{int(guilty.sum())} in all; first {self.seating.describe(seat)}{shown}"
             self.say(promise, f"{what} ({example})")
+
+    def agents(self, promise: int, guilty: Flags, what: str) -> None:
+        if guilty.any():
+            self.say(promise, f"{what} ({guilty.sum()} in all; first agent {guilty.argmax()})")
 
     def say(self, promise: int, what: str) -> None:
         self.found.add(promise, self.interval, what)

@@ -57,8 +57,8 @@ class Terms:
     min_share: float = 0.0
     lacks_cover: Callable[[Flags], bool] = lambda _: False
     """If the graph is known: whether, with only these agents, too many homes have too few neighbours."""
-    awaits_generators: bool = False
-    """No fault of a server excuses a price that the healthy generators would have changed."""
+    awaits_generators: bool = True
+    """It has no effect, since every run is judged so."""
     envelopes: Envelopes | None = None
     grid: Grid | None = None
     enrolled: Callable[[int], Flags] | None = None
@@ -94,6 +94,11 @@ class Fault(msgspec.Struct, frozen=True):
     """The last interval that it touched, if that is a later one."""
     over_at: float | None = None
     """Unix seconds at which the fault itself ended, if that is known. Its excuse may last longer."""
+    out_of_reach_s: float | None = None
+    """Given if it befell a server, and its `agents` are healthy: the longest that they need to get round it.
+
+    If that is at most half of the deadline, the answer must be the one that they would have given.
+    """
 
     @property
     def last(self) -> int:

@@ -20,8 +20,9 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 import numpy as np
 
 from hushgrid.market.bids import Bids
-from hushgrid.market.units import Flags, Ints
+from hushgrid.market.units import Flags
 from hushgrid_testbed.check import clearing
+from hushgrid_testbed.check.credits import Credits
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
 from hushgrid_testbed.check.evidence import Acts, Fault, Opening, Terms
 from hushgrid_testbed.check.grid import Connection, generators_out, grid_curves
@@ -69,6 +70,7 @@ class _Trial:
         self._liars = Liars(terms, terms.lies, faults, found) if terms.lies else None
         self._excuses = Excuses(terms, [*faults, *(self._liars.excuses if self._liars else ())])
         self._attendance = Attendance(terms, found)
+        self._credits = Credits(self._excuses)
         self._seating = Seating()
         self._memory = Memory(terms.expire_after, terms.envelopes is not None)
         self._connection = Connection(terms)
@@ -79,8 +81,6 @@ class _Trial:
         self._feasible_but_stale: list[int] = []
         self._never_acted: list[int] = []
         self._clearing_s: dict[int, float] = {}
-        self._held: dict[int, Ints] = {}
-        """For the last interval heard: the participants that did not follow its fresh record."""
 
     def hear(self, entry: Entry, bids: Bids, acts: Acts) -> None:
         terms, interval = self._terms, entry.interval
@@ -100,13 +100,15 @@ class _Trial:
         taking_part[entry.left_out] = False
         offers.imbalance_kw = np.where(taking_part[offers.agent], entry.imbalance_kw or 0.0, 0.0)
         up, healthy = self._excuses.stayed_up_and_healthy(interval)
-        healthy &= terms.enrolled_in(interval) & ~out
+        in_the_market = terms.enrolled_in(interval) & ~out
+        healthy &= in_the_market
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
         if self._liars:
             self._liars.judge(entry, bids, taking_part)
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
-        self._judge_not_acted(entry, offers.agent[ignored], up, blame)
+        self._credits.judge(entry, taking_part, blame)
+        self._credits.note(entry, taking_part, bids, offers, conduct)
         self._memory.judge_holding(offers, conduct, disk_lost, blame)
         if out.any():
             unaware = out[offers.agent] & offers.made & np.isnan(conduct.acted_at)
@@ -118,8 +120,8 @@ class _Trial:
                 blame.devices(3, ignored & ~in_reach, "a participant's device ignored its setpoint")
             self._memory.judge_order(entry.committed_at, conduct, blame)
             self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
-        if terms.awaits_generators:
-            clearing.judge_with_all_generators(terms, entry, taking_part, healthy, offers, blame)
+        awaited = self._excuses.awaited(interval) & in_the_market
+        clearing.judge_against_all(terms, entry, taking_part, awaited, offers, blame)
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
             right, power_kw = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
@@ -140,8 +142,7 @@ class _Trial:
                 clearing.judge_imbalance(terms, entry, taking_part, offers, blame)
             if not self._excuses.may_be_stale(interval):
                 at_most = self._excuses.may_have_stayed_up(interval, entry.gate_closed_at)
-                at_most &= terms.enrolled_in(interval) & ~out
-                clearing.judge_refusal(terms, entry, taking_part, healthy, at_most, offers, blame)
+                clearing.judge_refusal(terms, entry, healthy, at_most & in_the_market, blame)
             if clearing.could_clear(terms, healthy, offers):
                 self._feasible_but_stale.append(interval)
             self._time(entry, conduct, (healthy & taking_part)[offers.agent])
@@ -163,13 +164,6 @@ class _Trial:
             clearing=ClearingTimes.of(list(self._clearing_s.values())),
             clearing_s=self._clearing_s,
         )
-
-    def _judge_not_acted(self, entry: Entry, holding: Ints, up: Flags, blame: Blame) -> None:
-        """One that crashed may have acted, and said so, and then have lost the row that showed it."""
-        held = self._held.get(entry.interval - 1, holding[:0])
-        if len(unnamed := np.setdiff1d(held[up[held]], entry.not_acted or [])):
-            blame.say(3, f"not_acted lacks agent {unnamed[0]}, which ignored its setpoint before")
-        self._held = {entry.interval: holding[up[holding]]}
 
     def _count_own_prices(
         self, interval: int, right: Flags, due: Flags, offers: Offers, conduct: Conduct

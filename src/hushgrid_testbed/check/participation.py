@@ -29,6 +29,7 @@ class Excuses:
         self._agents = len(terms.generator)
         self._hit: defaultdict[int, list[tuple[bool, Index]]] = defaultdict(list)
         self._over_at: defaultdict[int, list[tuple[float, Index]]] = defaultdict(list)
+        self._may_be_missed: defaultdict[int, list[Index]] = defaultdict(list)
         self._always_slow = np.zeros(self._agents, np.bool_)
         self._disk_lost_in = np.full(self._agents, -1)
         self._market_hit = np.zeros(terms.intervals, np.bool_)
@@ -42,9 +43,14 @@ class Excuses:
             if slow and fault.until is None:
                 self._always_slow[agents] = True
                 continue
+            is_soon_over = fault.out_of_reach_s is not None and 2 * fault.out_of_reach_s <= (
+                terms.deadline_s or np.inf
+            )
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._hit[interval].append((slow, agents))
                 self._over_at[interval].append((fault.over_at or np.inf, agents))
+                if not is_soon_over:
+                    self._may_be_missed[interval].append(agents)
             if fault.kind in _DISK_LOSSES:
                 self._disk_lost_in[agents] = np.maximum(self._disk_lost_in[agents], fault.last)
 
@@ -54,6 +60,13 @@ class Excuses:
         for slow, agents in self._hit.get(interval, ()):
             (quick if slow else up)[agents] = False
         return up, up & quick
+
+    def awaited(self, interval: int) -> Flags:
+        """Returns the healthy agents, and those that a server's fault only kept out of reach for a while."""
+        awaited = ~self._always_slow
+        for agents in self._may_be_missed.get(interval, ()):
+            awaited[agents] = False
+        return awaited
 
     def may_have_stayed_up(self, interval: int, gate_at: float) -> Flags:
         """An excuse can outlast its fault, so this adds the agents whose faults were over by the gate."""

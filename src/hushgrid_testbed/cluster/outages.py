@@ -21,6 +21,7 @@ from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.supervisor import Death, Pause, Program
 
+MOVING_S = 30.0  # the longest that docs/protocol.md gives a host to get round a broker or a concentrator
 _REACH_S = 0.5  # to notice a death, for a record to reach a host, or for a host that is back to reconnect
 _RECOVERY_S = 15.0  # to give up on a silent server and reach another, or to find one that is back
 
@@ -83,6 +84,7 @@ class Outages:
                     "kind": kind,
                     "agents": sorted(excused),
                     "at": at,
+                    "out_of_reach_s": MOVING_S,
                 }
 
     def concentrator_faults(self, directory: Directory, started_at: Starts) -> Iterator[dict[str, Any]]:
@@ -105,6 +107,7 @@ class Outages:
                     "kind": kind,
                     "agents": agents,
                     "at": outage.at,
+                    "out_of_reach_s": MOVING_S,
                 }
 
     def _next_gate_at(self, at: float) -> float:

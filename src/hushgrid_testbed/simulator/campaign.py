@@ -255,7 +255,6 @@ class Telling:
             intervals=self._gates_closed,
             lies=Lies(story.lie_kw, lambda: first.rating_of(first.agent_numbers), self._named, member),
             enrolled=self._enrolled,
-            awaits_generators=True,
             lacks_cover=lambda up: any(lacks_cover(fleet, up & fleet.active) for fleet in fleets),
         )
 

@@ -312,13 +312,13 @@ class Nemesis:
         if kind in _STOP_A_HOST and any(peer.role == "host" for peer in peers):
             # One that is down at a gate has no bid for it, even if the ledger is still at an earlier one.
             until = max(until, cluster.setup.timetable.interval_at(over_at) or 0)
-        if any(peer.role == "concentrator" for peer in peers):
+        if is_of_a_server := any(peer.role == "concentrator" for peer in peers):
             self._excuse([], kind, seconds)
             peers = [host for host in cluster.hosts if cluster.setup.fleet.cell_of(host.number)]
         agents = [
             a for p in peers if p.role == "host" for a in cluster.setup.fleet.agents_of(p.number).tolist()
         ]
         note: dict[str, Any] = {"interval": cluster.interval, "until": until, "kind": kind, "agents": agents}
-        note["over_at"] = over_at
+        note |= {"over_at": over_at, "out_of_reach_s": 0.0 if is_of_a_server else None}
         cluster.notes.append(note)
         self._open.append((note, cluster.network.now + seconds + AFTERMATH_S))
