@@ -207,6 +207,11 @@ class BrokerLinks:
             contact.retry()
         self._tick_soon()
 
+    def may_have_left(self, hosts: Iterable[int]) -> None:
+        for host in hosts:
+            if contact := self._contacts.get(Peer("host", host)):
+                contact.may_have_left()
+
     def hang_up(self, peer: Peer) -> None:
         """On a host that is cut off. The broker stops delivering its messages until it no longer is."""
         self.ignore(peer)

@@ -9,6 +9,9 @@ peer dies, or starts again with no sessions, and a session that is idle costs no
   calls once whenever it has something to send;
 - whoever runs a cell never stops knocking at its hosts. It also knocks at one that does not answer, and then
   gives it up;
+- a coordinator also knocks at a host that stays quiet after a broker's guard has seen it leave. A follower
+  sends it nothing else, and would never learn that it has died. A machine can also die with its connection
+  open, so a host of several agents, which can afford the answers, is asked after any such quiet;
 - a host calls whoever knocks at it or sends its cell's beacon, which may be any concentrator.
 
 A host is charged for its answers too, by their receiver and by the broker's guard. So it heeds only a few
@@ -36,6 +39,7 @@ _FIRST_RETRY_S = 0.4
 _LONGEST_RETRY_S = 20.0  # a host stops there, after seven tries
 _LOOK_EVERY_S = 1.0  # at a peer for which a limit is running
 _KNOCK_AFTER = 0.75  # of `silence_s`, since a coordinator sent something that has had no answer
+_QUIET_S = 25.0  # before a coordinator knocks at a host that owes it no answer
 _GIVE_UP_AFTER = 0.5  # likewise, since it began to knock ...
 _GIVE_UP_LATER_S_A_HOST = 0.02  # ... and so much later, since a large fleet under load is slow as a whole
 _MOST_LATER_S = 60.0
@@ -89,8 +93,8 @@ class OwnEnd(Protocol):
 
 class Contact:
     __slots__ = (
-        "_called_at", "_doubt_at", "_own", "_retry_s", "_sending_limit_bytes", "_sent_at", "_strays",
-        "_subject", "_unconfirmed", "answered", "called", "is_shut_out", "limit_bytes", "peer",
+        "_called_at", "_doubt_at", "_own", "_quiet_s", "_retry_s", "_sending_limit_bytes", "_sent_at",
+        "_strays", "_subject", "_unconfirmed", "answered", "called", "is_shut_out", "limit_bytes", "peer",
         "tend_at", "unreported_cpu_s",
     )  # fmt: skip
 
@@ -110,6 +114,8 @@ class Contact:
         self._sent_at = 0.0
         self._doubt_at = math.inf
         """When its quiet calls for a knock."""
+        self._quiet_s = math.inf
+        """How long that may last while no answer is awaited."""
         self._retry_s = _FIRST_RETRY_S
         """Beyond `_LONGEST_RETRY_S`, nothing more is repeated."""
         self.follow_directory()
@@ -135,7 +141,7 @@ class Contact:
         if session.queued_bytes > self._sending_limit_bytes + QUEUE_BYTES:
             return own.events.drop("queue_full", self.peer)
         if not session.calling:
-            self._await_answer()
+            self._doubt_in(_KNOCK_AFTER * own.config.limits.silence_s)
         elif between_hosts and not (session.credential and own.keeps_calling(self.peer)):
             self._keep_from_lapsing(session)
         own.outbox.send(self._subject, session, frame)
@@ -175,6 +181,11 @@ class Contact:
             self._show_life()
         self._call_back()
 
+    def may_have_left(self) -> None:
+        """One of the host's connections to a broker has ended."""
+        if self.answered:
+            self._doubt_in(_QUIET_S)
+
     def speak_first(self) -> None:
         """This node has just connected to a broker."""
         self._retry_s = _FIRST_RETRY_S
@@ -204,7 +215,7 @@ class Contact:
         if session is self.called:
             self.called = None
         else:
-            self.answered = None
+            self.answered, self._doubt_at = None, math.inf
         if session.credential and self.peer.role != self._own.me.role:
             self._own.events.disconnected(self.peer)
         if session.credential and session.calling and not tell:
@@ -262,8 +273,9 @@ class Contact:
             if self.answered:
                 self.end(self.answered, tell=False)
             self.answered, self._unconfirmed = session, None
+            self._quiet_s = _QUIET_S if self._is_watched() else math.inf
             self._came_up()
-        self._doubt_at = math.inf
+        self._doubt_at = self._own.now() + self._quiet_s
         if self.peer.role != "host":
             self._own.trial.heard_frame()
         elif frame and session.calling:
@@ -342,11 +354,11 @@ class Contact:
 
     # Its limits.
 
-    def _await_answer(self) -> None:
-        """From a host, to a node that runs cells."""
-        if self._doubt_at == math.inf:
-            self._doubt_at = self._own.now() + _KNOCK_AFTER * self._own.config.limits.silence_s
-            self._tend_by(self._doubt_at)
+    def _doubt_in(self, seconds: float) -> None:
+        """Unless the host says something first."""
+        if (doubt_at := self._own.now() + seconds) < self._doubt_at:
+            self._doubt_at = doubt_at
+            self._tend_by(doubt_at)
 
     def _keep_from_lapsing(self, session: Session) -> None:
         now = self._sent_at = self._own.now()
@@ -362,6 +374,11 @@ class Contact:
     def _idle_s(self) -> float:
         is_one_home = self._own.membership.fleet.size_of(self.peer.number) == 1
         return _UNPREPARED_HOME_IDLE_S if is_one_home else _UNPREPARED_IDLE_S
+
+    def _is_watched(self) -> bool:
+        """Returns whether this is a coordinator, and the peer is a host of cell 0 with several agents."""
+        fleet, host = self._own.membership.fleet, self.peer.number
+        return self._own.me.role == "coordinator" and not fleet.cell_of(host) and fleet.size_of(host) > 1
 
     def _knocks_for_s(self) -> float:
         """No pass waits for this. Giving up too soon costs a slow host its pass, and a handshake."""

@@ -14,6 +14,8 @@ from then on puts that one first.
 
 A server that reloads goes back to the list in its config. So the guard keeps that file up to date, and tells
 the server again whenever it lets in a user that it was told to refuse.
+
+It also tells each coordinator which hosts have left. Nobody else may learn when a home is away.
 """
 
 import asyncio
@@ -33,6 +35,7 @@ from typing import Any, NamedTuple
 
 from hushgrid.fleet.broker_access import (
     BROKER_AUTHORITY_FILE,
+    GUARD,
     MOST_REFUSED,
     QUEUE_GROUPS,
     GuardAccess,
@@ -40,9 +43,12 @@ from hushgrid.fleet.broker_access import (
     guard_subject,
     new_queue_group,
     numbers_in,
+    subject,
 )
 from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system import tcp
+from hushgrid.transport.beacon import LEFT
 from hushgrid.transport.budget import Offence
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.nats import NatsClient
@@ -65,6 +71,7 @@ _MOST_UNREAD_BYTES = 16 << 20
 _UNREAD_BYTES_AN_AGENT = 1 << 20
 _BUSIEST = 16
 _NAMED_AT_ONCE = 256  # with their tokens, they fit the largest message that a client takes
+_LEFT_AT_ONCE = 10_000  # likewise
 _BEYOND_ALL = 1 << 30
 _LOOK_EVERY_S = 0.25
 _LOOK_EVERY_S_A_CONNECTION = 1e-4  # of which the server needs about a twentieth to answer
@@ -186,6 +193,8 @@ class Guard:
         """The revoked users that have connected, the latest last."""
         self._to_refuse: list[str] = []
         """The latest of those at the last look, so that many cost the server one change."""
+        self._left: set[int] = set()
+        """The hosts that have closed or lost a connection since the last look."""
         self._server_id = ""
         self._users: dict[int, str] = {}
         self._tags: dict[int, dict[str, int]] = {}
@@ -277,6 +286,8 @@ class Guard:
         reading = self._whose[client["id"]]
         if not is_new:
             del self._whose[client["id"]], self._users[client["id"]], self._tags[client["id"]]
+        if reading and not is_new and reading.host != INVITED:
+            self._left.add(reading.host)
         if reading:
             reading = reading._replace(messages=sent.get("msgs", 0), sent_bytes=sent.get("bytes", 0))
             yield from (self._debts.connected if is_new else self._debts.disconnected)(reading, now)
@@ -308,6 +319,14 @@ class Guard:
         self._has_let_one_in = False
         if named := {cut.host: cut.offence for cut in self._debts.cut_off.values() if cut.host != INVITED}:
             self._fleet.publish(guard_subject(self._name).encode(), json.dumps(named).encode())
+        if self._left:
+            self._tell_who_left()
+
+    def _tell_who_left(self) -> None:
+        left = [self._left.pop() for _ in range(min(len(self._left), _LEFT_AT_ONCE))]
+        for number in {tags["coordinator"] for tags in self._tags.values() if "coordinator" in tags}:
+            inbox = subject(GUARD, peer_name(Peer("coordinator", number)))
+            self._fleet.publish(inbox.encode(), LEFT + json.dumps(left).encode())
 
     def _ask(self, subject: str, request: dict[str, Any]) -> None:
         self._system.publish(f"{subject} {self._replies}".encode(), json.dumps(request).encode())

@@ -136,10 +136,14 @@ class Pairs:
         for unwanted in self._watches.keys() - first_cells.items():
             self._watches.pop(unwanted).close()
         for addresses, cell in first_cells.items() - self._watches.keys():
-            watch = BrokerWatch(
-                self._loop, addresses, cell, partial(credentials, self._config.keys), new_feed
+            keys = partial(credentials, self._config.keys)
+            self._watches[addresses, cell] = BrokerWatch(
+                self._loop, addresses, cell, keys, new_feed, self._hear_left
             )
-            self._watches[addresses, cell] = watch
+
+    def _hear_left(self, hosts: list[int]) -> None:
+        for links in self._links.values():
+            links.may_have_left(hosts)
 
 
 class _PairEvents:
