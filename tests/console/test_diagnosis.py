@@ -165,6 +165,17 @@ def test_a_generator_that_did_not_act_raises_an_alarm_and_the_next_record_keeps_
     assert problems(site, board) == []
 
 
+def test_a_generator_that_goes_on_failing_is_critical_on_a_follower_too(site: Site) -> None:
+    generator = min(site.commit().generators)
+    board, severities = site.board(), []
+    site.report(leading=False, phase="following")
+    for _ in range(3):
+        site.commit(not_acted=np.array([generator]))
+        assert problems(site, board) == ["generators_not_acting"]
+        severities.append(board.health.problems[0].severity)
+    assert severities == ["warning", "critical", "critical"]
+
+
 def test_a_record_whose_own_totals_do_not_balance_raises_an_alarm(site: Site) -> None:
     board = site.board()
     site.commit(total_lo_kw=4000.0, total_hi_kw=-4000.0, fill=0.5)

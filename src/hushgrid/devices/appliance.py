@@ -111,6 +111,10 @@ class Appliance:
         return isinstance(self.port.model, BaseLoad)
 
     @property
+    def is_a_generator(self) -> bool:
+        return isinstance(self.port.model, Generator)
+
+    @property
     def is_an_idle_car(self) -> bool:
         is_a_car = isinstance(self.port.model, Car)
         return is_a_car and self.port.latest("needed_kwh") == 0 and is_near(self.port.fixed_kw(), 0.0)
@@ -402,7 +406,8 @@ class Appliance:
         )
         settled_at = min(told.at for told in alike) + settle_s
         mean_kw = fmean([sample.value for sample in samples if sample.at >= settled_at] or [seen.did_kw])
-        if seen.is_a_miss and not seen._replace(did_kw=mean_kw).is_a_miss:
+        has_tripped = self.is_a_generator and seen.is_far_off
+        if seen.is_a_miss and not has_tripped and not seen._replace(did_kw=mean_kw).is_a_miss:
             return None
         return seen
 
@@ -423,4 +428,6 @@ def _following_kw(told: Told, called_kw: Sequence[float]) -> tuple[float, float]
 def _build_of(model: Model) -> Build:
     if isinstance(model, Car):
         return Build(parts=model.phases, margin_kw=METER_SLACK * float(model.kw_per_amp))
+    if isinstance(model, Generator):
+        return Build(is_a_generator=True)
     return Build(isinstance(model, Battery), 1 if isinstance(model, Switched | ModalBattery) else None)

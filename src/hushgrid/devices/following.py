@@ -7,6 +7,9 @@ At each gate its readings are held against its command. After two misses it is o
   One command can't tell a proportion from a ceiling, so a lower setpoint is passed on as it is until it has.
 - It *strays*: it does something else. It is then bid as fixed load at what it draws. It is still told what
   the price calls for, so it is steered again as soon as it shows that it follows.
+
+A generator's setpoint is in the ledger. So one that strays is told what it is bid at, and is retried by being
+bid in full.
 """
 
 import math
@@ -24,6 +27,8 @@ _LEAST_RETRY_KW = 0.5
 _FIRST_WAIT = 12
 _LONGEST_WAIT = 48
 """In intervals, before a device is retried. The wait doubles each time that the device falls short again."""
+_INTERVALS_TO_START = 3
+"""A generator that has once strayed may just be slow to start, so from then on it gets so many more."""
 
 
 class Seen(NamedTuple):
@@ -38,7 +43,16 @@ class Seen(NamedTuple):
 
     @property
     def is_a_miss(self) -> bool:
-        return not is_near(self.did_kw, min(max(self.did_kw, self.low_kw), self.high_kw))
+        return not is_near(self.did_kw, self._nearest_kw)
+
+    @property
+    def is_far_off(self) -> bool:
+        """It is a miss that no usual error could explain."""
+        return self.is_a_miss and abs(self.did_kw - self._nearest_kw) > USUAL_ERROR * abs(self._nearest_kw)
+
+    @property
+    def _nearest_kw(self) -> float:
+        return min(max(self.did_kw, self.low_kw), self.high_kw)
 
 
 class Reach(NamedTuple):
@@ -76,9 +90,17 @@ class Build(NamedTuple):
     """It uses whole ones of so many equal parts, as a car does phases. A relay has one."""
     margin_kw: float = 0.0
     """It may stay this far below any command, as many cars do by an amp. That shows no ceiling."""
+    is_a_generator: bool = False
 
 
-_FULL = Reach()
+class Start(NamedTuple):
+    """For how many intervals a generator that was at rest may give nothing, before that counts as a miss."""
+
+    allowed: int = 0
+    left: int = 0
+
+
+_FULL, _PROMPT = Reach(), Start()
 
 
 @dataclass(frozen=True)
@@ -92,6 +114,9 @@ class Response:
     """The latest, until the device has done better."""
     intervals_since_miss: int = 0
     wait: int = _FIRST_WAIT
+    was_far_off: bool = False
+    """Of a generator, when it was last seen with a command that was not just its own reading."""
+    start: Start = _PROMPT
 
     def reach(self, power_kw: float) -> Reach:
         return self.draws if power_kw > 0 else self.gives
@@ -130,6 +155,36 @@ def is_near(one_kw: float, other_kw: float) -> bool:
 
 def judged(response: Response, seen: Seen | None, build: Build) -> Response:
     """After one more interval. `seen` is None if its readings show nothing about a command."""
+    return (_judged_generator if build.is_a_generator else _judged)(response, seen, build)
+
+
+def _judged_generator(response: Response, seen: Seen | None, build: Build) -> Response:
+    if response.strays:
+        return _rested(response, seen)
+    start = response.start
+    if seen is not None:
+        is_idle, is_far_off = is_near(seen.did_kw, 0.0), seen.is_far_off and not response.gives.is_retried
+        if is_idle and seen.is_a_miss and start.left:
+            return replace(response, was_far_off=True, start=start._replace(left=start.left - 1))
+        start = start._replace(left=start.allowed if is_idle and not seen.is_a_miss else 0)
+        response = replace(response, was_far_off=is_far_off)
+    after = replace(_judged(response, seen, build), start=start, was_far_off=response.was_far_off)
+    if not after.gives.is_proportion and after.gives.share < 1 - USUAL_ERROR:
+        return replace(after, gives=after.gives._replace(share=1.0, is_proportion=True))  # a ceiling, so far
+    return replace(after, wait=response.wait) if after.strays else after
+
+
+def _rested(response: Response, seen: Seen | None) -> Response:
+    """A generator that strays is told its own reading. It is retried in time, or once it has started."""
+    waited = response.intervals_since_miss + 1
+    has_started = seen and response.miss and is_near(response.miss.did_kw, 0) and not is_near(seen.did_kw, 0)
+    if waited < response.wait / 2 and not has_started:
+        return replace(response, intervals_since_miss=waited)
+    start = Start(_INTERVALS_TO_START, _INTERVALS_TO_START)
+    return Response(wait=min(2 * response.wait, _LONGEST_WAIT), was_far_off=True, start=start)
+
+
+def _judged(response: Response, seen: Seen | None, build: Build) -> Response:
     if seen and seen.is_a_miss:
         is_known = response.miss or response.problem
         learnt = _learnt(response, seen, build) if is_known else response

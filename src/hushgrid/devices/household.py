@@ -137,6 +137,12 @@ class Household:
         """With any device, at the latest bid."""
         return any(device.problem for device in self._devices)
 
+    @property
+    def has_a_failing_generator(self) -> bool:
+        """At the latest bid, one could not be read, or did not do as it was told."""
+        generators = (device for device in self._devices if device.is_a_generator)
+        return any(each.problem or each.response.strays or each.response.was_far_off for each in generators)
+
     def take_terms(self, terms: HomeTerms) -> None:
         """For a household that takes no outlook, and so no fee. It still has its envelope."""
         self.take_outlook(FIRST_OUTLOOK, replace(terms, fee=0.0))
@@ -436,7 +442,8 @@ class Household:
             cut = [
                 each for each, power_kw in held_kw.items() if not each.is_meter and _is_cut(each, power_kw)
             ]
-            strays_kw = {each: self._at_the_price_kw(each) for each in held_kw if each.response.strays}
+            strays = (each for each in held_kw if each.response.strays and not each.is_a_generator)
+            strays_kw = {each: self._at_the_price_kw(each) for each in strays}
             retries_kw = {} if is_stale else self._retries_kw(held_kw)
             wanted_kw = held_kw | strays_kw | retries_kw
             orders = Orders(wanted_kw, is_stale, price, self._fee(), cut, tried=[*strays_kw, *retries_kw])

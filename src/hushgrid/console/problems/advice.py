@@ -229,7 +229,7 @@ ADVICE: dict[ProblemCode, Advice] = {
     "generators_not_acting": Advice(
         "Generator not following",
         "The schedule counts on power that may not be there.",
-        "Cover that power, and check the generators' hosts.",
+        "Cover that power, and check the generators and their hosts. Take out any that can't run.",
     ),
     "homes_not_acting": Advice(
         "Many homes not following", "The real load may be off the schedule.", "Look at their hosts' logs."

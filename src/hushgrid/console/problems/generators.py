@@ -65,7 +65,10 @@ def _cost_of_losing(lost_kw: float, before: Record, head: Record) -> str:
 
 
 def idle_generators(recent: Recent, health: Health | None, names: dict[str, str]) -> Iterator[Problem]:
-    """Only the leader knows who has acted on the newest record. Everyone can read it of the one before."""
+    """Only the leader knows who has acted on the newest record. Everyone can read it of the one before.
+
+    That is critical too, once a generator has not acted twice running.
+    """
     if (head := recent.head) is None:
         return
     if health and health.next_interval == recent.end and health.idle_generators:
@@ -73,7 +76,8 @@ def idle_generators(recent: Recent, health: Health | None, names: dict[str, str]
     elif len(recent.records) > 1 and (not_acted := head.not_acted) is not None:
         before = recent.records[-2]
         if idle := sorted(before.generators.keys() & not_acted.tolist()):
-            yield _not_acting(before, idle, names, "warning")
+            goes_on = before.not_acted is not None and not {*idle}.isdisjoint(before.not_acted.tolist())
+            yield _not_acting(before, idle, names, "critical" if goes_on else "warning")
 
 
 def _not_acting(record: Record, generators: list[int], names: dict[str, str], severity: Severity) -> Problem:
@@ -81,6 +85,7 @@ def _not_acting(record: Record, generators: list[int], names: dict[str, str], se
     called = [names.get(f"generator-{agent}", str(agent)) for agent in generators]
     message = (
         f"Generators did not confirm their setpoints for interval {record.interval}: {some(called)}. "
+        "A unit may have tripped or not started, or its host may be down. "
         f"They were scheduled for {power_text(scheduled_kw)} in all."
     )
     return problem(code="generators_not_acting", severity=severity, message=message, about=called)

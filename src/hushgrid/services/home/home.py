@@ -137,7 +137,7 @@ class _Home:
             objection=self._objection,
             since_gate_s=self._since_gate_s,
             hosts_time=lambda: self.host.device.clock.latest_own(),
-            pays_fee=lambda agent: not np.isin(agent, membership.fleet.generator_numbers).any(),
+            pays_fee=lambda agent: not self._is_public(agent),
             includes=config.includes,
             main_fuse=config.main_fuse,
             rating_of=None if only_generators else lambda agent: membership.fleet.rating_of(agent),
@@ -197,7 +197,9 @@ class _Home:
             return bids.refusing(agents)
         self._has_bid = True
         marks = [Row(agent, OPTED_OUT, 0.0, 0.0, 0.0, 0.0) for agent in agents.tolist()]
-        return bids.joined(Bids.from_rows(marks)) if opts_out else bids
+        # With that mark a generator confirms no record, and the console raises an alarm.
+        has_failed = self._household.has_a_failing_generator and self._is_public(agents)
+        return bids.joined(Bids.from_rows(marks)) if opts_out or has_failed else bids
 
     def act(self, setpoints: Setpoints) -> None:
         self.world.close_interval()
@@ -249,6 +251,10 @@ class _Home:
         opts_out = self._events.sits_out(interval)
         for port in self._ports.values():
             port.sits_out = opts_out
+
+    def _is_public(self, agents: Index) -> bool:
+        """Returns whether it is enrolled as a generator."""
+        return bool(np.isin(agents, self._membership.fleet.generator_numbers).any())
 
     def _objection(self, bids: Bids) -> str | None:
         return rating_problem(bids, self._membership.fleet.rating_of)
