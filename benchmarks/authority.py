@@ -34,7 +34,6 @@ from hushgrid.authority.cells import CELLS_A_PAIR
 from hushgrid.authority.deployment import opened
 from hushgrid.authority.invitations import invite
 from hushgrid.authority.register import Newcomer, Register
-from hushgrid.authority.settings import HOME_RATING_KW
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, PublicKeys
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.directory import CELL_HOSTS
@@ -42,6 +41,7 @@ from hushgrid.fleet.invitations import draw_number
 from hushgrid.fleet.names import Peer
 from hushgrid.system.forks import map_in_forks
 from hushgrid_testbed.cluster.ports import Ports
+from hushgrid_testbed.scenario.ratings import USUAL_RATING_KW
 
 CONCENTRATORS = 2
 IDLE_PERCENT = 5
@@ -55,7 +55,7 @@ def make(grid: Path, homes: int, ports: Ports) -> None:
         return f"127.0.0.1:{ports.reserve_in_a_row(2)}"
 
     servers = [f"--{role}={address()}" for role in ("broker", "auditor", "coordinator")]
-    timed_s("init", grid, "--wholesale-price", 100, *servers)
+    timed_s("init", grid, "--rating-kw", 100, "--wholesale-price", 100, *servers)
     with opened(grid) as deployment:
         for _ in range(math.ceil(homes / (CELLS_A_PAIR * CELL_HOSTS))):
             deployment.place_brokers([address()])
@@ -69,7 +69,7 @@ def make(grid: Path, homes: int, ports: Ports) -> None:
 
 def newcomer(_: int) -> Newcomer:
     keys = PublicKeys.of(Ed25519PrivateKey.generate())
-    return Newcomer(draw_number(), keys.signing.public_bytes_raw(), keys.exchange, HOME_RATING_KW)
+    return Newcomer(draw_number(), keys.signing.public_bytes_raw(), keys.exchange, USUAL_RATING_KW)
 
 
 @contextlib.contextmanager

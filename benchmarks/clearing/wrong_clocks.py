@@ -110,6 +110,7 @@ class Deployment(ExitStack):
             "init",
             folder,
             "--island",
+            "--rating-kw=100",
             *options,
             "--min-homes",
             5,

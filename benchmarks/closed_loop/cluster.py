@@ -20,7 +20,6 @@ import numpy as np
 from benchmarks.closed_loop.day import PRICE_CAP, PRICE_FLOOR, Day
 from benchmarks.closed_loop.outcome import Outcome
 from benchmarks.closed_loop.street import Street, Trace, add_up
-from hushgrid.authority.settings import HOME_RATING_KW
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import peer_name
 from hushgrid.ledger.location import LedgerConfig, open_reader
@@ -39,6 +38,7 @@ from hushgrid.transport.config import CONFIG_FILE, NodeConfig
 from hushgrid_testbed.cluster import tether
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import provision
+from hushgrid_testbed.scenario.ratings import USUAL_RATING_KW
 
 _ROOT = Path(__file__).parents[2]
 _SETUP_FILE, READY_FILE, _TRACE_FILE = "setup.json", "ready", "trace.json"
@@ -118,7 +118,7 @@ def _ledger_in(folder: Path) -> LedgerConfig:
     return LedgerConfig(path=folder / "ledger.db")
 
 
-def fleet_of(day: Day, hosts: int, home_rating_kw: float = HOME_RATING_KW) -> Fleet:
+def fleet_of(day: Day, hosts: int, home_rating_kw: float = USUAL_RATING_KW) -> Fleet:
     agent = np.arange(day.agents, dtype=np.int32)
     return Fleet(
         version=1,

@@ -32,7 +32,7 @@ def main() -> None:
     parser.add_argument("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()
     grid = arguments.folder
-    timed_s("init", grid, "--wholesale-price", 100)
+    timed_s("init", grid, "--rating-kw=100", "--wholesale-price", 100)
     for pair in range(math.ceil(arguments.homes / (CELLS_A_PAIR * CELL_HOSTS))):
         timed_s("enroll", grid, "brokers", f"north-{pair}.example:7200", f"south-{pair}.example:7200")
     figures = {

@@ -110,7 +110,12 @@ def create(grid: Path, arguments: argparse.Namespace, ports: Ports) -> None:
     first_gate_at = math.ceil(time.time() + arguments.start_s)
     options += ["--period-s", arguments.period_s, "--first-gate-at", first_gate_at]
     with contextlib.redirect_stdout(io.StringIO()), contextlib.redirect_stderr(io.StringIO()):
-        assert command("init", grid, "--island", *options, "--min-homes", arguments.homes // 2) == 0
+        assert (
+            command(
+                "init", grid, "--island", "--rating-kw=100", *options, "--min-homes", arguments.homes // 2
+            )
+            == 0
+        )
         for number in range(arguments.homes + _GENERATORS):
             homes = int(number < arguments.homes)
             assert command("enroll", grid, "host", "--homes", homes, "--generators", 1 - homes) == 0

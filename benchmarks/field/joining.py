@@ -76,7 +76,18 @@ def main() -> None:
     arguments = parser.parse_args()
     grid, ports = arguments.folder, Ports()
     addresses = [f"--{role}=127.0.0.1:{ports.reserve(0)}" for role in ("broker", "auditor", "coordinator")]
-    timed_s("init", grid, "--wholesale-price", 100, "--period-s", 20, "--min-homes", 100, *addresses)
+    timed_s(
+        "init",
+        grid,
+        "--rating-kw=100",
+        "--wholesale-price",
+        100,
+        "--period-s",
+        20,
+        "--min-homes",
+        100,
+        *addresses,
+    )
     timed_s("enroll", grid, "hosts", "--count", arguments.homes)
     timed_s("enroll", grid, "concentrator", "--address", f"127.0.0.1:{ports.reserve(0)}")
     began = time.monotonic()

@@ -58,7 +58,16 @@ class Cooperative(contextlib.ExitStack):
         roles = "broker", "auditor", "coordinator"
         *addresses, console = (f"127.0.0.1:{self._ports.reserve_in_a_row(2)}" for _ in range(4))
         servers = (f"--{role}={address}" for role, address in zip(roles, addresses, strict=True))
-        hushgrid("init", self.grid, "--wholesale-price", 100, "--period-s", self._period_s, *servers)
+        hushgrid(
+            "init",
+            self.grid,
+            "--rating-kw=100",
+            "--wholesale-price",
+            100,
+            "--period-s",
+            self._period_s,
+            *servers,
+        )
         hushgrid("enroll", self.grid, "rules", "--min-share", min_share, "--min-homes", 100)
         hushgrid("enroll", self.grid, "programme", "--premium", 400, "--events-a-month", 4)
         concentrators = [f"concentrator-{number}" for number in range(math.ceil(self.running / CELL_HOSTS))]

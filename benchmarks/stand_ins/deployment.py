@@ -28,7 +28,6 @@ from hushgrid.authority.cells import CELLS_A_PAIR
 from hushgrid.authority.chain import timetable_of
 from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Newcomer
-from hushgrid.authority.settings import HOME_RATING_KW
 from hushgrid.fleet.authority import CERTIFICATE_DAYS, MOST_DRAWN_SERIAL
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.fleet.ledger_access import COORDINATORS_FILE
@@ -37,6 +36,7 @@ from hushgrid.transport.config import CONFIG_FILE
 from hushgrid_testbed.cluster import tether
 from hushgrid_testbed.cluster.etcd import MEMBERS, provision_etcd
 from hushgrid_testbed.cluster.ports import Ports
+from hushgrid_testbed.scenario.ratings import USUAL_RATING_KW
 from hushgrid_testbed.stand_in.keys import KeyFolder
 
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1"}
@@ -82,7 +82,7 @@ class Servers:
         """The connection's target is below the homes' demand, so that their bids set the price."""
         terms = {"wholesale-price": 10, "peak-price": 3000, "target-kw": 0.8 * self.homes}
         terms |= {"limit-kw": 5 * self.homes, "cell-hosts": self.cell_hosts, "min-homes": 100}
-        terms |= {"ledger": "etcd", "etcd-ca": self.etcd.ledger.ca_file}
+        terms |= {"rating-kw": USUAL_RATING_KW, "ledger": "etcd", "etcd-ca": self.etcd.ledger.ca_file}
         roles = ["broker", "auditor", *["coordinator"] * self.coordinators]
         options = [*terms.items(), *((role, self._address()) for role in roles)]
         options += [("etcd", url) for url in self.etcd.ledger.endpoints]
@@ -104,7 +104,7 @@ class Servers:
         self.keys = KeyFolder.make(self.folder / "homes", self.homes, auditors_key)
         self.expire_at = float(int(time.time() + _LIFE_LEFT * CERTIFICATE_DAYS * 86_400))
         newcomers = [
-            Newcomer(serial_of(host), own.signing_public, own.exchange_public, HOME_RATING_KW)
+            Newcomer(serial_of(host), own.signing_public, own.exchange_public, USUAL_RATING_KW)
             for host, own in enumerate(map(self.keys.of_a_first_home, range(self.homes)))
         ]
         with opened(self.grid) as deployment:

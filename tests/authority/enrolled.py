@@ -72,7 +72,8 @@ class Enrolled(contextlib.AbstractContextManager):
         self._running: dict[str, subprocess.Popen] = {}
         servers = "--coordinator", f"127.0.0.1:{free_port()}", "--auditor", f"127.0.0.1:{free_port()}"
         links = ["--broker", free_broker()] if broker else ["--direct"]
-        output_of("init", self.grid, *["--island"] * island, *servers, *links, "--min-homes", 5, *options)
+        rules = "--min-homes", 5, "--rating-kw", 100
+        output_of("init", self.grid, *["--island"] * island, *servers, *links, *rules, *options)
         for number in range(hosts):
             self.enroll(f"host --address 127.0.0.1:{free_port()} --homes 5 --generators {int(number == 0)}")
         self.hand_out()

@@ -60,7 +60,7 @@ def auditor(tmp_path):
 
 @pytest.fixture
 def grid(hushgrid):
-    hushgrid("init grid --limit-kw 500")
+    hushgrid("init grid --fuse 3x25 --limit-kw 500")
     hushgrid("enroll grid host --address a.example:7401 --homes 3 --generators 1")
     hushgrid("enroll grid host --address b.example:7401 --homes 2")
 
@@ -80,7 +80,7 @@ def test_each_enrolment_is_a_cohort_and_numbers_are_never_reused(grid, hushgrid,
 
 
 def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, node, tmp_path):
-    hushgrid("init grid --limit-kw 500 --direct")
+    hushgrid("init grid --fuse 3x25 --limit-kw 500 --direct")
     assert "--address" in hushgrid("enroll grid host --homes 1", code=2)
     hushgrid("enroll grid host --address a:1 --homes 1")
     assert "broker.jwt" in hushgrid("enroll grid brokers b:1 c:1")
@@ -98,7 +98,7 @@ def test_a_deployment_with_direct_links_can_move_to_brokers(hushgrid, node, tmp_
 @pytest.fixture
 def cells(hushgrid):
     """Host 0 has the generator, and the others are in three cells."""
-    hushgrid("init grid --limit-kw 500 --cell-hosts 40")
+    hushgrid("init grid --fuse 3x25 --limit-kw 500 --cell-hosts 40")
     hushgrid("enroll grid host --generators 1")
     return hushgrid("enroll grid hosts --count 120")
 
@@ -189,7 +189,7 @@ def test_replicas_share_a_key_and_a_log_of_their_own(hushgrid, node, auditor, tm
 def test_a_replaced_auditors_key_signs_outlooks_only_for_the_intervals_that_had_closed(
     hushgrid, node, auditor
 ):
-    hushgrid(f"init grid --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
+    hushgrid(f"init grid --fuse 3x25 --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 820_800}")
     old = auditor().countersign(b"record")
     hushgrid("enroll grid replace-auditor-key")
     assert node("coordinator-0").verify_auditor(10, b"record", old)
@@ -244,7 +244,7 @@ def test_renewal_keeps_the_key_and_revocation_takes_every_certificate(grid, hush
 
 @pytest.mark.parametrize("flags", ["", "--compromised-since 4"])
 def test_a_key_that_has_ended_signs_nothing_new_and_its_records_stand(hushgrid, node, flags):
-    hushgrid(f"init grid --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 9.5 * 86_400}")
+    hushgrid(f"init grid --fuse 3x25 --limit-kw 500 --period-s 86400 --first-gate-at {time.time() - 820_800}")
     old = node("coordinator-0")
     hushgrid("enroll grid renew coordinator-0 --new-key")
     assert "key 1 has ended" in hushgrid(f"enroll grid revoke coordinator-0 --superseded {flags}")
@@ -404,7 +404,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
     addresses, nodes = free_addresses(9), tmp_path / "grid/nodes"
     servers = f"--coordinator {addresses.pop()} --auditor {addresses.pop()}"
     servers += " --direct" if direct else f" --broker {free_broker()}"
-    hushgrid(f"init grid --island {servers} --min-homes 5 --period-s 4")
+    hushgrid(f"init grid --fuse 3x25 --island {servers} --min-homes 5 --period-s 4")
 
     def enrol(number, generators):
         address = f"--address {addresses.pop()}" if direct else ""
@@ -441,7 +441,7 @@ def test_a_deployment_clears_takes_in_a_host_and_cuts_one_off(hushgrid, start, t
 @pytest.mark.processes
 def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, start, tmp_path):
     address, console = free_addresses(2)
-    hushgrid(f"init grid --limit-kw 500 --coordinator {address}")
+    hushgrid(f"init grid --fuse 3x25 --limit-kw 500 --coordinator {address}")
     config = tmp_path / "grid/nodes/coordinator-0/node.toml"
     plain = config.read_text()
     config.write_text(f"{plain}\n[http]\nlisen = '{console}'\n")
@@ -459,7 +459,7 @@ def test_a_coordinator_keeps_its_console_running_and_takes_it_along(hushgrid, st
 @pytest.mark.processes
 def test_a_host_builds_its_equipment_from_the_named_factory(hushgrid, start, tmp_path):
     coordinator, host = free_addresses(2)
-    hushgrid(f"init grid --limit-kw 500 --coordinator {coordinator}")
+    hushgrid(f"init grid --fuse 3x25 --limit-kw 500 --coordinator {coordinator}")
     hushgrid(f"enroll grid host --address {host} --homes 1")
     (tmp_path / "gateway.py").write_text(
         "def make(config):\n    raise SystemExit(40 + config.expire_after)\n"

@@ -40,14 +40,14 @@ def run_in_shell(line, folder, unbuffered):
 @pytest.mark.parametrize("unbuffered", ["", "1"])
 @pytest.mark.parametrize("action", ["list", "member", "invite --count 100", "--help"])
 def test_a_command_whose_output_meets_a_full_disk_says_so_and_fails(tmp_path, action, unbuffered):
-    hushgrid("init", tmp_path / "grid", "--island")
+    hushgrid("init", tmp_path / "grid", "--island", "--fuse=3x25")
     done = run_in_shell(f"enroll grid {action} >/dev/full", tmp_path, unbuffered)
     assert done.returncode == 2 and "its output can't be written: No space left" in done.stderr
 
 
 @pytest.mark.processes
 def test_a_closed_output_is_discarded_and_nothing_of_it_goes_to_the_other(tmp_path):
-    hushgrid("init", tmp_path / "grid", "--island")
+    hushgrid("init", tmp_path / "grid", "--island", "--fuse=3x25")
     assert run_in_shell("enroll grid member >&-", tmp_path, "").returncode == 0
     done = run_in_shell("enroll grid invite <&- 2>&-", tmp_path, "")
     assert done.returncode == 0 and len(done.stdout.splitlines()) == 1

@@ -102,7 +102,7 @@ def set_up(machine, releases_url):
     places = [f"--etcd https://{member}" for member in members] + [f"--auditor 127.0.0.1:{free_port()}"]
     places += [f"--broker {free_broker()} --coordinator 127.0.0.1:{free_port()}" for _ in range(2)]
     places += ["--etcd-ca ledger/client/ledger-authority.crt"]
-    rules = "--limit-kw 1000 --export-limit-kw 0 --period-s 5 --min-homes 5 --cell-hosts 2"
+    rules = "--limit-kw 1000 --export-limit-kw 0 --period-s 5 --fuse 3x25 --min-homes 5 --cell-hosts 2"
     machine.do(f"init grid {rules} --ledger etcd {' '.join(places)}")
     for number in range(HOSTS):
         machine.do(f"enroll grid host --homes 5 --generators {int(number == 0)}")

@@ -101,7 +101,8 @@ class Site(contextlib.ExitStack):
         grid, console = self.folder / "grid", f"127.0.0.1:{free_port()}"
         servers = f"--coordinator 127.0.0.1:{free_port()} --auditor 127.0.0.1:{free_port()}"
         commands = [
-            f"init {grid} --direct --min-homes 5 --period-s {PERIOD_S} --wholesale-price={price} {servers}"
+            f"init {grid} --direct --min-homes 5 --rating-kw 100 "
+            f"--period-s {PERIOD_S} --wholesale-price={price} {servers}"
         ]
         commands += [f"enroll {grid} host --address 127.0.0.1:{free_port()} --homes {n}" for n in (5, 1)]
         for command in commands:

@@ -12,8 +12,8 @@ from pathlib import Path
 from benchmarks.stand_ins.deployment import serial_of
 from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Newcomer
-from hushgrid.authority.settings import HOME_RATING_KW
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
+from hushgrid_testbed.scenario.ratings import USUAL_RATING_KW
 from hushgrid_testbed.stand_in.keys import KeyFolder
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.console.support import answers
@@ -87,7 +87,7 @@ class ManyCells:
         with opened(self.market.grid) as deployment:
             keys = KeyFolder.make(self._keys, len(homes), deployment.register.directory.auditor.exchange_key)
             newcomers = [
-                Newcomer(serial_of(host), own.signing_public, own.exchange_public, HOME_RATING_KW)
+                Newcomer(serial_of(host), own.signing_public, own.exchange_public, USUAL_RATING_KW)
                 for host, own in enumerate(map(keys.of_a_first_home, homes))
             ]
             deployment.register.admit(newcomers, float(math.ceil(time.time()) + CERTIFICATE_DAYS * 86_400))

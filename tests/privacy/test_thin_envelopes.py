@@ -25,7 +25,7 @@ HOMES = 20
 def test_tight_envelopes_for_the_crowd_and_a_wide_one_for_a_few_are_refused(tmp_path, import_kw, is_signed):
     grid, envelopes = tmp_path / "grid", tmp_path / "envelopes.csv"
     servers = (f"--{role}=127.0.0.1:{free_port()}" for role in ("auditor", "coordinator", "broker"))
-    assert hushgrid("init", grid, "--island", *servers)[0] == 0
+    assert hushgrid("init", grid, "--island", "--rating-kw=100", *servers)[0] == 0
     assert hushgrid("enroll", grid, "host", "--homes", HOMES + 1, "--generators", 1)[0] == 0
     assert hushgrid("enroll", grid, "retire", HOMES)[0] == 0
     rows = (f"{agent},{kw},2\n" for agent, kw in enumerate(import_kw))

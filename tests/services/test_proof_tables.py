@@ -21,7 +21,7 @@ def nodes(tmp_path_factory):
     grid = tmp_path_factory.mktemp("native") / "grid"
     auditor, broker, concentrator = (f"127.0.0.1:{free_port()}" for _ in range(3))
     for command in (
-        ("init", grid, "--island", "--auditor", auditor, "--broker", broker),
+        ("init", grid, "--island", "--fuse=3x25", "--auditor", auditor, "--broker", broker),
         ("enroll", grid, "host", "--homes", "1"),
         ("enroll", grid, "concentrator", "--address", concentrator),
     ):

@@ -218,7 +218,7 @@ def with_members(rig):
     rig.authority("programme", "--premium", PREMIUM, "--events-a-month", 1, "--most-hours", 2)
     rows = [f"A-{agent},{enrolled_kw(agent)},{agent}\n" for host in rig.H for agent in host.homes]
     (rig.out / "members.csv").write_text("account,enrolled_kw,agent\n" + "".join(rows))
-    rig.authority("invite", "--from", rig.out / "members.csv")
+    rig.authority("invite", "--rating-kw=100", "--from", rig.out / "members.csv")
 
 
 def call_event(rig, first, end):

@@ -107,7 +107,16 @@ def stolen_keys(rig):
     timetable = ["--period-s", rig.period, "--deadline-s", rig.deadline, "--first-gate-at", rig.t0]
     rig.hushgrid("init", other, *addresses, *timetable, "--broker", f"{rig.B[0].ip}:{NATS}", "--island")
     for each in rig.H[: host.i + 1]:
-        rig.hushgrid("enroll", other, "host", "--homes", len(each.homes), "--generators", len(each.gens))
+        rig.hushgrid(
+            "enroll",
+            other,
+            "host",
+            "--rating-kw=100",
+            "--homes",
+            len(each.homes),
+            "--generators",
+            len(each.gens),
+        )
     papers = ("node.key", "node.crt", "authority.crt", "directory.signed")
     with case(rig, "another authority's host has this one's token", [host], "wipe", "sent", free="D22"):
         mend = strike(rig, "wipe", [host])

@@ -449,7 +449,9 @@ class Rig:
         ip = f"10.99.0.{100 + i}"
         address = ["--address", f"{ip}:{PORT}"] * self.direct
         rating = ["--generator-rating-kw", self.cap] * (self.cap > USUAL_GENERATOR_KW)
-        self.authority("host", *address, "--homes", homes, "--generators", generators, *rating)
+        self.authority(
+            "host", *address, "--rating-kw=100", "--homes", homes, "--generators", generators, *rating
+        )
         host = Node(self, f"h{i}", ip, ["host"], self.grid / f"nodes/host-{i}", "node.toml")
         agents = [line.split(",")[:2] for line in (host.dir / "agents.csv").read_text().split()[1:]]
         host.i, host.feed, host.real, host.spoil = i, feed, feed == "mqtt", None

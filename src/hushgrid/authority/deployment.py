@@ -323,7 +323,8 @@ class Deployment:
 
     def _add_agents(self, host: Peer, agents: NewAgents) -> range:
         self.touch(host)
-        ratings_kw = agents.home_rating_kw or self.settings.home_rating_kw, agents.generator_rating_kw
+        home_kw = self.settings.rating_of_a_home(agents.home_rating_kw) if agents.homes > 0 else 0.0
+        ratings_kw = home_kw, agents.generator_rating_kw
         return self.register.hosts.add_agents(host.number, agents.homes, agents.generators, ratings_kw)
 
     def retire(self, agents: Index) -> int:

@@ -16,7 +16,7 @@ from hushgrid.system.errors import BadInput
 class Inviter:
     """It needs the folder only to begin with, so no join waits while invitations are signed."""
 
-    def __init__(self, deployment: Deployment, expires_at: float, rating_kw: float | None) -> None:
+    def __init__(self, deployment: Deployment, expires_at: float) -> None:
         require_brokers(deployment)
         servers = deployment.register.servers
         self._authority = deployment.register.authority.key
@@ -25,13 +25,10 @@ class Inviter:
         self._trusted = broker_authority(deployment, self._access)
         self._brokers = servers.index.brokers[servers.usable_pairs[-1]]  # the first is for the generators
         self._expires_at = expires_at
-        self._rating_kw = rating_kw or deployment.settings.home_rating_kw
 
-    def make(self, number: int, for_host: int | None = None) -> Invitation:
+    def make(self, number: int, rating_kw: float, for_host: int | None = None) -> Invitation:
         key = Ed25519PrivateKey.generate()
-        grant = Grant(
-            number, key.public_key().public_bytes_raw(), self._expires_at, self._rating_kw, for_host
-        )
+        grant = Grant(number, key.public_key().public_bytes_raw(), self._expires_at, rating_kw, for_host)
         token = self._access.invitation_token(number, self._expires_at + GRACE_S)
         signed = grant.signed(self._authority)
         return Invitation(self._public, signed, key.private_bytes_raw(), self._brokers, self._trusted, token)
@@ -40,8 +37,9 @@ class Inviter:
 def invite(folder: Path, count: int, expires_at: float, rating_kw: float | None) -> Iterator[Invitation]:
     """Makes invitations for no account. The register learns of one only when it is used."""
     with opened(folder) as deployment:
-        inviter = Inviter(deployment, expires_at, rating_kw)
-    return (inviter.make(draw_number()) for _ in range(count))
+        inviter = Inviter(deployment, expires_at)
+        each_kw = deployment.settings.rating_of_a_home(rating_kw)
+    return (inviter.make(draw_number(), each_kw) for _ in range(count))
 
 
 def withdraw(register: Register, numbers: set[int]) -> None:

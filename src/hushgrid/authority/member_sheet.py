@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from hushgrid.authority.accounts import Account, Accounts, Figure, key_of, plain
+from hushgrid.authority.fuses import rating_of_fuse
 from hushgrid.authority.register import Register
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.system.calendar import Calendar
@@ -43,6 +44,8 @@ class Row(NamedTuple):
 class Sheet:
     table: CsvTable
     rows: list[Row]
+    ratings_kw: list[float | None]
+    """Each row's own, or else that of its fuse, if it has either."""
 
 
 class Entered(NamedTuple):
@@ -56,7 +59,7 @@ class Entered(NamedTuple):
 
 
 def read_sheet(path: Path) -> Sheet:
-    table = read_csv(path, ("account", "enrolled_kw"), ("name", "bus", "agent"))
+    table = read_csv(path, ("account", "enrolled_kw"), ("name", "bus", "agent", "fuse", "rating_kw"))
     refuse_other_powers(table)
     accounts, powers = _accounts_in(table), table.numbers("enrolled_kw").tolist()
     not_given = [None] * len(accounts)
@@ -65,7 +68,23 @@ def read_sheet(path: Path) -> Sheet:
             table.refuse(row, f"enrolled_kw is {kw:g}, not from 0 to {MAX_AGENT_KW:.0f}")
     agents = [_agent(table, row, cell) for row, cell in enumerate(table.cells.get("agent", not_given))]
     names, buses = table.cells.get("name", not_given), table.cells.get("bus", not_given)
-    return Sheet(table, [*map(Row, accounts, powers, names, buses, agents)])
+    return Sheet(table, [*map(Row, accounts, powers, names, buses, agents)], _ratings_in(table))
+
+
+def _ratings_in(table: CsvTable) -> list[float | None]:
+    ratings_kw: list[float | None] = [None] * len(table.lines)
+    for row, fuse in enumerate(table.cells.get("fuse", ())):
+        try:
+            ratings_kw[row] = rating_of_fuse(fuse) if fuse else None
+        except BadInput as error:
+            table.refuse(row, str(error))
+    if "rating_kw" in table.cells:
+        for row, kw in enumerate(table.numbers("rating_kw", empty=math.nan).tolist()):
+            if table.cells["rating_kw"][row]:
+                if not 0 < kw <= MAX_AGENT_KW:
+                    table.refuse(row, f"rating_kw is {kw:g}, not above 0 and up to {MAX_AGENT_KW:.0f}")
+                ratings_kw[row] = kw
+    return ratings_kw
 
 
 def read_accounts(path: Path) -> list[str]:

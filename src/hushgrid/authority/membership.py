@@ -13,6 +13,9 @@ from hushgrid.fleet.invitations import Invitation
 from hushgrid.fleet.names import Peer
 from hushgrid.system.errors import BadInput
 
+_NO_NEW_RATING_KW = 1.0
+"""Every invitation states a rating, but that of one for a new box is not used."""
+
 
 def is_yet_to_join(member: Member) -> bool:
     """A member who has moved out is not, even if a spreadsheet still lists them."""
@@ -34,17 +37,34 @@ def check_have_own_box(deployment: Deployment, members: Sequence[Member]) -> Non
 
 
 def invite(
-    deployment: Deployment, members: Sequence[Member], expires_at: float, rating_kw: float | None
+    deployment: Deployment, members: Sequence[Member], expires_at: float, ratings_kw: Sequence[float | None]
 ) -> Iterator[Invitation]:
-    """Returns an invitation for each. If it has a home, the box that uses it takes the place of the old one.
+    """Returns an invitation for each. If it has a home, the box that uses it takes the place of the old one,
+    and the home keeps its rating.
 
     They are signed as they are read, which should be after the register is saved.
     """
     if not members:
         return iter(())
-    inviter = Inviter(deployment, expires_at, rating_kw)
+    inviter = Inviter(deployment, expires_at)
+    homes = [
+        (_NO_NEW_RATING_KW, each.home.host) if each.home else (deployment.settings.rating_of_a_home(kw), None)
+        for each, kw in zip(members, ratings_kw, strict=True)
+    ]
     Accounts(deployment.register).note_invitations(members, expires_at)
-    return (inviter.make(each.open_number, each.home.host if each.home else None) for each in members)
+    return (inviter.make(each.open_number, *home) for each, home in zip(members, homes, strict=True))
+
+
+def rate(deployment: Deployment, members: Sequence[Member], ratings_kw: Sequence[float | None]) -> int:
+    """Gives the homes that have joined those ratings. Returns how many had another."""
+    pairs = zip(members, ratings_kw, strict=True)
+    if not (given := {each.home.agent: kw for each, kw in pairs if each.home and kw}):
+        return 0
+    register, agents, new_kw = deployment.register, np.array([*given], np.int32), np.array([*given.values()])
+    differs = register.directory.fleet.rating_of(agents) != new_kw
+    for each_kw in np.unique(new_kw[differs]).tolist():
+        register.hosts.rate(agents[differs & (new_kw == each_kw)], each_kw)
+    return int(differs.sum())
 
 
 def move_out(deployment: Deployment, members: Sequence[Member]) -> int:

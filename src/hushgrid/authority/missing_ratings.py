@@ -33,8 +33,7 @@ def give(deployment: Deployment, home_kw: float | None, generator_kw: float | No
         for kind, are_of_it, option in kinds
         if len(agents := np.flatnonzero(unrated & are_of_it & np.isinf(rating_kw)))
     ]
-    if deployment.settings.home_rating_kw > MAX_AGENT_KW:
-        lacking += [] if home_kw else ["Give --rating-kw for homes that join later."]
+    if home_kw and deployment.settings.home_rating_kw > MAX_AGENT_KW:
         deployment.change_settings(home_rating_kw=home_kw)
     if lacking:
         raise BadInput(

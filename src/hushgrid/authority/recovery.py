@@ -121,7 +121,7 @@ def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list
     }
     if holders:
         count = max(holders.values()).number + 1 - register.hosts.count
-        for host in register.hosts.add(np.full(count, deployment.settings.home_rating_kw), 1):
+        for host in register.hosts.add(np.ones(count), 1):  # any rating will do for a retired home
             register.hosts.retire(register.hosts.agents_of(host))
         register.issued.add(holders)
         register.revoke([*holders], NO_INTERVAL)

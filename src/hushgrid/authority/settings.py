@@ -1,5 +1,6 @@
 """The file `authority/settings.toml`, from which each new node's config is made."""
 
+import math
 from pathlib import Path
 
 import msgspec
@@ -10,8 +11,8 @@ from hushgrid.fleet.names import Role
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import GridConfig
+from hushgrid.system.errors import BadInput
 
-HOME_RATING_KW = 100.0
 GENERATOR_RATING_KW = 10_000.0
 SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
 SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
@@ -23,9 +24,20 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     timetable: Timetable = Timetable()
     etcd: LedgerConfig | None = None
-    home_rating_kw: float = HOME_RATING_KW
+    home_rating_kw: float = math.inf
+    """It is infinite unless the board has given one for all its homes."""
     auditor_etcd: LedgerConfig | None = None
     grid: GridConfig | None = None
+
+    def rating_of_a_home(self, given_kw: float | None) -> float:
+        """It is never guessed: a high one lets a home move the price, and a low one cuts its bids."""
+        if math.isinf(rating_kw := given_kw or self.home_rating_kw):
+            raise BadInput(
+                "nothing was changed. A home needs a rating, which is the most that it may bid: give its "
+                "main fuse, as in --fuse 3x25, or --rating-kw. A sheet of members may have a column for "
+                "either, called fuse or rating_kw"
+            )
+        return rating_kw
 
     def under(self, chain: ChainListing | None) -> "Settings":
         """What is signed counts, since this file may have been edited, or come from an older backup."""

@@ -1,6 +1,7 @@
 """`hushgrid init`: create a deployment, with its enrolment authority, its auditor and its coordinators."""
 
 import argparse
+import math
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -10,11 +11,11 @@ from hushgrid.authority.chain import timetable_of
 from hushgrid.authority.deployment import creating
 from hushgrid.authority.keys import shared_etcd_key_warning
 from hushgrid.authority.register import Register
-from hushgrid.authority.settings import HOME_RATING_KW, Settings, place_of
+from hushgrid.authority.settings import Settings, place_of
 from hushgrid.cli.enroll.currency import parse_currency
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.cli.fleet_size import what_it_costs
-from hushgrid.cli.ratings import parse_rating
+from hushgrid.cli.ratings import add_rating_arguments
 from hushgrid.cli.times import machines_calendar, parse_zone
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
@@ -65,7 +66,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="with fewer, an interval is refused (default %(default)s, which privacy needs)",
     )
     add("--min-share", type=float, default=0.75, help="likewise, as a share of all homes (default 0.75)")
-    add("--rating-kw", type=parse_rating, default=HOME_RATING_KW, help="a new home's (default %(default)g)")
+    add_rating_arguments(parser, "each home that is enrolled with no other")
     add("--cell-hosts", type=int, default=CELL_HOSTS, help="smaller cells, for a trial (default %(default)s)")
     add("--period-s", type=float, default=300.0, help="from one gate closure to the next (default 300)")
     add("--deadline-s", type=float, help="from gate closure (default: four fifths of the period)")
@@ -93,7 +94,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def main(arguments: argparse.Namespace) -> int:
     timetable = timetable_of(arguments.period_s, arguments.first_gate_at, arguments.deadline_s)
-    settings = Settings(timetable, _ledger_etcd(arguments), arguments.rating_kw, grid=_grid(arguments))
+    rating_kw = arguments.rating_kw or math.inf
+    settings = Settings(timetable, _ledger_etcd(arguments), rating_kw, grid=_grid(arguments))
     calendar = arguments.zone or machines_calendar()
     min_homes = arguments.min_homes
     register = Register.create(
@@ -133,11 +135,12 @@ def main(arguments: argparse.Namespace) -> int:
         print(f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}")
     for peer in nodes:
         print(f"Start:      hushgrid {peer.role} {deployment.folders.of_node(peer) / CONFIG_FILE}")
+    fuse = "" if arguments.rating_kw else " --fuse PHASESxAMPS"
     if not arguments.direct:
         print(f"Start:      hushgrid enroll {arguments.folder} serve")
-        print(f"Add a home: hushgrid enroll {arguments.folder} invite")
+        print(f"Add a home: hushgrid enroll {arguments.folder} invite{fuse}")
     address = "--address HOST:PORT " if arguments.direct else ""
-    print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N")
+    print(f"Add hosts:  hushgrid enroll {arguments.folder} host {address}--homes N{fuse}")
     print(f"Intervals are stale until the homes that take part number {min_homes:,} or more.")
     print(what_it_costs(min_homes, arguments.folder))
     return 0

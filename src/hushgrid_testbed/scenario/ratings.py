@@ -9,7 +9,7 @@ from hushgrid.market.units import Floats
 from hushgrid.system.errors import BadInput
 
 USUAL_RATING_KW = 100.0
-"""What `hushgrid init` gives a home."""
+"""It is ample, since a scenario knows no fuses."""
 
 
 def largest_bids_kw(each_interval: Iterable[Bids], agents: int) -> Floats:

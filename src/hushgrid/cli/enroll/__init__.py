@@ -29,7 +29,7 @@ from hushgrid.cli.enroll import (
     zone,
 )
 from hushgrid.cli.etcd_options import AUDITOR_ETCD
-from hushgrid.cli.ratings import parse_rating
+from hushgrid.cli.ratings import add_rating_arguments, parse_rating
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.identity import CERTIFICATE_FILE
 
@@ -126,7 +126,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for command in (coordinator, auditor, move):
         command.add_argument("--address", required=True, metavar="HOST:PORT", help="where others reach it")
     for command in (host, hosts, agents):
-        command.add_argument("--rating-kw", type=parse_rating, help="each home's; default: as given to init")
+        add_rating_arguments(command, "each home (default: as given to init)")
     for command in (host, agents):
         command.add_argument("--homes", type=int, default=0)
         command.add_argument("--generators", type=int, default=0)
@@ -148,7 +148,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             keys.add_argument("--new-key", action="store_true", help="otherwise its key stays the same")
     for command in (retire, rate):
         command.add_argument("agents", nargs="+", metavar="AGENTS", help="such as 17, 100-199 or host-3")
-    rate.add_argument("--rating-kw", type=parse_rating, required=True)
+    add_rating_arguments(rate, "each agent", required=True)
     # Gains: older certificates end while the node goes on (nothing to measure). Off because a revocation
     # should shut the node out. Turn it on as the last step of a change of key.
     # See journal/design/identity.md.

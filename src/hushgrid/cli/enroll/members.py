@@ -3,6 +3,7 @@
 import argparse
 import io
 import itertools
+import math
 import sys
 import time
 from collections.abc import Iterable, Sequence
@@ -47,7 +48,11 @@ def invite_from(arguments: argparse.Namespace) -> None:
         members = Accounts(register).members(entered.accounts)
         rows = [row for row, member in enumerate(members) if membership.is_yet_to_join(member)]
         invited = [members[row] for row in rows]
-        invitations = membership.invite(deployment, invited, expires_at, arguments.rating_kw)
+        ratings_kw = [sheet.ratings_kw[row] or arguments.rating_kw for row in rows]
+        if any(sheet.ratings_kw) and None in ratings_kw and math.isinf(deployment.settings.home_rating_kw):
+            sheet.table.refuse(rows[ratings_kw.index(None)], "it has no fuse or rating_kw: fill one in")
+        invitations = membership.invite(deployment, invited, expires_at, ratings_kw)
+        rated = membership.rate(deployment, members, sheet.ratings_kw)
         if arguments.restored:
             register.store.note("accounts_lack_from", None)
         _save(deployment)
@@ -64,6 +69,8 @@ def invite_from(arguments: argparse.Namespace) -> None:
     said = f"Of {len(members):,} members, {len(invited):,} are invited and {joined:,} have joined."
     if out := len(members) - len(invited) - joined:
         said += f" {out:,} have moved out, or had their invitation withdrawn: see `member --move-in`."
+    if rated:
+        said += f" {rated:,} homes have a new rating."
     if entered.changed:
         have = "have a change of kW pending," if is_pending else "have a new kW"
         said += f" {entered.changed:,} {have} from {entered.month}."
@@ -117,7 +124,7 @@ def _invite(arguments: argparse.Namespace) -> None:
             membership.check_have_own_box(deployment, members)
         else:
             membership.check_have_no_home(members)
-        invitations = membership.invite(deployment, members, expires_at, arguments.rating_kw)
+        invitations = membership.invite(deployment, members, expires_at, [arguments.rating_kw] * len(members))
         _save(deployment)
     pairs = zip(members, invitations, strict=True)
     _print(

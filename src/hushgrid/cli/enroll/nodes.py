@@ -26,7 +26,7 @@ def add_hosts(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if (arguments.count or 0) > MAX_AGENTS:
         raise BadInput(f"a fleet can have {MAX_AGENTS} agents at most")
     requests = [*map(read_request, paths)] or [None] * (arguments.count or 0)
-    rating_kw = arguments.rating_kw or deployment.settings.home_rating_kw
+    rating_kw = deployment.settings.rating_of_a_home(arguments.rating_kw)
     peers = deployment.add_hosts(len(requests), arguments.homes, rating_kw)
     deployment.certify(dict(zip(peers, requests, strict=True)), arguments.days)
     fewest_homes = homes_for(deployment, deployment.register.servers.charter.min_share)

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from hushgrid.authority.register import Register
-from hushgrid.cli.ratings import parse_rating
+from hushgrid.cli.ratings import add_rating_arguments
 from hushgrid.fleet.authority import PublicKeys, requested_keys
 from hushgrid.fleet.names import Peer, parse_peer
 from hushgrid.market.units import Index
@@ -20,7 +20,7 @@ _MOST_DAYS = 365
 
 def add_invitation_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--days", type=float, default=_DAYS, help="an invitation lasts (default %(default)g)")
-    parser.add_argument("--rating-kw", type=parse_rating, help="each new home's; default: as given to init")
+    add_rating_arguments(parser, "each new home (default: as given to init)")
 
 
 def expiry(days: float) -> float:
