@@ -296,7 +296,7 @@ def test_a_deployment_in_format_1_is_continued_without_its_revoked_keys(format_1
     assert not host.verify(0, 0, b"record", by_replaced)
     assert not host.verify(1, 0, b"record", revoked.sign(b"record"))
     assert host.fleet.seed == current.fleet.seed and host.fleet.min_share == 0
-    assert host.fleet.rating_kw.tolist() == [50] * 4 + [100]
+    assert host.fleet.rating_kw.tolist() == [50] * 5
 
 
 def test_a_register_in_format_1_is_checked_against_the_certificates(format_1, hushgrid, tmp_path):
