@@ -46,8 +46,9 @@ def test_a_home_bids_from_the_crowds_outlook_or_is_not_counted(tmp_path, trick):
 @still_open("false prices move a home's outlook, and a crowd on file gateways does not move with it")
 def test_a_home_among_file_gateways_is_not_read_after_four_hours_of_false_prices():
     auditor, outlook, signed = Replica(FLEET), FIRST_OUTLOOK, {}
+    false_price = GRID[np.searchsorted(GRID, 350)]  # a far higher one would be left out of the outlook
     for interval in range(4 * HOUR):
-        announce = replace(auditor.announce(1, GRID[-2:-1], interval), outlook=outlook.digest)
+        announce = replace(auditor.announce(1, [false_price], interval), outlook=outlook.digest)
         auditor.open(announce, EVERYONE)
         reply = auditor.countersign(record_of(FLEET, announce, EVERYONE, (0, 0)))
         signed |= {each.first_interval: each for each in parse_record(reply.record).outlooks}

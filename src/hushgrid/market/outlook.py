@@ -7,11 +7,15 @@ everybody, once an hour, and signs them an hour before they apply.
 The usual price is the median, and not the middle of the range. A few cheap hours at noon would pull that
 below any night's price, and every car would put off charging until its last moment, all together.
 
+Devices doubt the forecast by the spread, so a wide one stops them from preparing for dear hours. It therefore
+leaves out prices that are far from the rest, such as a peak event's, and is no wider than the coming day's.
+
 The forecast has a price for each of the next 24 hours: the day-ahead price where there is one, or else the
 average of that hour on past days. Yesterday's prices alone would send everybody to yesterday's cheapest hour.
 """
 
 import hashlib
+import math
 from collections.abc import Mapping, Sequence
 from typing import Annotated, NamedTuple
 
@@ -27,6 +31,8 @@ _DAYS_AVERAGED = 4
 _LEAST_SPREAD = 20.0
 _LEAST_SPREAD_SHARE = 0.2
 """Of the usual price. With less, batteries of each efficiency would respond in a band of their own."""
+_OUTLIER_DEVIATIONS = 6
+"""A price is left out if it is so many median deviations from the median. See journal/design/spread.md."""
 # Interleaved, so that forgetting the guesses one by one does not tilt the range.
 _FIRST_GUESSES = np.linspace(30.0, 170.0, DAY).reshape(HOUR, -1).T.ravel().tolist()
 _WholePrice = Annotated[int, msgspec.Meta(ge=-(2**31), lt=2**31)]
@@ -87,10 +93,39 @@ def outlook_from(
 
     `premiums` are those of peak events, by the first interval of their hour.
     """
-    cheap, usual, dear = np.quantile([*_FIRST_GUESSES, *prices][-DAY:], (0.1, 0.5, 0.9)).tolist()
-    spread = max(dear - cheap, _LEAST_SPREAD, _LEAST_SPREAD_SHARE * abs(usual))
-    forecast = _forecast(first_interval, usual_day, day_ahead or {}, premiums or {}, usual)
-    return SignedOutlook(first_interval, usual, spread, "", forecast)
+    day_ahead, ordinary = day_ahead or {}, _without_outliers([*_FIRST_GUESSES, *prices][-DAY:])
+    usual, spread = float(np.quantile(ordinary, 0.5)), _spread_of(ordinary)
+    without_events = _forecast(first_interval, usual_day, day_ahead, {}, usual)
+    if without_events and has_day_ahead(day_ahead, first_interval):
+        spread = min(spread, _spread_of(without_events))
+    forecast = _forecast(first_interval, usual_day, day_ahead, premiums or {}, usual)
+    return SignedOutlook(first_interval, usual, max(spread, _least_spread(usual)), "", forecast)
+
+
+def first_interval_ahead(signed_in: int) -> int:
+    """Returns the first interval of an outlook that is signed with that interval's record."""
+    return HOUR * math.ceil(signed_in / HOUR) + HOUR
+
+
+def has_day_ahead(day_ahead: DayAhead, first_interval: int) -> bool:
+    """Returns whether any hour of that outlook has a day-ahead price."""
+    return any(first in day_ahead for first in range(first_interval, first_interval + DAY, HOUR))
+
+
+def _without_outliers(prices: Sequence[float]) -> list[float]:
+    """On a day of nearly equal prices, the median deviation is taken as half of the least spread."""
+    median = float(np.median(prices))
+    deviation = max(float(np.median(np.abs(np.subtract(prices, median)))), _least_spread(median) / 2)
+    return [price for price in prices if abs(price - median) <= _OUTLIER_DEVIATIONS * deviation]
+
+
+def _spread_of(prices: Sequence[float]) -> float:
+    cheap, dear = np.quantile(prices, (0.1, 0.9))
+    return float(dear - cheap)
+
+
+def _least_spread(usual: float) -> float:
+    return max(_LEAST_SPREAD, _LEAST_SPREAD_SHARE * abs(usual))
 
 
 def forecast_from(outlooks: Sequence[SignedOutlook], interval: int) -> list[tuple[int, int]]:

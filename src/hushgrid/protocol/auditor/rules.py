@@ -24,7 +24,6 @@ A request that has been granted before needs none, and is answered as it was the
 
 import hashlib
 import hmac
-import math
 from collections.abc import Sequence
 from functools import lru_cache
 
@@ -36,7 +35,13 @@ from hushgrid.market.connection import curve_kw
 from hushgrid.market.event_rules import EventRules, Events
 from hushgrid.market.events import premiums
 from hushgrid.market.fixed_search import is_fixed_search
-from hushgrid.market.outlook import HOUR, DayAhead, SignedOutlook, first_interval_of, outlook_from
+from hushgrid.market.outlook import (
+    DayAhead,
+    SignedOutlook,
+    first_interval_ahead,
+    first_interval_of,
+    outlook_from,
+)
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import blur_kw
 from hushgrid.market.timetable import Timetable
@@ -348,7 +353,7 @@ def next_outlook(log: IntervalLog, day_ahead: DayAhead, events: Events = ()) -> 
     """Rule 6. Any record will do once the last one applies, or the operator could keep that one for ever."""
     if log.outlooks and log.interval < log.outlooks[-1].first_interval:
         return None
-    first_interval = HOUR * math.ceil(log.interval / HOUR) + HOUR
+    first_interval = first_interval_ahead(log.interval)
     return outlook_from(log.prices, first_interval, log.usual_day, day_ahead, premiums(events, log.interval))
 
 
