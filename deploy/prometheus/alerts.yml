@@ -30,6 +30,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The posted wholesale prices have run out or been lost, so the config's price or a backup's is in use.
+      - alert: HushgridNoDayAhead
+        expr: max by (job) (hushgrid_problem{code="no_day_ahead"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The outlook has no day-ahead prices, so homes plan on past days.
       - alert: HushgridPostsDamaged
         expr: max by (job) (hushgrid_problem{code="posts_damaged"}) == 1
         labels: {severity: critical}

@@ -88,7 +88,9 @@ def test_the_meter_the_prices_and_the_controls_reach_the_ledger(tmp_path: Path) 
         awaited(price=17, import_kw=15, residual_kw=12)
         hours = client.get("/openadr3/events/forecast").json()["intervals"]
         assert [hour["payloads"][0]["values"] for hour in hours] == [[h["id"] // 12 / 1000] for h in hours]
-        assert len(hours) >= 24
+        assert len(hours) >= 24 and "no_day_ahead" not in client.get("/api/health").text
+        (site.machine(AUDITOR) / "prices.csv").write_text("interval,price (per MWh)\n0,50\n")
+        awaited("no_day_ahead")
 
     changes = {
         change for record in records_at(config) if record.controls for change in record.controls.changes

@@ -18,7 +18,7 @@ from hushgrid_testbed.simulator import cluster as simulated
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.stores import FixedMembership
-from tests.protocol.simulated.support import cluster_for
+from tests.protocol.simulated.support import cluster_for, leader_of
 from tests.protocol.support import outcomes, play_until, steady
 
 PERIOD_S, INTERVALS = 20.0, 4 * HOUR + 2
@@ -172,3 +172,16 @@ def test_the_auditor_forecasts_from_its_own_day_ahead_prices_and_the_records(mon
     assert not audit(cluster)
     first_hour = round(fmean(record.price for record in cluster.ledger.records[:HOUR]))
     assert cluster.ledger.records[HOUR].outlooks[-1].forecast == (*range(502, 524), first_hour, -3)
+
+
+@pytest.mark.parametrize(
+    ("prices", "word"),
+    [(None, "no_file"), ({}, "run_out"), ({0: 50.0, 9 * DAY: 50.0}, "run_out"), ({5 * HOUR: 50.0}, "given")],
+)
+def test_the_leader_learns_whether_the_outlook_has_day_ahead_prices(monkeypatch, caplog, prices, word):
+    day_ahead = None if prices is None else lambda: prices
+    monkeypatch.setattr(simulated, "Auditor", partial(Auditor, day_ahead=day_ahead))
+    cluster = cluster_for(steady(40, 2))
+    cluster.run()
+    assert cluster.network.processes[leader_of(cluster)].node.node.health().day_ahead == word
+    assert ("the day-ahead file has no price for the day" in caplog.text) == (word == "run_out")

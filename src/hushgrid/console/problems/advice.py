@@ -14,6 +14,7 @@ ProblemCode = Literal[
     "over_limit",
     "meter_stale",
     "prices_missing",
+    "no_day_ahead",
     "posts_damaged",
     "posts_revoked",
     "control_failed",
@@ -107,6 +108,11 @@ ADVICE: dict[ProblemCode, Advice] = {
         "Wholesale prices missing",
         "The market may clear at a price that the cooperative does not really pay.",
         "Post the wholesale prices again.",
+    ),
+    "no_day_ahead": Advice(
+        "No day-ahead prices",
+        "Homes plan on a forecast from past days, or on none, and so save less.",
+        "Ask the board to keep the auditor's `day_ahead` file up to date. Its log names any fault there.",
     ),
     "posts_damaged": Advice(
         "Posts damaged",

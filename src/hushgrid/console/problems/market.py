@@ -93,6 +93,18 @@ def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -
         yield problem(code="prices_missing", severity="warning", message=message)
 
 
+def forecast_problems(head: Record, day_ahead: str) -> Iterator[Problem]:
+    """`day_ahead` is the auditor's word. An island, or a market with a flat tariff, needs no such file."""
+    if day_ahead == "run_out":
+        why = "the auditor's file is unusable, or has none for the coming day"
+    elif day_ahead == "no_file" and head.price_mark:
+        why = "wholesale prices are posted here, but the auditor's config names no `day_ahead` file"
+    else:
+        return
+    message = f"The outlook has no day-ahead prices: {why}."
+    yield problem(code="no_day_ahead", severity="warning", message=message)
+
+
 def participation_problems(head: Record, homes_needed: int | None, new_homes: int = 0) -> Iterator[Problem]:
     """It is critical once half of the homes that could be spared are missing."""
     counted = head.homes_enrolled - new_homes

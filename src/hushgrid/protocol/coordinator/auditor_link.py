@@ -66,6 +66,8 @@ class AuditorLink:
         """A request has long been, and none has been answered since."""
         self._outage: tuple[float, float, str | None] = math.inf, math.inf, None
         """When that last began and ended, and the `stale_reason` meanwhile."""
+        self.day_ahead = ""
+        """As in the latest `Countersignature`."""
         self.missed_at = -math.inf
         """When no replica was last connected, or none answered."""
 
@@ -185,6 +187,8 @@ class AuditorLink:
         else:
             self._check(self._request, reply)
             self._refusal = None
+            if isinstance(reply, m.Countersignature):
+                self.day_ahead = reply.day_ahead
         self._request = None
         self._reply = reply
         self._preferred = replica

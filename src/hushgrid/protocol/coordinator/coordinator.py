@@ -124,6 +124,7 @@ class CoordinatorMachine:
             concentrators={each: each in connected for each in self._membership.concentrators},
             false_total=cells.problem if cells else None,
             new_homes=leader.new_homes() if leader else 0,
+            day_ahead=self._auditor.day_ahead if leader else "",
             is_superseded=leader is not None and leader.is_superseded(),
             has_an_unproved_head=leader is not None and leader.has_an_unproved_head(),
         )

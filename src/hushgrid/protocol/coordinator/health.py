@@ -53,6 +53,8 @@ class Health(msgspec.Struct, frozen=True):
     """It waits, since neither the auditor nor enough hosts bear out the ledger's newest record."""
     new_homes: int = 0
     """So many have yet to run, by the auditor's word."""
+    day_ahead: str = ""
+    """Only a leader knows: see `Countersignature`."""
 
 
 def added_up(cells: list[PriceChecks]) -> PriceChecks:

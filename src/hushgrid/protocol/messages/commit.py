@@ -125,6 +125,8 @@ class Countersignature(BaseMessage, frozen=True, tag="Countersignature"):
     nonce: int
     record: RecordBody
     """The body of the interval's one record. It may be that of an earlier request."""
+    day_ahead: Word = ""
+    """The coming outlook's day-ahead prices are `given` or `run_out`, or there is `no_file`."""
 
 
 AuditRefusalReason = Literal[

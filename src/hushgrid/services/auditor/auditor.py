@@ -28,7 +28,7 @@ class Auditor(Driver):
         timetable: Timetable,
         log: AuditLog,
         key_problem: Callable[[], str | None] = lambda: None,
-        day_ahead: Callable[[], DayAhead] = dict,
+        day_ahead: Callable[[], DayAhead] | None = None,
         recall: Recall | None = None,
         workers: Workers | None = None,
         mirrored: Callable[[int, int], dict[int, bytes]] = lambda first, limit: {},

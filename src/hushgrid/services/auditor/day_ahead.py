@@ -37,7 +37,7 @@ class _Kept(msgspec.Struct, frozen=True):
 
 
 class DayAheadFile:
-    def __init__(self, path: Path | None, timetable: Timetable, data_dir: Path | None = None) -> None:
+    def __init__(self, path: Path, timetable: Timetable, data_dir: Path | None = None) -> None:
         """The last good file's prices are kept in `data_dir`, for a start at which the file is unusable."""
         self._path, self._timetable = path, timetable
         self._kept = data_dir / _KEPT_FILE if data_dir else None
@@ -50,8 +50,6 @@ class DayAheadFile:
 
     def prices(self) -> DayAhead:
         """Reads the file again if it has changed."""
-        if self._path is None:
-            return {}
         seen: object = "missing"
         with contextlib.suppress(OSError):
             status = self._path.stat()

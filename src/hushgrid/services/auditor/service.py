@@ -39,7 +39,8 @@ def serve(config: AuditorConfig) -> None:
         threading.Thread(target=log_warnings, args=(reader,), daemon=True).start()
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
-        day_ahead = DayAheadFile(config.day_ahead, config.timetable, config.data_dir).prices
+        path = config.day_ahead
+        day_ahead = DayAheadFile(path, config.timetable, config.data_dir).prices if path else None
         note = note_of(config.source) if config.source else None
         chain = runtime.membership.fleet.seed + runtime.membership.directory.label
         recall = recall_from(note, runtime, chain) if note else None
