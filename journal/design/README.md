@@ -47,6 +47,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [One exact set an interval](one-exact-set.md) | Blurred openings, and the price search that they allow | |
 | [Is one exact set always enough?](never-stale.md) | The cases most likely to waste that one set | |
 | [What the operator can put into a bid](outlook.md) | Why the auditor signs one outlook for all | |
+| [A spread that one dear evening does not move](spread.md) | Which prices the outlook leaves out | |
 | [Where the auditor keeps its log](auditor-log.md) | Pages, replicas and damage | |
 | [What the auditor's log can show](auditor-warnings.md) | Warnings that are seldom false | |
 | [The auditor's workers](auditors-workers.md) | Checking proofs on many cores | |
