@@ -33,6 +33,7 @@ from hushgrid.protocol import messages
 from hushgrid.protocol.record import FIELDS, BadRecord, LateAct, Record, pack_agents, parse_record
 from hushgrid.system.errors import Rejected
 from hushgrid.transport import fetching, framing
+from tests.protocol.outer import pin
 from tests.records import with_lists
 
 HANG_S = 60
@@ -98,6 +99,7 @@ def valid_frames(rng):
     sent = [messages.encode(example(kind, rng)) for kind in kinds for _ in range(5)]
     agents = np.arange(40, dtype=np.int32)
     records = [listing(example(inspect.type_info(Record), rng), agents[::n]).body for n in range(1, 9)]
+    records.append(pin.record().body)  # most drawn ones contradict themselves, and under some seeds all do
     directories = []
     for links in (None, np.array([[0, 1], [1, 0]], np.int32)):
         fleet = Fleet(1, b"seed", -1.0, 9.0, 1, 2, agents % 2, agents > 37, agents != 3, agents // 9, links)
