@@ -41,7 +41,8 @@ _ROOT = Path(__file__).parents[2]
 _INTERVAL_H = 1 / 12
 _HOME = """host = "node.toml"
 mqtt = {{ port = {port} }}
-devices.base = {{}}
+main_fuse = {{ amps = 200, phases = 3 }}
+devices.base = {{ includes = [] }}
 devices.battery = {{ capacity_kwh = 13.5, max_kw = 5 }}
 devices.heat_pump = {{ max_kw = 3 }}
 devices.car = {{}}

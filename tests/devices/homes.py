@@ -29,13 +29,13 @@ def fresh(**powers_kw):
 
 
 class Agent:
-    """One life of a home's agent, ten seconds into interval 0."""
+    """One life of a home's agent in a box, ten seconds into interval 0."""
 
     def __init__(self, folder, devices, terms=NO_TERMS, top=""):
         gate_at = round(time.time()) - 10
         (folder / "node.toml").write_text(f"number = 0\n[timetable]\nfirst_gate_at = {gate_at}\n")
         (folder / "home.toml").write_text(f'host = "node.toml"\n{top}\n[mqtt]\n{devices}')
-        config = load_home(folder / "home.toml")
+        config = load_home(folder / "home.toml", asks_later=True)
         config.host.data_dir.mkdir(parents=True, exist_ok=True)
         fleet = mock.Mock(limits=(-1000, 1000), rating_of=np.full(1, 99.0).take, terms_at=lambda _: terms)
         runtime = mock.Mock(now=time.monotonic, wall=time.time, **{"membership.fleet": fleet})
@@ -100,6 +100,7 @@ def envelope(limit_kw):
     return NO_TERMS.with_envelopes(np.full(1, limit_kw), np.full(1, limit_kw))
 
 
+FUSE = "main_fuse = { amps = 63, phases = 3 }"
 SOLAR = "[devices.solar]\npeak_kw = 6\n"
 BATTERY = "[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5\n"
 PLUGGED_IN = {"power_kw": 0, "needed_kwh": 10, "leaves_in_h": 8}

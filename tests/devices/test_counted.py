@@ -102,7 +102,8 @@ def test_ocpp_with_a_late_car_behind_a_meter_and_a_fuse(site):
         lowest_kw = min(lowest_kw, charger.kw())
         return house_kw + charger.kw()
 
-    site.start(DEAR, car(3, hours=2, energy_kwh=20), 'includes = ["car"]', "main_fuse_kw = 14")
+    fuse = "main_fuse = { amps = 200, phases = 3 }\nmain_fuse_kw = 14"
+    site.start(DEAR, car(3, hours=2, energy_kwh=20), 'includes = ["car"]', fuse)
     eventually(lambda: charger.profile)
     site.expect(true_kw, intervals=8)
     assert lowest_kw == pytest.approx(11.04) and "late" not in site.status()

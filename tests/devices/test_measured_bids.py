@@ -2,7 +2,6 @@
 
 import random
 from dataclasses import replace
-from functools import partial
 
 import pytest
 
@@ -184,73 +183,29 @@ LAYOUTS = [(), ("car",), ("battery",), ("car", "battery", "solar")]
 
 
 @pytest.mark.parametrize("behind_meter", LAYOUTS, ids="+".join)
-@pytest.mark.parametrize("is_said", [True, False], ids=["said", "found out"])
 @pytest.mark.parametrize(("meter_every_s", "car_every_s"), [(1, 1), (10, 1), (1, 15)])
-def test_a_device_behind_the_meter_is_counted_once(behind_meter, is_said, meter_every_s, car_every_s):
+def test_a_device_behind_the_meter_is_counted_once(behind_meter, meter_every_s, car_every_s):
     devices = {"car": charger(60, reports_every_s=car_every_s), "battery": battery(), "solar": inverter(3.4)}
-    home = SimulatedHome(behind_meter=behind_meter, includes=behind_meter if is_said else None, **devices)
+    home = SimulatedHome(behind_meter=behind_meter, includes=behind_meter, **devices)
     home.meter_every_s = meter_every_s
-    for price in () if is_said else (CHEAP, DEAR, NEGATIVE, DEAR):
-        home.run(price)
     assert worst_kw(home.run(DEAR) + home.run(CHEAP, 2) + home.run(DEAR)) < 0.05
     assert home.household.net_kw() == pytest.approx(0.5 - 3.4 - 5)
-    said = home.shown("base")
-    assert [name for name in devices if f'"{name}"' in said] == ([] if is_said else list(behind_meter))
 
 
-@pytest.mark.parametrize("includes", [("car",), None])
 @pytest.mark.parametrize("car_every_s", [1, 30])
-def test_such_a_car_does_not_keep_stopping_to_spare_the_fuse(includes, car_every_s):
+def test_such_a_car_does_not_keep_stopping_to_spare_the_fuse(car_every_s):
     home = SimulatedHome(
-        0.5, 14, behind_meter=["car"], includes=includes, car=charger(reports_every_s=car_every_s)
+        0.5, 14, behind_meter=["car"], includes=["car"], car=charger(reports_every_s=car_every_s)
     )
     home.run(DEAR)
-    later = home.run(CHEAP, 7)[0 if includes else 3 :]
+    later = home.run(CHEAP, 7)
     assert min(min(interval.devices_kw) for interval in later) == pytest.approx(11.04)
-
-
-@pytest.mark.parametrize("make", [partial(charger, phases=1), partial(inverter, 4)], ids=["car", "solar"])
-def test_one_that_never_moves_is_turned_down_for_an_interval_to_find_out(make):
-    home = SimulatedHome(behind_meter=["it"], it=make())
-    intervals = home.run(CHEAP, 7)
-    assert abs(intervals[0].devices_kw[-1]) > 3 and worst_kw(intervals[2:]) < 0.05
-    assert 'includes = ["it"]' in home.shown("base")
-    home.restart()
-    assert worst_kw(home.run(CHEAP)) < 0.05
-
-
-def test_one_reading_below_zero_does_not_put_the_panels_behind_the_meter():
-    home = SimulatedHome(it=inverter(4))
-    home.run(
-        CHEAP, at={20: partial(setattr, home, "load_kw", -0.4), 21: partial(setattr, home, "load_kw", 0.5)}
-    )
-    assert worst_kw(home.run(CHEAP, 2)) < 0.05 and not home.shown("base")
-
-
-def test_several_are_tried_one_after_another():
-    home = SimulatedHome(behind_meter=["a", "b", "c"], **{name: charger(phases=1) for name in "abc"})
-    assert worst_kw(home.run(CHEAP, 6)[4:]) < 0.05
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the energy of a probe is not bid")
 def test_panels_that_are_held_give_just_what_is_counted():
     home = SimulatedHome(includes=[], solar=inverter(5))
     assert worst_kw(home.run(NEGATIVE, 3)[1:]) < 0.01
-
-
-def test_one_that_the_file_leaves_out_is_counted_once_from_its_second_step():
-    home = SimulatedHome(behind_meter=["car", "solar"], includes=["solar"], car=charger(), solar=inverter(2))
-    intervals = [interval for price in [DEAR, CHEAP] * 3 for interval in home.run(price)]
-    assert worst_kw(intervals[3:]) < 0.05 and 'includes = ["solar", "car"]' in home.shown("base")
-
-
-def test_a_battery_that_is_cut_as_the_house_draws_more_is_not_thought_to_have_left_the_meter():
-    home = SimulatedHome(1, 7, behind_meter=["battery"], battery=battery())
-    home.run(DEAR)
-    home.run(CHEAP)
-    for _ in range(6):
-        home.run(CHEAP, at={25: partial(setattr, home, "load_kw", home.load_kw + 0.9)})
-        assert 'includes = ["battery"]' in home.shown("base")
 
 
 def busy_house(seed):
@@ -280,38 +235,20 @@ def busy_house(seed):
         "pump": heat_pump(does=ramping(0.05), reports_every_s=draw.choice([10, 60])),
         "solar": inverter(3),
     }
-    home = SimulatedHome(fuse_kw=17, behind_meter=[[], ["car"], [*devices]][seed % 3], **devices)
+    inside = [[], ["car"], [*devices]][seed % 3]
+    home = SimulatedHome(fuse_kw=17, behind_meter=inside, includes=inside, **devices)
     home.meter_every_s = draw.choice([1, 10])
     return home, dict.fromkeys(range(300), second)
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
-def test_in_a_busy_house_the_meter_is_known_within_an_hour_and_no_device_is_blamed(seed, monkeypatch):
+def test_in_a_busy_house_no_device_is_blamed(seed, monkeypatch):
     monkeypatch.setattr("tests.devices.simulated_home.PERIOD_S", 300)
     home, at = busy_house(seed)
-    for interval, price in enumerate([CHEAP, 60, DEAR, NEGATIVE, 100, 140] * 3):
+    for price in [CHEAP, 60, DEAR, NEGATIVE, 100, 140] * 3:
         home.run(price, at=at)
         assert not any("does not follow" in home.shown(name) for name in home.devices)
-        found = [name for name in home.devices if f'"{name}"' in home.shown("base")]
-        assert interval < 12 or found == home.behind_meter
-
-
-def test_a_house_that_only_looks_so_is_tried_once():
-    home = SimulatedHome(5, it=charger(phases=1))
-    intervals = home.run(CHEAP, 30)
-    assert worst_kw(intervals) < 0.05 and sum(each.counted_kw < 8.6 for each in intervals) == 1
-
-
-def test_a_kettle_that_once_starts_with_the_car_misleads_only_until_the_car_stops():
-    home = SimulatedHome(it=charger(phases=1))
-    home.run(DEAR)
-    for _ in range(2):
-        home.run(
-            CHEAP, at={0: partial(setattr, home, "load_kw", 4.2), 30: partial(setattr, home, "load_kw", 0.5)}
-        )
-        home.run(DEAR)
-        assert not home.shown("base")
 
 
 @pytest.mark.parametrize("rise_kw", [9, 0.6], ids=["quick", "slow"])

@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 
 from hushgrid.devices.adapters.port import PHASE_KW
-from hushgrid.services.home.status import describe
-from tests.devices.homes import AGENT, BATTERY, PLUGGED_IN, Agent, envelope
+from tests.devices.homes import AGENT, BATTERY, FUSE, PLUGGED_IN, Agent, envelope
 from tests.devices.simulated_home import CHEAP, DEAR, Device, SimulatedHome, battery, charger, inverter
 from tests.devices.whole_house import KW_PER_AMP, House, late_by, modal_battery, tank, wallbox
 
@@ -303,7 +302,7 @@ def test_a_small_tank_is_heated_only_to_its_limit_and_is_counted_so(water_c, eve
 
 @pytest.mark.parametrize(("base_kw", "leaves_in_h"), [(0.7, 8), (2.7, 0.5), (9.5, 8), (-7, 8)])
 def test_a_bid_is_cut_to_its_homes_rating_so_that_nobody_sees_it_left_out(tmp_path, base_kw, leaves_in_h):
-    agent = Agent(tmp_path, f"[devices.base]\nincludes = []\n{BATTERY}[devices.car]\n")
+    agent = Agent(tmp_path, f"[devices.base]\nincludes = []\n{BATTERY}[devices.car]\n", top=FUSE)
     agent.home._membership.fleet.rating_of = rating_of = np.full(1, 10.0).take
     agent.report("base", power_kw=base_kw)
     agent.report("battery", power_kw=0, soc_percent=50)
@@ -330,89 +329,3 @@ def test_a_meter_whose_reading_seems_old_does_not_count_a_step_twice(spread_s):
     home.run(DEAR, 2)
     intervals = home.run(CHEAP, 2)
     assert min(min(each.devices_kw) for each in intervals) > 11 and intervals[1].error_kw < 0.05
-
-
-@pytest.mark.parametrize(
-    ("amps", "phases", "cars_phases"),
-    [
-        (13, 3, 1),
-        (25, 3, 1),
-        (16, 3, 1),
-        (25, 3, 3),
-        (13, 3, 3),
-        (35, 1, 1),
-        (63, 1, 1),
-    ],
-)
-def test_a_fuse_that_is_given_only_in_kilowatts_is_kept_on_each_phase(tmp_path, amps, phases, cars_phases):
-    devices = f"[devices.base]\nincludes = []\n[devices.car]\nmax_amps = 63\nphases = {cars_phases}\n"
-    agent = Agent(tmp_path, devices, top=f"main_fuse_kw = {phases * amps * KW_PER_AMP}")
-    agent.report("base", power_kw=5 * phases * KW_PER_AMP)
-    agent.report("car", **PLUGGED_IN | {"leaves_in_h": 0.5})
-    car_kw = agent.home.bids(0, AGENT).p_max_kw.sum() - 5 * phases * KW_PER_AMP
-    assert car_kw / cars_phases / KW_PER_AMP == pytest.approx(amps - 5, abs=0.01)
-    assert f"kept as {phases} x {amps} A. Give your fuse" in describe(agent.home._status)
-
-
-def test_a_fuse_in_kilowatts_leaves_the_heating_the_whole_sum(tmp_path):
-    devices = "[devices.base]\nincludes = []\n[devices.heat_pump]\nmax_kw = 3\n[devices.car]\n"
-    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17")
-    agent.report("base", power_kw=14)
-    agent.report("heat_pump", power_kw=0, indoor_c=16, outdoor_c=-5)
-    assert agent.home._household.bids(0, AGENT).p_min_kw.sum() == pytest.approx(17)
-
-
-@pytest.mark.parametrize(("needed_kwh", "most_kw"), [(0, 3 + 5), (20, 25 * KW_PER_AMP)])
-def test_a_fuse_in_kilowatts_holds_a_battery_back_only_while_a_car_may_draw(tmp_path, needed_kwh, most_kw):
-    devices = (
-        "[devices.base]\nincludes = []\n[devices.car]\n[devices.battery]\ncapacity_kwh = 99\nmax_kw = 5\n"
-    )
-    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
-    agent.report("base", power_kw=3)
-    agent.report("battery", power_kw=0, soc_percent=50)
-    agent.report("car", power_kw=0, needed_kwh=needed_kwh, leaves_in_h=12)
-    assert agent.home.bids(0, AGENT).p_max_kw.sum() == pytest.approx(most_kw)
-
-
-def test_a_car_that_is_silent_may_draw(tmp_path):
-    """The meter shows 20 A, which may all be that car's."""
-    devices = f'[devices.base]\nincludes = ["car"]\n[devices.car]\n{BATTERY}'
-    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
-    agent.report("base", power_kw=20 * KW_PER_AMP)
-    agent.report("battery", power_kw=0, soc_percent=50)
-    assert agent.home.bids(0, AGENT).p_max_kw.sum() == pytest.approx(25 * KW_PER_AMP)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="9 kW is also a usual supply on one phase")
-def test_a_small_fuse_whose_sum_is_rounded_is_kept_on_each_phase(tmp_path):
-    agent = Agent(tmp_path, "[devices.base]\nincludes = []\n[devices.car]\n", top="main_fuse_kw = 9")
-    agent.report("base", power_kw=0.5)
-    agent.report("car", **PLUGGED_IN)
-    assert agent.home.bids(0, AGENT).p_max_kw.sum() <= 13.1 * KW_PER_AMP
-
-
-HAS_THE_SUM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one that is due has all of the sum"
-)
-
-
-@pytest.mark.parametrize("phases", [1, 3])
-@pytest.mark.parametrize("plans", [{}, pytest.param({"leaves_in_h": 0.5}, marks=HAS_THE_SUM)])
-def test_a_fuse_in_kilowatts_leaves_room_for_a_kettle_on_the_cars_phase(tmp_path, phases, plans):
-    devices = f"[devices.base]\nincludes = []\n[devices.car]\nphases = {phases}\n"
-    agent = Agent(tmp_path, devices, top="main_fuse_kw = 17.25")
-    agent.report("base", power_kw=3)
-    agent.report("car", **PLUGGED_IN | plans)
-    assert 3 + (agent.home.bids(0, AGENT).p_max_kw.sum() - 3) / phases <= 25 * KW_PER_AMP + 0.01
-
-
-@pytest.mark.parametrize("behind_meter", [["it"], []])
-def test_panels_are_counted_once_from_the_start_though_their_meter_has_no_includes(behind_meter):
-    assert SimulatedHome(behind_meter=behind_meter, it=inverter(4)).run(CHEAP)[0].error_kw < 0.05
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with no `includes`, only a step shows what load a meter has"
-)
-def test_a_load_behind_a_meter_with_no_includes_is_counted_once_from_the_start():
-    assert SimulatedHome(behind_meter=["it"], it=charger(phases=1)).run(CHEAP)[0].error_kw < 0.05

@@ -77,7 +77,7 @@ def test_the_ledger_counts_what_odd_chargers_draw(tmp_path, stack):
         f"energy_kwh = {200 if name == 'hurries' else 10}, departure = {departure:%T} }}\n"
         for name in quirks
     )
-    home = Home(tmp_path, stack, f"ocpp.port = {port}\n{cars}")
+    home = Home(tmp_path, stack, f"main_fuse = {{ amps = 200, phases = 3 }}\nocpp.port = {port}\n{cars}")
     eventually(lambda: listening(port))
     chargers = {name: Charger(port, stack, name, **each) for name, each in quirks.items()}
     for has_register in True, False:

@@ -2,7 +2,6 @@
 
 import pytest
 
-from hushgrid.devices.assumed_fuse import AssumedFuse
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, heat_pump, inverter
 from tests.devices.whole_house import KW_PER_AMP, House, tank, wallbox
 
@@ -78,25 +77,6 @@ def test_charge_now_takes_all_that_the_fuse_leaves_beside_the_heating(pumps, car
     house.choose("car", charge_now=True)
     assert house.run(DEAR, 2)[1].error_kw < 0.05 and not house.over_s
     assert house.devices["car"].power_kw == pytest.approx(car_kw, abs=0.03)
-
-
-class HomeWithAnAssumedFuse(SimulatedHome):
-    fuse = AssumedFuse.of(12, 1)
-
-
-def test_an_assumed_fuse_leaves_a_car_that_is_due_what_an_even_house_would():
-    home = HomeWithAnAssumedFuse(3, includes=[], car=wallbox())
-    assert home.run(DEAR, 2)[1].devices_kw[-1] == pytest.approx(3, abs=0.03)
-
-
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_it_leaves_the_heating_its_duty_beside_a_car_that_does_not_obey(is_lost):
-    car, pump = wallbox(16, does=lambda _: 3.68), heat_pump(16)
-    home = HomeWithAnAssumedFuse(1.5, includes=[], car=car, pump=pump)
-    car.is_online = not is_lost
-    for _ in range(12):
-        home.run(CHEAP)
-        assert pump.power_kw == pytest.approx(3)
 
 
 def test_panels_that_are_lost_with_their_meter_make_no_room():

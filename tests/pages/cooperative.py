@@ -153,7 +153,7 @@ class Cooperative:
             "cooler": {"kind": "heat_pump", "cooling": True, "max_kw": 2, "min_c": 23, "max_c": 26},
         }
         links = {name: {"port": ports[name]} for name in ("mqtt", "ocpp")}
-        change_config(folder / "home.toml", devices=devices, **links)
+        change_config(folder / "home.toml", main_fuse={"amps": 200, "phases": 3}, devices=devices, **links)
 
     def _told_kw(self, device: str) -> float:
         command = self.mqtt.last_json(f"{_TOPIC}/{device}/setpoint")

@@ -97,6 +97,7 @@ class OneHome:
         (file := self.folder / "home.toml").write_text('host = "node.toml"')
         change_config(
             file,
+            main_fuse={"amps": 200, "phases": 3},
             mqtt={"host": "127.0.0.1", "port": ports["mqtt"]},
             ocpp={"host": "127.0.0.1", "port": ports["ocpp"]},
             page={"listen": f"127.0.0.1:{ports['page']}", "password": PASSWORD},

@@ -26,6 +26,7 @@ from tests.support import eventually, free_port
 ROOT = Path(__file__).parents[2]
 PAGE = "".join((ROOT / "docs" / name).read_text() for name in ("home.md", "mqtt.md", "devices.md"))
 FULL_HOME, OTHER_TOPICS, GENERATORS, WITH_BOILER = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
+INCLUDES = 'includes = ["solar", "battery", "heat_pump", "car"]'
 AGENT = np.zeros(1, np.int32)
 
 
@@ -78,9 +79,9 @@ def test_the_example_of_a_new_device_works(load, tmp_path, monkeypatch):
         (FULL_HOME, "{ soc_percent", "{ soc", "topics names soc"),
         (FULL_HOME, "inverter/battery/soc", "inverter/#", "topics"),
         (FULL_HOME, "sixteen or more characters", "short", "ocpp.password"),
-        (FULL_HOME, "[devices.base]", '[devices.base]\nincludes = ["van"]', r"no \[devices.van\]"),
-        (FULL_HOME, "[devices.base]", '[devices.base]\nincludes = ["base"]', "include itself"),
-        (FULL_HOME, "[devices.base]", '[devices.base]\nincludes = ["car", "car"]', "List it only under"),
+        (FULL_HOME, INCLUDES, 'includes = ["van"]', r"no \[devices.van\]"),
+        (FULL_HOME, INCLUDES, 'includes = ["base"]', "include itself"),
+        (FULL_HOME, INCLUDES, 'includes = ["car", "car"]', "List it only under"),
         (GENERATORS, "[mqtt]", "", r"add an \[mqtt\] table"),
         (GENERATORS, "price = 140", "price = 10", "bands must rise"),
         (GENERATORS, "cost = {", "# {", "either cost or bands"),

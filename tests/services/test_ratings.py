@@ -93,7 +93,7 @@ def test_nor_does_the_ledger_show_when_a_home_passes_its_rating_at_any_price():
 HOME = "host-5"
 METER, SETPOINT = "hushgrid/home/base/power_kw", "hushgrid/home/battery/setpoint"
 READINGS = {METER: 1, "hushgrid/home/battery/power_kw": 0, "hushgrid/home/battery/soc_percent": 60}
-DEVICES = "[devices.base]\n[devices.battery]\ncapacity_kwh = 13.5\nmax_kw = 5\n"
+DEVICES = "[devices.base]\nincludes = []\n[devices.battery]\ncapacity_kwh = 13.5\nmax_kw = 5\n"
 
 
 @pytest.mark.processes

@@ -22,6 +22,9 @@ LAG_S = 1.5  # A limit may be passed by so long at full power: readings and comm
 PASSWORD = "sixteen or more characters"
 
 
+FUSE = "main_fuse = { amps = 200, phases = 3 }\n"  # which a car requires, and no load here reaches
+
+
 class House:
     """A meter. Subclasses add devices."""
 
@@ -36,8 +39,9 @@ class House:
         self.write_config()
 
     def write_config(self):
+        fuse = FUSE if "[devices.car]" in self.devices else ""
         (self.host.dir / "home.toml").write_text(
-            f'host = "node.toml"\n[mqtt]\nhost = "10.99.0.1"\nport = {MQTT}\n'
+            f'host = "node.toml"\n{fuse}[mqtt]\nhost = "10.99.0.1"\nport = {MQTT}\n'
             f'home = "{self.host.name}"\n{self.devices}'
         )
 
@@ -81,6 +85,7 @@ class House:
 
 class FullHouse(House):
     devices = """[devices.base]
+includes = []
 [devices.battery]
 capacity_kwh = 0.06
 max_kw = 5
@@ -195,6 +200,7 @@ class Garage(House):
         return f"""[ocpp]
 host = "{self.host.ip}"
 [devices.base]
+includes = []
 [devices.car]
 max_amps = {self.AMPS}
 phases = 3

@@ -1,6 +1,7 @@
 """`hushgrid home`: run one home's agent, or show what it is doing."""
 
 import argparse
+import os
 import time
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import msgspec
 from hushgrid.services.home.config import load_home
 from hushgrid.services.home.home import run_home
 from hushgrid.services.home.status import STATUS_FILE, HomeStatus, describe
+from hushgrid.services.host.reports import DESCRIPTOR_VARIABLE
 from hushgrid.system.errors import BadInput
 
 
@@ -23,7 +25,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    config = load_home(arguments.config)
+    is_in_a_box = DESCRIPTOR_VARIABLE in os.environ
+    config = load_home(arguments.config, asks_later=is_in_a_box or arguments.status)
     if arguments.status:
         _print_status(config.host.data_dir / STATUS_FILE)
         return 0

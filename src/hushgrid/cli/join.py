@@ -45,8 +45,7 @@ from hushgrid.transport.enrolment import Visit
 from hushgrid.transport.nats import trusting
 
 _BEACON_WITHIN_S = 2 * BEACON_EVERY_S
-_SAY_INCLUDES = 'Then write includes = ["car"] under [devices.base], or the agent will find it out.'
-_ASK_FUSE = "The house's main fuse, as phases x amps, such as 3x25 or 1x63, or Enter to skip: "
+_ASK_FUSE = "The house's main fuse, as phases x amps, such as 3x25 or 1x63, or Enter if you have no car: "
 _AGAIN = "Run the same command again later"
 
 
@@ -69,7 +68,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--meter-includes",
         nargs="*",
         metavar="DEVICE",
-        help="the devices that the house's meter also measures, such as car (default: ask or find out)",
+        help="the devices that the house's meter also measures, such as car (default: ask)",
     )
     add("--fuse", metavar="PHASESxAMPS", help="the house's main fuse, such as 3x25 (default: ask)")
     add("--page", nargs="?", const="0.0.0.0:8480", metavar="HOST:PORT", help="serve the home's own page")
@@ -100,8 +99,10 @@ def main(arguments: argparse.Namespace) -> int:
         print(f"Kept {folder / HOME_FILE} as it was.")
     elif not arguments.sunspec:
         print(f"Describe your devices in {folder / HOME_FILE}. So far it expects only a meter, over MQTT.")
-    if "[devices.base" in home_file and "includes" not in home_file:
-        print(f"Does the meter also measure a car or another listed device? {_SAY_INCLUDES}")
+    if not had_file and fuse is None:
+        print("Before you add a car, give `main_fuse` in that file.")
+    if "[devices.base" in home_file:
+        print("Name each device that you add in the meter's `includes`, if that also measures it.")
     if arguments.page and not had_file:
         print(f"The page's password is in {folder / HOME_FILE}.")
     print(f"Start: hushgrid box home {folder / HOME_FILE}")
@@ -122,7 +123,7 @@ def _ask_fuse(given: str | None) -> Fuse | None:
 
 
 def _ask_includes(given: list[str] | None, found: list[str], has_a_meter: bool) -> list[str] | None:
-    """None leaves it to the agent. Only somebody at a terminal is asked."""
+    """Returns None if there is no answer. Only somebody at a terminal is asked."""
     if given is not None or not sys.stdin.isatty():
         return given
     if not has_a_meter:
@@ -131,7 +132,8 @@ def _ask_includes(given: list[str] | None, found: list[str], has_a_meter: bool) 
         f"Which devices does the house's meter also measure, such as {' '.join(found or ['car', 'battery'])}?"
     )
     try:
-        names = input("Their names, or `none`, or Enter to skip: ").lower().replace(",", " ").split()
+        otherwise = "for all of those" if found and has_a_meter else "to skip"
+        names = input(f"Their names, or `none`, or Enter {otherwise}: ").lower().replace(",", " ").split()
     except EOFError:
         return None
     return [] if names == ["none"] else names or None

@@ -76,8 +76,6 @@ class Appliance:
     """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
     may_hold_kw: float = 0.0
     """Of a car that bids nothing, since others would leave it too little. It may still hold this much."""
-    is_on_trial: bool = False
-    """It is bid at half its power, to see whether the house's meter follows."""
     may_export: bool = True
     """It is false for a battery whose exports another battery in its home would store."""
     response: Response = field(default_factory=Response)

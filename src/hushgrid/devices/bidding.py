@@ -2,7 +2,7 @@
 
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
-- So is every device while its owner has paused the home. The home still takes part, so nobody can tell.
+- So is every device while its owner has paused the home. Outside a peak event, nobody can tell.
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
@@ -25,8 +25,7 @@ from dataclasses import replace
 import numpy as np
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
-from hushgrid.devices.appliance import SLOWEST_CAR_KW, Appliance, Switched
-from hushgrid.devices.assumed_fuse import AssumedFuse, AssumedPhases
+from hushgrid.devices.appliance import SLOWEST_CAR_KW, Appliance
 from hushgrid.devices.crowding import crowded_h
 from hushgrid.devices.limits import (
     OBEYS_WITHIN_S,
@@ -87,8 +86,7 @@ class Bidder:
         """The devices that share the room."""
         forbid_futile_exports(self.counted)
         self.main_fuse_kw = min(main_fuse_kw, fuse.total_kw) if fuse else main_fuse_kw
-        kind = AssumedPhases if isinstance(fuse, AssumedFuse) else Phases
-        self._phases = kind(fuse, self.devices, self.meters) if fuse else None
+        self._phases = Phases(fuse, self.devices, self.meters) if fuse else None
         self._limits = limits
         self.agent: Index = np.full(1, -1, np.int32)
         self.rating_kw = math.inf
@@ -107,9 +105,9 @@ class Bidder:
         rooms = self._fuse_rooms(self.rest_kw(), self._phases.limit() if self._phases else None)
         lost = [each for each in self._unmetered(self.counted) if _is_unheard(each)]
         limits = rooms.with_sum_within(envelope).with_none_made_by(lost).limits
-        if self.main_fuse_kw == math.inf or all(meter.is_described for meter in self.meters.values()):
-            return Rooms(limits)
         in_doubt = [device for meter in self.meters.values() for device in meter.in_doubt]
+        if self.main_fuse_kw == math.inf or not in_doubt:
+            return Rooms(limits)
         return Rooms((Limit(rooms.total, dict.fromkeys(in_doubt, Share(makes_room=False))), *limits))
 
     def _unmetered(self, devices: Iterable[Appliance]) -> list[Appliance]:
@@ -193,9 +191,6 @@ class Bidder:
         if imbalance_kw:
             self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
-        for meter in self.meters.values():
-            if is_new_interval and (tried := meter.on_trial()):
-                _halve(tried)
         self._cut_duties()
         for limit in self.rooms.limits:
             self._hold_back_cars(limit)
@@ -239,7 +234,7 @@ class Bidder:
         if device.is_let_go:
             device.held_kw = None
         device.narrowed = device.must_reach_kw = None
-        device.may_hold_kw, device.is_on_trial = 0.0, False
+        device.may_hold_kw = 0.0
 
     def _as_measured(self, device: Appliance, bid: list[Segment]) -> list[Segment]:
         if (meter := self.meters.get(device)) and (meter.included or device.is_unsteered):
@@ -388,16 +383,6 @@ def _must_show_its_power(device: Appliance, outlook: Outlook) -> bool:
         return False
     needed_kwh, left_h = (device.port.latest(name) or 0.0 for name in ("needed_kwh", "leaves_in_h"))
     return needed_kwh > SLOWEST_CAR_KW * max(0.0, left_h - float(car.spare_h + outlook.interval_h))
-
-
-def _halve(device: Appliance) -> None:
-    """Caps its bid at half of its power, or at zero if it can't run at that. A duty comes first."""
-    claim, half_kw, device.is_on_trial = device.claim, device.port.fixed_kw() / 2, True
-    if half_kw < 0:
-        device.bid = capped(device.bid, min(half_kw, claim.most_kw), math.inf)
-    else:
-        cannot_run = half_kw < claim.least_on_kw or isinstance(device.port.model, Switched)
-        device.bid = capped(device.bid, -math.inf, max(0.0 if cannot_run else half_kw, claim.least_kw))
 
 
 def _given_up_by(segment: Segment, floor: float, cap: float) -> Segment:

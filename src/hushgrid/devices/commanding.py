@@ -163,8 +163,6 @@ class Commander:
         At a price that the device would not take, its sun may not grow at all. Exports earn no fee.
         """
         price = self.orders.price
-        if device.is_on_trial:
-            return -math.inf
         if price is None:
             gives_all = self.orders.wanted_kw[device] <= float(limits_kw(device.bid)[0]) + SAME_KW
             return math.inf if gives_all else -math.inf

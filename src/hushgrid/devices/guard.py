@@ -325,7 +325,7 @@ def _past_noise_kw(kw: float) -> float:
 def _own_kw(device: Appliance) -> float | None:
     """What a car or panels would do on their own. None for a device whose command is not a ceiling."""
     if isinstance(model := device.port.model, Car):
-        return float(model.max_amps * model.kw_per_amp) * device.response.draws.share
+        return device.port.rated_kw * device.response.draws.share
     if isinstance(model, Solar) and device.port.sun:  # beyond its limit, its sun is unknown
         return -float(model.peak_kw)
     if isinstance(model, Solar):

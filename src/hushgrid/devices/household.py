@@ -469,13 +469,11 @@ class Household:
         return Lapse(self._period_ends_at - self._set_back.seconds(), self._period_over_at - self._now())
 
     def _notes(self, device: Appliance) -> list[str | None]:
-        meter = self._bidder.meters.get(device)
         cut = why_cut(device) if self._commander.is_cut(device) else None
         uncharged = why_not_charged(device, self._envelope(), self._bidder.main_fuse_kw)
-        finding = meter.finding if meter else None
         late, lost = self._late_cars.warnings.get(device), None if device.problem else device.port.lost_link
         blind = BLIND if device in self._bidder.blind_meters() else None
-        return [lost, blind, late, cut, uncharged, self._gaps.note(device), finding]
+        return [lost, blind, late, cut, uncharged, self._gaps.note(device)]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

@@ -8,19 +8,16 @@ keep moving, no such moment comes. The rest then stays as it was for as long as 
 An overload brings a cut, and with it a span. So from an overload until the next steady moment, the rest is
 what it was in that overload, plus whatever the meter has risen by since the cut.
 
-The home's file need not say which devices the meter includes: `meter_evidence` weighs that, from how the
-meter and the devices have moved between two steady moments. While it exports, it includes the panels.
+The home's file says which devices the meter includes. Until it does, they are *in doubt*: each is counted
+beside the meter, and what it gives makes no room under the fuse.
 """
 
-import logging
 import math
 from collections.abc import Mapping, Sequence
-from itertools import compress, pairwise
+from itertools import pairwise
 from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.meter_evidence import MOST_EVIDENCE, SUREST, Step, weighed
-from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.trace import Sample
 
@@ -28,15 +25,9 @@ _STEADY_KW = 0.2
 _STEADY_LASTS = 6
 """In lags. A steady moment says nothing of the rest once the devices have been moving for longer."""
 _NOISE_KW = 0.15
-_LEAST_TRIED_KW = 1.0
 _ODDS = "on the meter"
-"""Kept by a device's port: the logarithm of the odds that the house's meter includes it."""
+"""Saved for a device by 0.3.1: the logarithm of the odds that the house's meter includes it."""
 _LIKELY = 2.0
-_LIKELY_AGAINST_THE_FILE = MOST_EVIDENCE + 1
-_TRIAL_EVERY = 24
-"""In intervals."""
-
-log = logging.getLogger(__name__)
 
 
 class _Moment(NamedTuple):
@@ -53,48 +44,14 @@ class _Overload(NamedTuple):
 
 class Meter:
     def __init__(
-        self, own: Appliance, listed: Sequence[Appliance] | None, others: Sequence[Appliance], lag_s: float
+        self, own: Appliance, included: Sequence[Appliance], in_doubt: Sequence[Appliance], lag_s: float
     ) -> None:
-        """It includes the devices that its file has `listed`, and finds out which of the `others` it does."""
-        self._own, self._listed, self._others, self._lag_s = own, listed or (), others, lag_s
-        self.is_described = listed is not None
+        self._own, self._lag_s = own, lag_s
+        self.included, self.in_doubt = included, in_doubt
         self._steady: _Moment | None = None
         self._overload: _Overload | None = None
         self._last_rest_kw = 0.0
         self._watched_through = -math.inf
-        self._exporting: list[Appliance] = []
-        """The panels that it is taken to include for now, since it exports."""
-        self._intervals = 0
-        self._tried_in: dict[Appliance, int] = {}
-
-    @property
-    def included(self) -> list[Appliance]:
-        return [*self._listed, *dict.fromkeys([*self._found, *self._exporting])]
-
-    @property
-    def _found(self) -> list[Appliance]:
-        least = _LIKELY_AGAINST_THE_FILE if self.is_described else _LIKELY
-        return [device for device in self._others if _odds(device) > least]
-
-    @property
-    def finding(self) -> str | None:
-        """For its owner."""
-        if not (names := [device.name for device in self._found]):
-            return None
-        listed = ", ".join(f'"{device.name}"' for device in self.included)
-        return (
-            f"this meter moves with {' and '.join(names)}, so that is taken off it, and counted once. "
-            f"If that is right, write includes = [{listed}] under [devices.{self._own.name}]"
-        )
-
-    @property
-    def in_doubt(self) -> list[Appliance]:
-        """The devices of which it is not yet known whether it includes them."""
-        return [device for device in self._unproven if device not in self._exporting]
-
-    @property
-    def _unproven(self) -> list[Appliance]:
-        return [] if self.is_described else list(filter(_is_in_doubt, self._others))
 
     def rest_kw(self) -> float:
         """Returns the likeliest rest."""
@@ -137,19 +94,13 @@ class Meter:
     def parts_kw(self, at: float, more_sun: bool = False) -> dict[Appliance, tuple[float, float]]:
         """Returns the least and the most that each device may have added to its reading at that time.
 
-        A device that is in doubt may have moved the meter since the last steady moment. With `more_sun`,
-        panels that have not reported since may have risen to their limit.
+        With `more_sun`, panels that have not reported since may have risen to their limit.
         """
         spans_kw = {device: self._span_kw(device, at) for device in self.included}
         for device, (low_kw, high_kw) in spans_kw.items():
             last = device.port.powers.last
             if more_sun and isinstance(device.port.model, Solar) and last and last.at < at:
                 spans_kw[device] = min([low_kw, *(told.low_kw for told in device.commands(at, at))]), high_kw
-        if (steady := self._steady) and all(device in steady.devices_kw for device in spans_kw):
-            for device in self.in_doubt:
-                if (steady_kw := steady.devices_kw.get(device)) is not None:
-                    low_kw, high_kw = self._span_kw(device, at)
-                    spans_kw[device] = min(0.0, low_kw - steady_kw), max(0.0, high_kw - steady_kw)
         return spans_kw
 
     def note_overload(self, sign: int, assumes_the_worst: bool) -> None:
@@ -160,7 +111,7 @@ class Meter:
 
     def _has_eased(self, overload: _Overload) -> bool:
         """Says whether a device has since been told something that would explain a rise of the meter."""
-        for device in (*self.included, *self.in_doubt):
+        for device in self.included:
             commands = device.commands(overload.reading.at, math.inf)
             loads_kw = [told.high_kw if overload.sign > 0 else -told.low_kw for told in commands]
             is_let_go = bool(commands) and device.port.command is None
@@ -170,10 +121,7 @@ class Meter:
 
     def watch(self) -> None:
         """Call often. It looks at each of the meter's readings, once the devices have reported after it."""
-        self._exporting = self._panels_in_its_export()
-        devices = [
-            device for device in (*self._listed, *self._others) if device.port.latest("power_kw") is not None
-        ]
+        devices = [device for device in self.included if device.port.latest("power_kw") is not None]
         if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
             return
         for sample in self._own.port.powers.after(self._watched_through):
@@ -181,38 +129,9 @@ class Meter:
                 break
             self._watched_through = sample.at
             if moment := self._moment(sample, devices):
-                if self._steady:
-                    self._compare(self._steady, moment)
                 self._steady = moment
                 if self._overload and moment.at >= self._overload.reading.at:
                     self._overload = None
-
-    def on_trial(self) -> Appliance | None:
-        """Call once an interval. A device that is to be bid at half its power, to see if the meter follows.
-
-        That is one that has never moved, though the meter's reading looks as if it held the device's.
-        """
-        self._intervals += 1
-        if self._steady is None or self._own.port.latest("power_kw") is None:
-            return None
-        for device in self._unproven:
-            is_due = self._intervals >= self._tried_in.get(device, -_TRIAL_EVERY) + _TRIAL_EVERY
-            rest_kw = self.rest_kw() + device.port.fixed_kw() * (device in self._exporting)
-            if is_due and _may_be_hidden(device, rest_kw):
-                self._tried_in[device] = self._intervals
-                return device
-        return None
-
-    def _panels_in_its_export(self) -> list[Appliance]:
-        """Returns any panels without which the rest of the house would lately have been giving power."""
-        port = self._own.port
-        panels = [device for device in self._unproven if isinstance(device.port.model, Solar)]
-        if not panels or port.latest("power_kw") is None or (last := port.powers.last) is None:
-            return []
-        given_kw = {device: -(device.port.latest("power_kw") or 0.0) for device in panels}
-        rest_kw = max(sample.value for sample in port.powers.around(last.at - self._lag_s, last.at))
-        rest_kw += sum(given_kw.values()) - sum(self._span_kw(device, last.at)[0] for device in self._found)
-        return [device for device, kw in given_kw.items() if -_NOISE_KW < rest_kw < kw - 2 * _NOISE_KW]
 
     def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""
@@ -242,57 +161,21 @@ class Meter:
             devices_kw[device] = (min(powers_kw) + max(powers_kw)) / 2
         return _Moment(sample.at, sample.value, devices_kw)
 
-    def _compare(self, before: _Moment, after: _Moment) -> None:
-        finding = self.finding
-        both = [device for device in after.devices_kw if device in before.devices_kw]
-        steps_kw = [after.devices_kw[device] - before.devices_kw[device] for device in both]
-        odds = [SUREST if device in self._listed else _odds(device) for device in both]
-        covers = [_may_cover(device, before.at, after.at) for device in both]
-        step = Step(
-            steps_kw, after.meter_kw - before.meter_kw, after.at - before.at, sum(compress(steps_kw, covers))
-        )
-        for device, old, new in zip(both, odds, weighed(odds, step), strict=True):
-            if device in self._others and new != old:
-                device.port.kept[_ODDS] = round(new, 1)
-        if self.finding != finding:
-            log.warning(
-                "%s: %s", self._own.name, self.finding or "this meter includes no listed device after all"
-            )
-
 
 def meters_of(
     devices: Sequence[Appliance], includes: Mapping[str, Sequence[str]], lag_s: float
 ) -> dict[Appliance, Meter]:
-    """`includes` is what the home's file says. Only `base`, or else the first meter, finds out."""
+    """`includes` is what the home's file says. If that lacks the house's meter, saved findings stand in."""
     by_name = {device.name: device for device in devices}
     owns = sorted((device for device in devices if device.is_meter), key=lambda own: own.name != "base")
     taken = {name for names in includes.values() for name in names}
     meters = {}
     for own in owns:
-        listed = [by_name[name] for name in includes[own.name]] if own.name in includes else None
-        finds_out = own is owns[0] and own.name not in taken
-        others = [each for each in devices if finds_out and each is not own and each.name not in taken]
-        meters[own] = Meter(own, listed, others, lag_s)
+        if own is owns[0] and own.name not in (*includes, *taken):
+            others = [each for each in devices if each is not own and each.name not in taken]
+            found = [each for each in others if each.port.kept.get(_ODDS, 0.0) > _LIKELY]
+            in_doubt = [each for each in others if abs(each.port.kept.get(_ODDS, 0.0)) <= _LIKELY]
+            meters[own] = Meter(own, found, in_doubt, lag_s)
+        else:
+            meters[own] = Meter(own, [by_name[name] for name in includes.get(own.name, ())], (), lag_s)
     return meters
-
-
-def _may_cover(device: Appliance, start: float, end: float) -> bool:
-    """A device that is cut, or a battery on its own, may move just because the rest of the house has."""
-    commands = device.commands(start, end)
-    return any(told.is_cut for told in commands) if commands else isinstance(device.port.model, Battery)
-
-
-def _odds(device: Appliance) -> float:
-    return device.port.kept.get(_ODDS, 0.0)
-
-
-def _is_in_doubt(device: Appliance) -> bool:
-    return abs(_odds(device)) <= _LIKELY
-
-
-def _may_be_hidden(device: Appliance, rest_kw: float) -> bool:
-    """The rest of a house draws some power. So one that includes a car shows at least as much as the car."""
-    power_kw = device.port.latest("power_kw") or 0.0
-    if device.is_unsteered or device.is_meter or abs(power_kw) < _LEAST_TRIED_KW:
-        return False
-    return rest_kw >= power_kw - _NOISE_KW and (power_kw > 0 or rest_kw < 0)

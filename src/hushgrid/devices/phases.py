@@ -29,7 +29,6 @@ from hushgrid.devices.trace import Sample
 
 _MOST_ON_ONE_PHASE_KW = 7.4
 """A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
-USUAL_VOLTS = 230.0
 _LOWEST_VOLTAGE = 0.9
 """The mains may be this share of their nominal voltage."""
 _NOISE_KW = 0.5
@@ -40,7 +39,7 @@ class Fuse(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     amps: Annotated[float, msgspec.Meta(ge=6, le=5000)]
     """On each phase."""
     phases: Annotated[int, msgspec.Meta(ge=1, le=3)]
-    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = USUAL_VOLTS
+    volts: Annotated[float, msgspec.Meta(ge=100, le=300)] = 230.0
     """From a phase to neutral."""
 
     @property

@@ -28,7 +28,8 @@ host = "node.toml"
 mqtt.port = {mqtt}
 ocpp.port = {ocpp}
 page = {{ listen = "127.0.0.1:{page}", password = "{password}" }}
-devices.base.preset = "evcc"
+main_fuse = {{ amps = 63, phases = 3 }}
+devices.base = {{ preset = "evcc", includes = [] }}
 devices.car.ocpp = {{ id = "garage", password = "{password}", energy_kwh = 10, departure = 07:00:00 }}
 """
 

@@ -1,10 +1,11 @@
 """A home's TOML file: which enrolled host it is, and what devices it has."""
 
+import json
 import logging
 import math
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
@@ -12,7 +13,6 @@ from hushgrid.devices.adapters.evcc import with_whole_meters
 from hushgrid.devices.adapters.plausible import of_a_fuse
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig, parse_device, report
-from hushgrid.devices.assumed_fuse import AssumedFuse
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -67,7 +67,7 @@ class HomeConfig:
     page: PageConfig | None
     main_fuse: Fuse | None
     file_problem: str | None = None
-    """What its owner is asked to add, and what is assumed meanwhile."""
+    """What its owner is asked to add, and what holds meanwhile."""
 
     @property
     def includes(self) -> dict[str, tuple[str, ...]]:
@@ -75,7 +75,19 @@ class HomeConfig:
         return {each.name: names for each in self.devices if (names := each.wiring.includes) is not None}
 
 
-def load_home(path: Path) -> HomeConfig:
+class _Question(NamedTuple):
+    """A fact that the file lacks, and that can't be guessed."""
+
+    request: str
+    meanwhile: str
+
+
+def load_home(path: Path, asks_later: bool = False) -> HomeConfig:
+    """Raises `BadInput`.
+
+    A box that has updated itself has nobody at hand, and would keep no fuse at all if it did not start. So
+    with `asks_later`, a file that lacks only the fuse or `includes` is run in the safe case.
+    """
     file = load_table(path, _HomeFile)
     devices = [parse_device(name, table, f"{path}: [devices.{name}]") for name, table in file.devices.items()]
     report(of_a_fuse(file.main_fuse_kw), str(path))
@@ -103,24 +115,45 @@ def load_home(path: Path) -> HomeConfig:
     _check_includes(devices, path)
     _check_steering(devices, path)
     devices = with_whole_meters(devices)
+    questions = [*_ask_for_the_fuse(devices, file), *_ask_for_includes(devices)]
+    if questions and not asks_later:
+        raise BadInput(f"{path}: {'. '.join(question.request for question in questions)}")
+    if problem := ". ".join(f"{each.request}. Until then, {each.meanwhile}" for each in questions):
+        log.warning("%s: %s", path, problem)
+    if file.main_fuse is None:
+        _hold_cars_to_their_least_current(devices)
     host = load_config(file.host, HostConfig)
-    return HomeConfig(
-        path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, *_fuse_of(devices, file, path)
-    )
+    asked = f"{path.name} needs more: {problem}" if problem else None
+    return HomeConfig(path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, file.main_fuse, asked)
 
 
-def _fuse_of(devices: list[Device], file: _HomeFile, path: Path) -> tuple[Fuse | None, str | None]:
-    """Returns the fuse, and a sentence if it is assumed. A sum alone would let a car overload one phase."""
-    has_a_car = any(isinstance(device.port.model, Car) for device in devices)
-    if file.main_fuse or file.main_fuse_kw == math.inf or not has_a_car:
-        return file.main_fuse, None
-    fuse = AssumedFuse.of(file.main_fuse_kw, max(device.wiring.phases or 1 for device in devices))
-    problem = (
-        f"main_fuse_kw does not say how many phases share it, so it is kept as {fuse.phases} x "
-        f"{fuse.amps:.0f} A. Give your fuse in the home's file, as in {_A_FUSE}"
-    )
-    log.warning("%s: %s", path, problem)
-    return fuse, problem
+def _ask_for_the_fuse(devices: list[Device], file: _HomeFile) -> list[_Question]:
+    """A sum alone would let a car overload one phase."""
+    if file.main_fuse or not any(isinstance(device.port.model, Car) for device in devices):
+        return []
+    request = f"A car needs your main fuse's amps and phases. Write them at the top, as in {_A_FUSE}"
+    return [_Question(request, "a car charges only at its least current, and may be late")]
+
+
+def _hold_cars_to_their_least_current(devices: list[Device]) -> None:
+    for device in devices:
+        if isinstance(car := device.port.model, Car):
+            device.port.model = msgspec.structs.replace(car, max_amps=car.min_amps)
+
+
+def _ask_for_includes(devices: list[Device]) -> list[_Question]:
+    """Of several meters `base` is the house's, and with none of that name any may be."""
+    meters = [device for device in devices if isinstance(device.port.model, BaseLoad)]
+    questions = []
+    for meter in [each for each in meters if each.name == "base"] or meters:
+        others = [device.name for device in devices if device is not meter]
+        if others and meter.wiring.includes is None:
+            request = (
+                f"Say under [devices.{meter.name}] which devices that meter also measures, as in "
+                f"includes = {json.dumps(others)}, or includes = [] for none"
+            )
+            questions.append(_Question(request, "they may count twice, and be held back for the fuse"))
+    return questions
 
 
 def _check_phases(devices: list[Device], file: _HomeFile, path: Path) -> None:
@@ -139,7 +172,7 @@ def _check_phases(devices: list[Device], file: _HomeFile, path: Path) -> None:
 
 
 def _check_steering(devices: list[Device], path: Path) -> None:
-    """A battery that follows the house moves with its meter, so nobody could find out what that includes."""
+    """A battery that follows the house moves with its meter, so it has no safe case without `includes`."""
     meters = [device for device in devices if isinstance(device.port.model, BaseLoad)]
     meter = min(meters, key=lambda each: each.name != "base", default=None)
     switched: dict[str, str] = {}
@@ -163,13 +196,6 @@ def _check_steering(devices: list[Device], path: Path) -> None:
 def _check_includes(devices: list[Device], path: Path) -> None:
     """Each device comes off one meter at most, or it would be taken off the home's total twice."""
     names = [device.name for device in devices]
-    if "base" in names and len(names) > 1 and all(device.wiring.includes is None for device in devices):
-        log.warning(
-            "%s: [devices.base] does not say which devices it also measures, so they may count twice until "
-            "that is found out. List them, as in includes = %s, or write includes = []",
-            path,
-            [name for name in names if name != "base"],
-        )
     meter_of: dict[str, str] = {}
     for device in devices:
         where = f"{path}: [devices.{device.name}]: includes"

@@ -18,7 +18,10 @@ from hushgrid.transport.config import CONFIG_FILE
 
 HOME_FILE = "home.toml"
 
-_HEADING = "# docs/home.md says what else a home can have. Keep this file private.\n"
+_HEADING = (
+    "# docs/home.md says what else a home can have. Keep this file private.\n"
+    "# Name each device that you add in the meter's `includes`, if that also measures it.\n"
+)
 _PASSWORD_BYTES = 12
 
 AskIncludes = Callable[[list[str], bool], list[str] | None]
