@@ -1,9 +1,11 @@
 """SunSpec devices that share an inverter, or an address, are each read and steered rightly."""
 
 import time
+from itertools import chain, repeat
 
 import pytest
 
+from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedHybrid
 from tests.devices.adapters import command, problem
 from tests.devices.inverters import all_connected, connected, described, reads
@@ -95,6 +97,23 @@ def test_a_hybrids_parts_add_up_to_its_output_at_night():
     with LossyHybrid(sun_kw=0) as hybrid, all_connected(described(hybrid.port)) as (battery, panels, _):
         eventually(lambda: battery.port.fixed_kw() and panels.port.has_reported_power)
         assert battery.port.fixed_kw() + panels.port.fixed_kw() == pytest.approx(-2)
+
+
+class SteppingHybrid:
+    """The models of a hybrid with 1 kW of sun, whose battery steps after so many requests."""
+
+    def __init__(self, before_w, after_w, requests):
+        self._battery_w = chain(repeat(before_w, requests), repeat(after_w))
+
+    def read(self, model, *names):
+        return {"W": next(self._battery_w) + 1000 * (model == 103)} if model in (103, 802) else {}
+
+
+@pytest.mark.parametrize("requests", range(1, 4))
+@pytest.mark.parametrize(("before_w", "after_w"), [(3000, 100), (100, 3000), (3000, -500)])
+def test_a_hybrids_battery_that_steps_between_two_requests_is_not_taken_for_sun(before_w, after_w, requests):
+    panels_kw = Registers(SteppingHybrid(before_w, after_w, requests)).panels_kw(is_hybrid=True)
+    assert panels_kw == pytest.approx(-1)
 
 
 @pytest.mark.slow

@@ -31,6 +31,8 @@ _BATTERY_RATINGS = [
     *((802, name) for name in ("WChaRteMax", "WDisChaRteMax")),
     *((120, name) for name in ("MaxChaRte", "MaxDisChaRte")),
 ]
+_STILL_W = 50
+_MOST_READS = 3
 _PANEL_PORT, _BATTERY_PORT = 0, 1
 _CHARGING_INPUT = re.compile("stcha", re.IGNORECASE)
 _BATTERY_INPUT = re.compile("stcha|stdischa|bat", re.IGNORECASE)
@@ -87,9 +89,19 @@ class Registers:
         return max(self.battery_kw(), -self._output_w() / 1000)
 
     def panels_kw(self, is_hybrid: bool) -> float:
-        """A hybrid's losses are put down to its panels, so that they and its battery add up to its output."""
-        output_kw = self._output_w() / 1000
-        return min(0.0, -output_kw - self.battery_kw()) if is_hybrid else 0.0 - output_kw
+        """A hybrid's losses are put down to its panels, so that they and its battery add up to its output.
+
+        Those two take separate requests. A step of the battery between them would pass for sun, so they are
+        read again until the output has stood still.
+        """
+        output_w = self._output_w()
+        if not is_hybrid:
+            return 0.0 - output_w / 1000
+        for _ in range(_MOST_READS):
+            before_w, battery_kw, output_w = output_w, self.battery_kw(), self._output_w()
+            if abs(output_w - before_w) <= _STILL_W:
+                break
+        return min(0.0, -output_w / 1000 - battery_kw)
 
     def metered_kw(self) -> float:
         """With the meter's own sign."""
