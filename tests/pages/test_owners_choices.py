@@ -6,11 +6,13 @@ import re
 import shutil
 import time
 from functools import partial
+from unittest import mock
 
 import pytest
 
 from hushgrid.market.outlook import HOUR
 from hushgrid.protocol.auditor.warnings import MANY_MISSED
+from hushgrid.services.host.reports import DESCRIPTOR_VARIABLE
 from tests.authority.enrolled import COORDINATOR
 from tests.console.browser import open_browser
 from tests.pages.cooperative import change_config
@@ -135,8 +137,10 @@ class Owner:
         self.home.market.stop(HOME)
         devices = {"base": {"silent_after_s": 5}, "battery": {"capacity_kwh": 50, "max_kw": 10}}
         change_config(self.home.folder / "home.toml", devices=devices)
-        self.home.start()
+        with mock.patch.dict("os.environ", {DESCRIPTOR_VARIABLE: "-1"}):  # only a box runs such a file
+            self.home.start()
         self._sign_in()
+        self.phone.shows("main", "home.toml needs more", 'includes = ["battery"]')
         self.phone.shows("#costs", "may count some devices twice")
         self.phone.drops("#costs", "have stopped")
         del self.home.mqtt.readings[METER]

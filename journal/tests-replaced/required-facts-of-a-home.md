@@ -1,0 +1,13 @@
+# Tests replaced when a home's fuse and `includes` became required
+
+The successors are in `tests/devices/test_required_facts.py`, unless another file is named. Nobody else has checked these rows yet.
+
+| old test, in `tests/devices/` | the promise that it guarded | the test that guards it now |
+|---|---|---|
+| `test_measured_limits.py`: `test_a_fuse_that_is_given_only_in_kilowatts_…`, `test_a_small_fuse_whose_sum_is_rounded_…` (xfail), `…_leaves_room_for_a_kettle_…` (half xfail). `test_shared_room.py`: `test_an_assumed_fuse_leaves_a_car_that_is_due_…` | With only a sum, a car keeps its phase and still charges, and its owner is asked | `test_a_file_that_lacks_one_is_refused_by_name_…`, `test_in_a_box_a_car_gets_just_its_least_current_…`. A due car now gets less than it did |
+| `test_measured_limits.py`: `…_leaves_the_heating_the_whole_sum`. `test_shared_room.py`: `test_it_leaves_the_heating_its_duty_…` | An unknown fuse never cuts the heating | `test_and_the_heating_has_the_whole_sum` |
+| `test_measured_limits.py`: `…_holds_a_battery_back_only_while_a_car_may_draw`, `test_a_car_that_is_silent_may_draw` | The guessed fuse binds only beside a car that draws | None. There is no guess |
+| `test_measured_bids.py`: the cases with no `includes` of `test_a_device_behind_the_meter_is_counted_once` and `test_such_a_car_does_not_keep_stopping_…`; `test_one_that_never_moves_…`, `test_one_reading_below_zero_…`, `test_several_are_tried_…`, `test_a_battery_that_is_cut_as_the_house_…`, `test_a_house_that_only_looks_so_…`, `test_a_kettle_that_once_starts_…`. `test_measured_limits.py`: the last two, on a meter with no `includes` | Each device counts once, though the file does not say where it is | The refusal, and the cases with `includes`. For a box: `test_without_includes_the_fuse_is_kept_…`, `test_what_an_earlier_release_found_out_…` |
+| `test_measured_bids.py`: `test_one_that_the_file_leaves_out_…` | A wrong `includes` is found out | None. The file is believed |
+| `test_measured_bids.py`: `test_in_a_busy_house_the_meter_is_known_…` | The meter is found out, and no device is blamed | The same house with `includes`, for the second half |
+| `test_choices.py`: two cases of "Charge now" | It keeps within the fuse | The same cases, which now expect all that the fuse leaves. They had pinned 60% of it |
