@@ -100,7 +100,7 @@ def envelope(limit_kw):
     return NO_TERMS.with_envelopes(np.full(1, limit_kw), np.full(1, limit_kw))
 
 
-FUSE = "main_fuse = { amps = 63, phases = 3 }"
+FUSE = "main_fuse = { amps = 200, phases = 3 }"
 SOLAR = "[devices.solar]\npeak_kw = 6\n"
 BATTERY = "[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5\n"
 PLUGGED_IN = {"power_kw": 0, "needed_kwh": 10, "leaves_in_h": 8}

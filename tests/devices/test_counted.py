@@ -8,6 +8,7 @@ import math
 import pytest
 
 from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedInverter
+from tests.devices.homes import FUSE
 from tests.devices.site import CHEAP, DEAR, NEGATIVE, PASSWORD, TOPIC, Site, car, sunspec
 from tests.devices.support import Wallbox
 from tests.support import eventually
@@ -52,7 +53,7 @@ def test_mqtt_with_odd_messages_and_a_battery_that_takes_half(site):
         f"{TOPIC}/battery/soc_percent": 50,
     }
     pump = '[devices.heat_pump]\nmax_kw = 3\ntopics.power_kw = { topic = "pump/power", unit = "W" }\n'
-    meter = 'topics.power_kw = { topic = "meter", path = "16.7.0", unit = "W" }'
+    meter = 'includes = []\ntopics.power_kw = { topic = "meter", path = "16.7.0", unit = "W" }'
     site.start(CHEAP, f"{pump}[devices.battery]\ncapacity_kwh = 10\nmax_kw = 5", meter)
     site.expect(0.91 + 3 + 2.5)
     assert (site.told_kw("heat_pump"), site.told_kw("battery")) == pytest.approx((3, 5))
@@ -65,7 +66,7 @@ def test_sg_ready_with_a_pump_that_draws_less_than_its_rating(site):
 
     readings = {"power_kw": pump_kw, "indoor_c": 20, "outdoor_c": 3}
     site.readings |= {f"{TOPIC}/heat_pump/{name}": value for name, value in readings.items()}
-    site.start(CHEAP, '[devices.heat_pump]\nmax_kw = 3\nsg_ready.relays = ["one", "two"]')
+    site.start(CHEAP, '[devices.heat_pump]\nmax_kw = 3\nsg_ready.relays = ["one", "two"]', "includes = []")
     site.expect(0.5 + 1.8)
     assert pump_kw() == 1.8 and DOES_NOT_FOLLOW in site.status()
 
@@ -74,7 +75,7 @@ def test_ocpp_with_a_car_on_one_phase_of_three_that_is_behind_the_houses_meter(s
     """evcc-io/evcc#29147 and springfall2008/batpred#1359. The file says nothing of either."""
     charger = Charger(site)
     site.readings[f"{TOPIC}/base/power_kw"] = lambda: 0.5 + charger.kw()
-    site.start(CHEAP, car(phases=3))
+    site.start(CHEAP, car(phases=3), "includes = []", FUSE)
     site.expect(0.5 + 3.68)
     assert charger.kw() == pytest.approx(3.68) and DOES_NOT_FOLLOW in site.status()
     assert 'includes = ["car"]' in site.status() and "this meter moves with car" in site.log()
@@ -86,7 +87,7 @@ def test_ocpp_with_a_car_on_one_phase_of_three_that_is_behind_the_houses_meter(s
 def test_ocpp_with_a_charger_that_does_not_stop(site):
     """ConnectorIO/connectorio-addons#160."""
     charger = Charger(site, least_amps=6)
-    site.start(DEAR, car())
+    site.start(DEAR, car(), "includes = []", FUSE)
     eventually(lambda: charger.profile)
     site.expect(0.5 + 1.38)
     assert DOES_NOT_FOLLOW in site.status()
@@ -102,8 +103,7 @@ def test_ocpp_with_a_late_car_behind_a_meter_and_a_fuse(site):
         lowest_kw = min(lowest_kw, charger.kw())
         return house_kw + charger.kw()
 
-    fuse = "main_fuse = { amps = 200, phases = 3 }\nmain_fuse_kw = 14"
-    site.start(DEAR, car(3, hours=2, energy_kwh=20), 'includes = ["car"]', fuse)
+    site.start(DEAR, car(3, hours=2, energy_kwh=20), 'includes = ["car"]', f"{FUSE}\nmain_fuse_kw = 14")
     eventually(lambda: charger.profile)
     site.expect(true_kw, intervals=8)
     assert lowest_kw == pytest.approx(11.04) and "late" not in site.status()
@@ -121,14 +121,14 @@ class WeakBattery(SimulatedBattery):
 def test_sunspec_with_a_battery_that_takes_only_500_w(site):
     """redpomodoro/fronius_modbus#87."""
     battery = site.enter_context(WeakBattery(series=100))
-    site.start(CHEAP, sunspec("battery", "capacity_kwh = 10\nmax_kw = 5", battery))
+    site.start(CHEAP, sunspec("battery", "capacity_kwh = 10\nmax_kw = 5", battery), "includes = []")
     site.expect(0.5 + 0.5)
     assert battery.setpoint_kw >= 0.5 and DOES_NOT_FOLLOW in site.status()
 
 
 def test_sunspec_with_panels_that_are_held_at_zero_while_their_sun_changes(site):
     panels = site.enter_context(SimulatedInverter(sun_kw=5))
-    site.start(NEGATIVE, sunspec("solar", "peak_kw = 6", panels))
+    site.start(NEGATIVE, sunspec("solar", "peak_kw = 6", panels), "includes = []")
     site.expect(0.5)
     eventually(lambda: panels.setpoint_kw == 0 and "falling to -5.00 kW" in site.status())
     panels.sun_kw = 2

@@ -23,6 +23,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.sunspec import SimulatedHybrid, SimulatedInverter
 from tests.devices import odd_devices, simulated_home
 from tests.devices.chargers import Garage
+from tests.devices.homes import FUSE
 from tests.devices.odd_devices import Charger, first_limit
 from tests.devices.simulated_home import SimulatedHome
 from tests.devices.site import CHEAP, DEAR, PASSWORD, TOPIC, Site, car
@@ -421,7 +422,7 @@ def test_the_ledger_counts_chargers_that_stop_oddly_and_their_cars_charge_afterw
         car().replace("[devices.car]", f'[devices.{name}]\nkind = "car"').replace("garage", name)
         for name in quirks
     )
-    site.start(DEAR, "".join(tables), "includes = []")
+    site.start(DEAR, "".join(tables), "includes = []", FUSE)
     eventually(lambda: listening(site.ocpp_port))
     chargers = [
         Charger(site.ocpp_port, site, name, PASSWORD, most_kw=3.68, **each) for name, each in quirks.items()
