@@ -123,7 +123,7 @@ def load_home(path: Path, asks_later: bool = False) -> HomeConfig:
     if file.main_fuse is None:
         _hold_cars_to_their_least_current(devices)
     host = load_config(file.host, HostConfig)
-    asked = f"{path.name} needs more: {problem}" if problem else None
+    asked = f"the file {path.name} needs more. {problem}" if problem else None
     return HomeConfig(path, host, devices, file.mqtt, file.ocpp, fuse_kw, file.page, file.main_fuse, asked)
 
 
