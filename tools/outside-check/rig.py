@@ -36,6 +36,7 @@ host = "10.99.0.1"
 port = %d
 home = "%s"
 [devices.base]
+includes = []
 [devices.solar]
 peak_kw = 6
 [devices.battery]
