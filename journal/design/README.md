@@ -129,6 +129,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | entry | subject | superseded |
 |---|---|---|
 | [A home keeps its limits, and bids what it measures](limits-and-measured-bids.md) | The fuse and the envelope always win | |
+| [A home's file must give its fuse and what its meter includes](required-facts-of-a-home.md) | No guessing, and a safe case for boxes | |
 | [The fuse by the phase](fuse-by-the-phase.md) | Every device counts on the fullest phase | |
 | [Chargers: take what is needed, and steer only what has told its time](chargers.md) | OCPP as chargers really speak it | |
 | [SunSpec: read first, and steer second](sunspec.md) | Scanning, hybrids, meters and writes | |
