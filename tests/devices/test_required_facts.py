@@ -81,7 +81,9 @@ def test_in_a_box_a_car_gets_just_its_least_current_until_the_fuse_is_given(
         bids = agent.home.bids(0, AGENT)
         assert not len(bids.unsound_agents())
         assert bids.p_max_kw.sum() == pytest.approx(3 + 6 * phases * KW_PER_AMP)
-    assert "PROBLEM: the file home.toml needs more. A car needs your main fuse" in describe(agent.home._status)
+    assert "PROBLEM: the file home.toml needs more. A car needs your main fuse" in describe(
+        agent.home._status
+    )
 
 
 def test_and_the_heating_has_the_whole_sum(tmp_path):
