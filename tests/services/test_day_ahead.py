@@ -35,6 +35,11 @@ def forecast(folder, header, rows):
             "starts_at,price (EUR/MWh)", lambda n: f"{at(n)},{50 + n}\n{at(n)},{50 + n}", id="each row twice"
         ),
         pytest.param("starts_at,Price (EUR/kWh)", lambda n: f"{at(n)},0.05{n}", id="per kWh"),
+        pytest.param(
+            "STARTS_AT (EUROPE/BERLIN),PRICE (EUR/MWH)",
+            lambda n: f"1970-01-01 {n + 1}:00,{50 + n}",
+            id="capitals",
+        ),
         pytest.param("starts_at,price,unit", lambda n: f"{at(n)},5.{n},ct/kWh", id="in cents"),
         pytest.param("starts_at,price,Einheit", lambda n: f"{at(n)},5.{n},ct/kWh", id="another title"),
         pytest.param("Starts at (UTC);Price [€/MWh]", lambda n: f"01.01.1970 {n}:00;5{n},00", id="German"),

@@ -9,8 +9,9 @@ import math
 import re
 from contextlib import suppress
 from datetime import UTC, datetime, time, timedelta, timezone, tzinfo
+from functools import cache
 from itertools import product
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, available_timezones
 
 from hushgrid.system.csv_table import CsvTable
 
@@ -193,7 +194,11 @@ def _zone(text: str) -> tzinfo | None:
     if found := _OFFSET.fullmatch(text):
         offset = timedelta(hours=int(found[2]), minutes=int(found[3] or 0))
         return timezone(-offset if found[1] == "-" else offset)
-    with suppress(KeyError, ValueError, OSError):
-        if "/" in text:
-            return ZoneInfo(_PLACES.get(text.upper(), text))
-    return None
+    place = _places().get(text.upper())
+    return ZoneInfo(place) if place else None
+
+
+@cache
+def _places() -> dict[str, str]:
+    """Returns each place's name, by its spelling in capitals."""
+    return {place.upper(): place for place in available_timezones() if "/" in place} | _PLACES
