@@ -149,7 +149,6 @@ def test_or_after_those_of_most_hosts_have_until_just_before_the_next_gate(form)
     assert street.outcomes[0][0] == "too_few_homes" and street.outcomes[1] == ALL_IN
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last leader knew of the outage")
 def test_a_new_leader_goes_on_waiting_for_them():
     street = Street(homes=HOMES, deadline_s=DEADLINE_S, first_gate_s=20.0, coordinators=2)
     play_until(street.cluster, 4.0)
@@ -160,6 +159,15 @@ def test_a_new_leader_goes_on_waiting_for_them():
     play_until(street.cluster, 70.0)
     street.cluster.kill(leader_of(street.cluster), 1e6)
     assert_as_without_the_fault(street)
+
+
+def test_but_not_for_a_generator_that_the_last_record_left_out():
+    street = Street(homes=HOMES, intervals=2, coordinators=2, **SPARE_SUPPLY)
+    once_at(street.cluster, "sending Begin", 0, lambda: street.cluster.kill(GENERATOR, 1e6))
+    play_until(street.cluster, 58.0)
+    street.cluster.kill(leader_of(street.cluster), 1e6)
+    assert street.outcomes == [("fresh", {GENERATOR.number})] * 2
+    assert street.clearing_s[1] < 3
 
 
 def test_a_home_that_is_not_back_after_such_an_outage_holds_up_one_clearing():
@@ -241,7 +249,7 @@ def test_the_judge_sees_what_a_generator_without_grace_costs(monkeypatch, terms)
     street = struck_at(
         "Begin", lambda cluster: Nemesis(cluster).freeze_broker(GENERATOR, AWAY_S), "tree", **terms
     )
-    (finding,) = audit(street.cluster, awaits_generators=True)
+    (finding,) = audit(street.cluster)
     assert "would differ with generator 0" in finding
 
 

@@ -191,3 +191,20 @@ def test_a_cell_can_send_its_proofs_again_however_late_the_auditor_says_that_it_
     with patch("hushgrid.protocol.coordinator.summing._HELD_BELOW_SHARE", 0.0):  # as if that cell were small
         assert street.outcomes == [("fresh", set())]
     assert lacked
+
+
+def test_a_cell_that_has_given_its_total_is_not_lost_by_being_asked_again():
+    """The other is slow, and has all the homes that are needed. A second answer would be slower still."""
+    street = Street("cells", homes=31, fleet={"min_homes": 16})
+    withheld_s = {1: (0.0, 20.0), 2: (5.0, 40.0)}
+
+    def withhold(said):
+        age_s = street.cluster.network.now - GATE_S
+        withheld = {cell for cell, (from_s, to_s) in withheld_s.items() if from_s < age_s < to_s}
+        cells = {c: at for c, at in said.cells.items() if c not in withheld or type(at.reply) is not m.Summed}
+        return replace(said, cells=cells)
+
+    street.alter("concentrator", m.CellStates, withhold)
+    with patch("hushgrid.protocol.coordinator.summing._HELD_BELOW_SHARE", 0.0):  # as if that cell were small
+        assert street.outcomes == [("fresh", set())]
+    assert 20.0 < street.clearing_s[0] < 22.0

@@ -45,15 +45,15 @@ class Attendance:
         """Since all were last summoned."""
         self._left_at: dict[int, float] = {}
         self.listening_since = self.summoned_all_at = self._newcomer_at = context.now()
-        self._began_at = self._ticked_at = context.now()
+        self.began_at = self._ticked_at = context.now()
         self._woke_at = self.new_directory_at = -math.inf
         self._unheard_since = math.inf
 
     def begin(self, orders: m.Orders) -> None:
         self._settings = orders.settings
         self.obey(orders)
-        self._began_at = self._ticked_at = self._context.now()
-        self._unheard_since = self._began_at
+        self.began_at = self._ticked_at = self._context.now()
+        self._unheard_since = self.began_at
         self.summon_all(orders.next_interval)
 
     def obey(self, orders: m.Orders) -> None:
@@ -151,7 +151,7 @@ class Attendance:
     def has_just_gone(self, host: int, wait_s: float, waiting_since: float) -> bool:
         """However often it comes and goes, that ends twice `wait_s` after the waiting began."""
         left_at = min(self._left_at.get(host, 0.0), waiting_since + wait_s)
-        return self._context.now() - max(left_at, self._began_at, self._woke_at) < wait_s
+        return self._context.now() - max(left_at, self.began_at, self._woke_at) < wait_s
 
     def _send(self, hosts: Iterable[int]) -> None:
         for host in hosts:

@@ -23,6 +23,7 @@ from hushgrid.protocol.cell.proof_book import newest_cell
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.step_poll import StepPoll
 from hushgrid.protocol.cell.waiting import Waiting
+from hushgrid.protocol.liars import name_a_liar
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, advance, until
 from hushgrid.protocol.world import Membership
@@ -513,10 +514,7 @@ class Cell:
             number = roster.fleet.host_numbers[host]
             if why in m.PROVEN or not self._attendance.left_since(number, self._gate_at):
                 self._complaints[number] = why
-            if why == "false_power":
-                log.error("host %d could not prove that it bid within its rating", number)
-            if why == "spoiled_the_total":
-                log.error("host %d gave a false row, sum or key", number)
+            name_a_liar(number, why)
 
     def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:
         return (

@@ -101,7 +101,8 @@ class CellSumming:
             self.current = self._result = self._best = None
             self._grace.begin_a_pass(request.announce.gate_closed_at - offset_s + self._settings.deadline_s)
         self._grace.given_s = 0.0
-        yield from self._grace.await_the_missing(self._missing, self.planner.ready)
+        missed = {*self.fleet.host[np.isin(self.fleet.agent_numbers, request.generators_missed)].tolist()}
+        yield from self._grace.await_the_missing(self._missing, self.planner.ready, missed)
         if self._is_worth_a_run(request):
             if is_asked_again:  # after an outage hosts come back one by one
                 yield from self._await(self.roster.hosts() - self.planner.ready(), 0, hurry_at)

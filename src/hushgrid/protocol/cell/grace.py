@@ -5,6 +5,8 @@
 - So is one that may be saving a directory, until it has had the time that a slow disk needs.
 - A generator moves the price, and its own way to a broker may fail unseen. So it is waited for until it can
   have found another. That is once: it gets no more grace until it has taken part, or has connected anew.
+  A new leader can't know how long the way was down, so it counts from when it took over, unless the last
+  record left that generator out.
 
 No grace outlasts half of the time that a pass had, so a host that is really dead costs no interval.
 But while no broker works and no host is there, nothing counts: grace begins anew when the first is back.
@@ -53,14 +55,20 @@ class Grace:
         has_had_it = self._fleet.host_numbers[host] in self._attendance.history.given_up
         return self._context.now() < self._ends_at and not has_had_it
 
-    def await_the_missing(self, hosts: Callable[[], set[int]], ready: Callable[[], set[int]]) -> Work[None]:
-        """Before a plan, waits for those of the hosts that are not ready which may be on their way."""
+    def await_the_missing(
+        self, hosts: Callable[[], set[int]], ready: Callable[[], set[int]], missed: set[int]
+    ) -> Work[None]:
+        """Before a plan, waits for those of the hosts that are not ready which may be on their way.
+
+        The last record left out a generator of each host that is `missed`.
+        """
         attendance, numbers = self._attendance, self._fleet.host_numbers
         given_up = attendance.history.given_up
         while True:
             self._mind_an_outage(here := ready())
             missing = {host for host in hosts() - here if numbers[host] not in given_up}
             since = {host: attendance.gone_since(numbers[host], self._prepared_at) for host in missing}
+            since |= {host: max(since[host], attendance.began_at) for host in missing - missed}
             if not self.covers(since):
                 break
             yield from sleep(self._context, timeouts.REVIEW_EVERY_S)

@@ -110,6 +110,8 @@ class Summing:
                     sealed = SealedTotals.of(self._fleet, announce, self._search.window, proved)
                     liars = {host: why for each in self._summed.values() for host, why in each.liars.items()}
                     return replace(sealed, liars=liars)
+            else:
+                self._lateness.start_again()  # likewise
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
@@ -179,6 +181,7 @@ class Summing:
         now, hurry_s = self._context.now(), self._hurry_s()
         late_at = self._lateness.late_at()
         hurry_at = self._resources.time.read() + hurry_s
+        missed = self._gate.generators_missed
         most_s = timeouts.SUMMING_SHARE * max(0.0, self._gate.deadline_at - now)
         for cell in map(whole.cell, whole.cells):
             too_late = self._too_late.get(cell.cell_number)
@@ -194,6 +197,7 @@ class Summing:
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if too_late is None else to_bitmap(too_late),
                     due_after_s=max(0.0, min(due_in_s, most_s) - hurry_s),
+                    generators_missed=missed,
                 )
         self._cells.ask(requests)
 
@@ -205,7 +209,8 @@ class Summing:
     def _await_cells(self, began_at: float) -> Work[None]:
         """Returns once all have replied, or the rest are late, or it is time to ask again.
 
-        If enough cells took long, the rest get as long again, since they probably share the cause.
+        If enough cells took long, the rest get as long again, since they probably share the cause. No cell
+        is asked again while the others may yet bring enough, since it would give up its total for a new plan.
         """
         now, replies, has_enough = self._context.now, -1, False
         ask_again_at = over_at = now() + self._hurry_s()
@@ -220,11 +225,15 @@ class Summing:
                     has_enough = not self._shortfall()
                     over_at = now() + min(now() - began_at, self._hurry_s()) if has_enough else ask_again_at
                 self._lateness.tick()
-                if has_enough:
+                if has_enough or self._may_become_enough():
                     over_at = max(over_at, self._lateness.late_at())
                 if is_over or now() >= over_at:
                     return
             yield
+
+    def _may_become_enough(self) -> bool:
+        unheard = sum(cell.home_count for cell in self._unheard())
+        return bool(self.totals) and sum(map(self._homes, self.totals)) + unheard >= self._fewest_homes()
 
     def _take(self, summed: dict[int, m.Summed]) -> None:
         self._summed = summed

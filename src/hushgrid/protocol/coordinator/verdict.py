@@ -10,7 +10,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
 from hushgrid.protocol import agent_runs
-from hushgrid.protocol.agent_lists import AgentLists, Runs, division_for
+from hushgrid.protocol.agent_lists import AgentLists, Runs, are_in, division_for
 from hushgrid.protocol.messages import Announce, Source
 from hushgrid.protocol.record import Record
 
@@ -36,6 +36,12 @@ class Gate:
     @property
     def deadline_at(self) -> float:
         return self.began_at + self.deadline_s
+
+    @property
+    def generators_missed(self) -> tuple[int, ...]:
+        """The generators that the last record left out."""
+        numbers, lists = self.fleet.generator_numbers, self.previous.lists if self.previous else None
+        return tuple(numbers[are_in(lists.left_out, numbers)].tolist()) if lists else ()
 
 
 class Verdict(NamedTuple):

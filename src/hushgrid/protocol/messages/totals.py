@@ -38,6 +38,8 @@ class Sum(BaseMessage, frozen=True, tag="Sum"):
     """A bitmap of the homes that were left out of a set that the auditor has opened in this interval."""
     due_after_s: Seconds | None = None
     """So long after `hurry_at`, the total will be too late to be of use."""
+    generators_missed: tuple[Count, ...] = ()
+    """Those that the last record left out."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
