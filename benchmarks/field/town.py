@@ -12,7 +12,7 @@ from benchmarks.field.real_home import REAL_HOME, with_the_real_home
 from hushgrid.market.bids import Bids, Row
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 from hushgrid_testbed.scenario.placement import spread
-from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE, PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.scenario.scenario import Settings, write_scenario
 
 MARKETS = ("usual", "inelastic", "shortage", "flat")
@@ -35,7 +35,12 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
         arguments.homes, arguments.generators, arguments.intervals, seed=arguments.seed, price_jumps=True
     )
     settings = Settings(
-        name="town", intervals=recipe.intervals, price_floor=PRICE_FLOOR, price_cap=PRICE_CAP, faults=faults
+        name="town",
+        intervals=recipe.intervals,
+        price_floor=PRICE_FLOOR,
+        price_cap=PRICE_CAP,
+        min_share=DEFAULT_MIN_SHARE,
+        faults=faults,
     )
     generator = np.arange(recipe.homes + recipe.generators) >= recipe.homes
     host = spread(generator, arguments.emulators)

@@ -1,7 +1,6 @@
 """Only homes of a kind hide each other, so the real auditor opens no set that lacks too many of one kind."""
 
 import dataclasses
-from functools import partial
 
 import numpy as np
 import pytest
@@ -19,7 +18,6 @@ from hushgrid.proof import Row
 from hushgrid.protocol import pass_context
 from hushgrid.protocol.auditor import census
 from hushgrid.protocol.auditor.warnings import Lookout
-from hushgrid.services.host.host import Host
 from hushgrid_testbed.faults import injection
 from hushgrid_testbed.scenario.plain_sums import plain_fleet
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
@@ -83,7 +81,7 @@ def test_homes_whose_only_device_is_a_charger_take_part_but_do_not_count_towards
 @pytest.mark.parametrize(("traits", "reason"), [(HOUSE, None), (CHARGER, "auditor_refused")])
 def test_a_homes_kind_reaches_the_auditor_from_its_host(monkeypatch, traits, reason):
     monkeypatch.setattr(census, "PRIVATE_HOMES", 16)
-    monkeypatch.setattr(injection, "Host", partial(Host, traits=traits))
+    monkeypatch.setattr(injection, "traits_of_host", lambda _: traits)
     market = steady(20, 2)
     cluster = cluster_for(market, host=np.arange(len(market.roles)), fleet={"min_homes": 16})
     cluster.run()

@@ -29,6 +29,7 @@ from hushgrid_testbed.chaos.injector import Injector
 from hushgrid_testbed.chaos.judge import HostHistory, Report, judge
 from hushgrid_testbed.chaos.ledger_rules import RECOVERY_S
 from hushgrid_testbed.chaos.logs import errors, failures, logged_commits
+from hushgrid_testbed.chaos.operator import Operator
 from hushgrid_testbed.chaos.storms import DISK_LOSSES, Blow
 from hushgrid_testbed.chaos.witness import acts_folder, read_acts, true_time
 from hushgrid_testbed.check.files import check_run
@@ -59,6 +60,8 @@ class Campaign:
         self.names, self.intervals = launcher.nodes.names, scenario.settings.intervals
         self.clients = Clients()
         self.injector = Injector(launcher, lambda: self.clients.newest + 1)
+        launcher.orders = []
+        self._operator = Operator(launcher, launcher.orders)
         self._say = say
         self._timetable = Timetable(options.period_s, 0.0, options.deadline_s, self.intervals)
         self._hosts = {name: program for name, program in launcher.programs.items() if program.agents}
@@ -88,10 +91,14 @@ class Campaign:
         self.launcher.wait_for(0)
 
     def weather(self, storms: Iterable[Sequence[Blow]]) -> None:
-        """Storm and calm by turns, until only enough of the scenario is left for one last calm."""
+        """Storm and calm by turns, until only enough of the scenario is left for one last calm.
+
+        On a grid connection, the operator gives an order for a peak event just before each storm.
+        """
         for storm in storms:
             if self._ending():
                 return
+            self.wait_until(lambda: self._ending() or self._operator.give_an_order())
             began_at = true_time()
             for blow in storm:
                 self.wait_until(partial(self._due, began_at + blow.after_s))
@@ -166,7 +173,8 @@ class Campaign:
             bids_of = partial(Feed(feeds[name], self.intervals).bids, agents=np.array(host.agents, np.int32))
             hosts[name] = HostHistory(partial(read_acts, acts_folder(run, name)), bids_of)
         (run.root / "faults.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(faults))
-        verdict = check_run(self.launcher.scenario.folder, run.root)
+        calls = ((act.setpoints for act in host.acts()) for host in hosts.values())
+        verdict = check_run(self.launcher.scenario.folder, run.root, calls)
         return judge(history, self.launcher.records, hosts, verdict)
 
     def _due(self, at: float) -> bool:

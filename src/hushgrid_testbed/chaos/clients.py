@@ -25,6 +25,13 @@ RecoveryReply = tuple[int, str | None, float | None]
 """An interval, its hash and its price."""
 
 
+def client_of(link: str, timeout_s: float) -> httpx.Client:
+    """Returns a client of the console that has that link, with the link's token."""
+    url, _, secret = link.partition("/?token=")
+    headers = {"Authorization": f"Bearer {secret}"}
+    return httpx.Client(base_url=url, headers=headers, timeout=timeout_s, trust_env=False)
+
+
 class Clients:
     def __init__(self) -> None:
         self.newest = -1
@@ -60,9 +67,7 @@ class Clients:
                     self.newest = max(self.newest, answer[0])
 
     def _read_console(self, source: str, link: str) -> None:
-        url, _, secret = link.partition("/?token=")
-        headers = {"Authorization": f"Bearer {secret}"}
-        with httpx.Client(base_url=url, headers=headers, timeout=_CONSOLE_TIMEOUT_S, trust_env=False) as http:
+        with client_of(link, _CONSOLE_TIMEOUT_S) as http:
             for asked_at in self._turns(_CONSOLE_EVERY_S):
                 with suppress(httpx.HTTPError):
                     shown = http.get("/api/schedule").raise_for_status().json()

@@ -4,8 +4,8 @@ Every listener refuses packets whose time to live is under 2. The end that diall
 it can cut either way: it goes mute by sending with a time to live of 1, and deaf by demanding 255. To TCP
 that is a real black hole, with its retransmissions, keepalives and timeouts.
 
-etcd's listeners can't be given a minimum, so a client that should be mute towards one goes deaf too: its
-last request lands, and the answer is lost.
+The listeners of etcd and of brokers can't be given a minimum, so a client that should be mute towards one
+goes deaf too: its last request lands, and the answer is lost.
 """
 
 import os
@@ -50,6 +50,8 @@ class Cuts:
 
     def _set(self, tcp: socket.socket, peer: str) -> None:
         mute = (self._name, peer) in self._conditions.cut
-        deaf = (peer, self._name) in self._conditions.cut or (mute and role_of(peer) in STORE_ROLES)
+        deaf = (peer, self._name) in self._conditions.cut or (
+            mute and role_of(peer) in (*STORE_ROLES, "broker")
+        )
         tcp.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, _MUTE_TTL if mute else _USUAL_TTL)
         tcp.setsockopt(socket.IPPROTO_IP, _IP_MINTTL, _DEAF_TTL if deaf else 0)

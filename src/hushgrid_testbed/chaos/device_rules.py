@@ -50,12 +50,10 @@ def committed_first(stamps: Sequence[Stamp], records: Sequence[Record], history:
 
 
 def in_order(stamps: Sequence[Stamp], lost_at: Sequence[float]) -> Iterator[str]:
-    """Nor does a host give up on an interval whose record it has had, unless that went with its disk."""
+    """A host does not give up on an interval whose record it has had, unless that went with its disk."""
     newest, newest_at = -1, 0.0
     for at, interval, record_hash in stamps:
         if record_hash is not None:
-            if interval < newest:
-                yield f"acted on interval {interval} after the record of {newest}"
             newest, newest_at = max(newest, interval), at
         elif interval <= newest and not any(newest_at < lost < at for lost in lost_at):
             yield f"marked interval {interval} stale after the record of {newest}"
@@ -64,7 +62,7 @@ def in_order(stamps: Sequence[Stamp], lost_at: Sequence[float]) -> Iterator[str]
 def never_late(acts: Iterable[Act], records: Sequence[Record], history: History) -> Iterator[str]:
     """No device takes a record as fresh once its deadline and its period are both over.
 
-    A record that is older than the one before it is left to `in_order`.
+    A record that is older than the one before it is left to `check.calls`.
     """
     timetable = history.timetable
     newest = -1

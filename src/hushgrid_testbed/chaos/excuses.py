@@ -1,10 +1,10 @@
 """Which hosts a campaign's blows excuse from which intervals, as lines of `faults.jsonl`.
 
-A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator or from
-several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A cut of a
-single path between two hosts, a wrong clock, and a blow to any other node excuse no host. A storm may take
-all of a cell's brokers or concentrators, so its blows to those may put every host out of reach, which excuses
-no false answer. An ambush takes one, and excuses no host.
+A host is excused while it is dead, paused, short of disk, misbehaving, or cut off from a coordinator, a
+broker or several hosts, and for as long afterwards as a dead link takes to be noticed and dialled again. A
+cut of a single path between two hosts, a wrong clock, and a blow to any other node excuse no host. A storm
+may take all of a cell's brokers or concentrators, so its blows to those may put every host out of reach,
+which excuses no false answer. An ambush takes one, and excuses no host.
 
 Any blow may cost an interval, as far as `hushgrid check` goes, since a campaign's deadline may be very short:
 `ledger_rules` is stricter. Only a blow to a server excuses other hosts for hearing late.
@@ -72,6 +72,6 @@ def excused_hosts(blow: Blow) -> tuple[str, ...]:
         return () if blow.kind == "clock" else hosts
     if of_role(blow.victims, "coordinator"):
         return hosts_across
-    if of_role(blow.peers, "coordinator"):
+    if of_role(blow.peers, "coordinator") or of_role(blow.peers, "broker"):
         return hosts
     return () if len(hosts) * len(hosts_across) <= 1 else min(hosts, hosts_across, key=len)

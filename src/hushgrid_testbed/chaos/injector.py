@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from hushgrid.fleet.broker_servers import server_name
 from hushgrid.fleet.names import peer_name
 from hushgrid.services.coordinator.config import HEALTH_FILE
 from hushgrid.system.addresses import parse_address
@@ -46,6 +47,7 @@ class Injector:
         self._in_force: list[Struck] = []
         self._stopped: dict[str, str] = {}
         owners = {parse_address(address)[1]: peer_name(peer) for peer, address in launcher.addresses.items()}
+        owners |= {parse_address(each.address)[1]: server_name(n) for n, each in enumerate(launcher.brokers)}
         self._conditions = Conditions(owners, {})
         for name, program in launcher.programs.items():
             if program.role != "broker":

@@ -20,7 +20,7 @@ RULES = {
     "never_backwards": "no client saw an older record after a newer one",
     "never_early": "no interval had a record before its gate closed",
     "committed_first": "devices acted only on records that were already committed",
-    "in_order": "no device acted on an older record after a newer one",
+    "in_order": "no host gave up on an interval whose record it had acted on",
     "never_late": "no device took a record as fresh once its deadline and period were over",
     "right_setpoints": "every setpoint was the committed one, held, or rightly expired",
     "stale_on_time": "devices with no record marked themselves stale on time",

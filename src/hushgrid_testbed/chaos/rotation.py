@@ -55,6 +55,7 @@ class Rotation:
             before,
             fleet=replace(before.fleet, version=before.fleet.version + 1),
             record_keys=servers.charter.record_keys,
+            superseded_keys=tuple(sorted(servers.charter.revoked_keys)),
             revoked=frozenset(servers.charter.revoked),
             revoked_before=dict(servers.charter.revoked_before),
             keys_expire_at=servers.index.keys_expire_at,

@@ -3,11 +3,11 @@
 Blows are dealt from a shuffled deck of every kind for every role, so a short campaign misses little. A
 storm spoils at most one member's disk in each etcd, because a record is promised to be on only two. For the
 same reason it never spoils a SQLite ledger, which is on one. A lone auditor's log is fair game.
-Brokers and concentrators keep nothing, and are only killed or paused.
+Brokers and concentrators keep nothing, and are killed or paused. A broker may also be cut off.
 """
 
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal, get_args
 
 import msgspec
@@ -37,6 +37,7 @@ _TALKS_TO = {
 _BLOWS_A_STORM = (4, 7)
 STARTS_WITHIN_S = 5.0
 LASTS_S = (0.2, 1.0, 3.0, 6.0, 11.0)  # either side of a host's silence, a lease, and a link's silence
+_BROKER_CUT_S = (3.0, 11.0, 25.0)  # either side of the time after which its hosts leave it
 _JUMPS_S = (-86_400.0, -3600.0, -30.0, -5.0, 5.0, 30.0, 3600.0, 86_400.0)
 
 
@@ -92,6 +93,20 @@ def draw_storms(seed: int, names: Sequence[str], kinds: Sequence[Kind] = KINDS) 
         following = _storm(draw, names, deck)
         yield sorted(storm + _copies(following), key=lambda blow: blow.after_s)
         storm = following
+
+
+def with_brokers_cut_off(
+    storms: Iterable[list[Blow]], seed: int, names: Sequence[str]
+) -> Iterator[list[Blow]]:
+    """Adds a broker that no node hears to every other storm. It leaves the draw of the others as it was."""
+    draw, brokers = random.Random(f"brokers {seed}"), of_role(names, "broker")
+    others = tuple(name for name in names if name not in brokers)
+    for number, storm in enumerate(storms):
+        cuts = []
+        if brokers and number % 2 == 0:
+            victims, after_s = (draw.choice(brokers),), draw.uniform(0.1, STARTS_WITHIN_S)
+            cuts = [Blow("cut", victims, after_s, draw.choice(_BROKER_CUT_S), peers=others)]
+        yield sorted(storm + cuts, key=lambda blow: blow.after_s)
 
 
 def _deck(draw: random.Random, names: Sequence[str], kinds: Sequence[Kind]) -> Iterator[tuple[Kind, str]]:

@@ -14,6 +14,8 @@ BID_RESOLUTION_KW = 1e-7
 _MOST_ROUNDING_KW = 5e-7
 """No proof rounds an agent's power by more, so a record's `bound_kw` is believed up to this for each."""
 _WATT_KW = 0.001
+_TOLERANCES_FOR_THE_LEFT_OUT = 5
+"""Promise 5 lets 0.5% of the homes be left out, so an imbalance may be off by that share of demand."""
 
 
 def price_tolerance(price: float) -> float:
@@ -29,11 +31,6 @@ def judge_fresh(
     terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, conduct: Conduct, blame: Blame
 ) -> tuple[Flags, Floats]:
     """Returns the devices whose own price is right, and the power that each is scheduled."""
-    homes = int((taking_part & ~terms.generator).sum())
-    if homes < terms.fewest_homes:
-        blame.say(
-            4, f"fresh with {homes} homes taking part; min_homes and min_share ask {terms.fewest_homes:g}"
-        )
     if entry.price is None or entry.price_lo is None or entry.price_hi is None or entry.fill is None:
         blame.say(2, "a fresh record lacks its price, price_lo, price_hi or fill")
         return np.zeros(len(offers.agent), np.bool_), np.zeros(len(offers.agent))
@@ -82,6 +79,13 @@ def _power_kw(terms: Terms, curves: Curves, price: float) -> Floats:
     return curves.most_kw(max(price, terms.price_floor))
 
 
+def judge_quorum(terms: Terms, taking_part: Flags, counted: Flags, blame: Blame) -> None:
+    """Judges a fresh record. `counted` are the agents that count towards `min_share`."""
+    homes, fewest = int((taking_part & ~terms.generator).sum()), terms.fewest_homes(counted)
+    if homes < fewest:
+        blame.say(4, f"fresh with {homes} homes taking part; min_homes and min_share ask {fewest:g}")
+
+
 def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, blame: Blame) -> None:
     """A shortage or surplus must be true of the record's participants, and of the size given."""
     truth = solve(offers.curves_of(taking_part), terms.price_floor, terms.price_cap)
@@ -89,12 +93,17 @@ def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offe
         blame.say(4, f"refused as a {entry.reason}, but its participants balance at {truth.lowest:.6g}")
     elif truth.reason != entry.reason:
         blame.say(4, f"refused as a {entry.reason}, but there is a {truth.reason}")
-    else:
-        curves = offers.curves
-        row_kw = curves.least_kw(terms.price_cap) if truth.net_kw > 0 else curves.most_kw(terms.price_floor)
-        allowed_kw = power_tolerance_kw(offers.by_device(row_kw)[taking_part[offers.agent]])
-        if entry.imbalance_kw is None or abs(entry.imbalance_kw - truth.net_kw) > allowed_kw:
-            blame.say(4, f"imbalance_kw is {entry.imbalance_kw}, and the truth is {truth.net_kw:.10g}")
+    elif not _is_its_size(terms, entry, truth, taking_part, offers):
+        blame.say(4, f"imbalance_kw is {entry.imbalance_kw}, and the truth is {truth.net_kw:.10g}")
+
+
+def _is_its_size(
+    terms: Terms, entry: Entry, truth: Imbalance, agents: Flags, offers: Offers, tolerances: int = 1
+) -> bool:
+    curves = offers.curves
+    row_kw = curves.least_kw(terms.price_cap) if truth.net_kw > 0 else curves.most_kw(terms.price_floor)
+    allowed_kw = tolerances * power_tolerance_kw(offers.by_device(row_kw)[agents[offers.agent]])
+    return entry.imbalance_kw is not None and abs(entry.imbalance_kw - truth.net_kw) <= allowed_kw
 
 
 def judge_refusal(terms: Terms, entry: Entry, healthy: Flags, at_most: Flags, blame: Blame) -> None:
@@ -104,7 +113,7 @@ def judge_refusal(terms: Terms, entry: Entry, healthy: Flags, at_most: Flags, bl
     """
     if entry.reason in IMBALANCES:
         return
-    if _enough_homes(terms, healthy) and not _may_lack_cover(terms, entry, healthy, at_most):
+    if _enough_homes(terms, entry, healthy) and not _may_lack_cover(terms, entry, healthy, at_most):
         blame.say(5, f"stale for {entry.reason!r}, with no fault to explain it")
 
 
@@ -125,12 +134,16 @@ def judge_against_all(
         said, is_true = f"a price of {entry.price:.6g}", _within_tolerance(np.array([entry.price]), truth)[0]
     elif entry.reason in IMBALANCES:
         truth = solve(curves, *limits)
-        said, is_true = f"a {entry.reason}", isinstance(truth, Imbalance) and truth.reason == entry.reason
+        said = f"a {entry.reason} of {abs(entry.imbalance_kw or 0.0):.6g} kW"
+        is_true = (
+            isinstance(truth, Imbalance)
+            and truth.reason == entry.reason
+            and _is_its_size(terms, entry, truth, everyone, offers, _TOLERANCES_FOR_THE_LEFT_OUT)
+        )
     else:
         return
     if not is_true:
-        true = truth.reason if isinstance(truth, Imbalance) else f"price of {truth.middle:.6g}"
-        what = f"there is {said}, and not a {true}, only because healthy agents were left out"
+        what = f"there is {said}, and not {_described(truth)}, only because healthy agents were left out"
         first = int(
             (missing & terms.generator).argmax() if missing[terms.generator].any() else missing.argmax()
         )
@@ -138,14 +151,20 @@ def judge_against_all(
         blame.say(5, f"{what}: it would differ with {role} {first} ({missing.sum()} in all)")
 
 
-def could_clear(terms: Terms, agents: Flags, offers: Offers) -> bool:
-    if not _enough_homes(terms, agents):
+def _described(truth: Optimum | Imbalance) -> str:
+    if isinstance(truth, Imbalance):
+        return f"a {truth.reason} of {abs(truth.net_kw):.6g} kW"
+    return f"a price of {truth.middle:.6g}"
+
+
+def could_clear(terms: Terms, entry: Entry, agents: Flags, offers: Offers) -> bool:
+    if not _enough_homes(terms, entry, agents):
         return False
     return not isinstance(solve(offers.curves_of(agents), terms.price_floor, terms.price_cap), Imbalance)
 
 
-def _enough_homes(terms: Terms, agents: Flags) -> bool:
-    return int((agents & ~terms.generator).sum()) >= terms.fewest_homes
+def _enough_homes(terms: Terms, entry: Entry, agents: Flags) -> bool:
+    return int((agents & ~terms.generator).sum()) >= terms.fewest_homes(terms.enrolled_in(entry.interval))
 
 
 def _may_lack_cover(terms: Terms, entry: Entry, healthy: Flags, at_most: Flags) -> bool:

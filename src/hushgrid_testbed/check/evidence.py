@@ -8,6 +8,7 @@ from typing import Annotated, Self
 import msgspec
 import numpy as np
 
+from hushgrid.market.controls import Order
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Flags, Floats, Index
@@ -37,6 +38,15 @@ class Lies:
         return together
 
 
+class Given(msgspec.Struct, frozen=True):
+    """A line of `orders.jsonl`: an order, as whoever gave it saw it."""
+
+    order: Order
+    first: Number
+    last: Number
+    """It must start at the gate of an interval from `first` through this one."""
+
+
 @dataclass(frozen=True, eq=False)
 class Terms:
     """What the run was meant to do."""
@@ -57,20 +67,22 @@ class Terms:
     min_share: float = 0.0
     lacks_cover: Callable[[Flags], bool] = lambda _: False
     """If the graph is known: whether, with only these agents, too many homes have too few neighbours."""
-    awaits_generators: bool = True
-    """It has no effect, since every run is judged so."""
     envelopes: Envelopes | None = None
     grid: Grid | None = None
     enrolled: Callable[[int], Flags] | None = None
     """By interval, if not all agents were enrolled all through the run."""
     lies: Lies | None = None
+    orders: Sequence[Given] | None = None
+    """All that were given, oldest first. None if anyone may have used the controls unseen."""
+    premium: float | None = None
+    """That of the board's programme of events."""
 
     def enrolled_in(self, interval: int) -> Flags:
         return self.enrolled(interval).copy() if self.enrolled else np.ones_like(self.generator)
 
-    @property
-    def fewest_homes(self) -> float:
-        return max(self.min_homes, round(self.min_share * int((~self.generator).sum()), 6))
+    def fewest_homes(self, counted: Flags) -> float:
+        """Returns how many must take part, if `min_share` is of the homes among these agents."""
+        return max(self.min_homes, round(self.min_share * int((counted & ~self.generator).sum()), 6))
 
     @property
     def fresh_for_s(self) -> float:

@@ -1,17 +1,19 @@
 """Judges a run's folder against its scenario's. Run files that are missing or damaged are findings."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.check.envelopes import Envelopes
-from hushgrid_testbed.check.evidence import Fault, Lies, Named, Opening, Terms
+from hushgrid_testbed.check.evidence import Fault, Given, Lies, Named, Opening, Terms
 from hushgrid_testbed.check.judge import judge
 from hushgrid_testbed.check.setpoint_files import SetpointFiles
 from hushgrid_testbed.check.verdict import Findings, Verdict
+from hushgrid_testbed.scenario.grid import PROGRAMME
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 T = TypeVar("T")
@@ -22,7 +24,10 @@ class _Summary(msgspec.Struct):
     period_s: float | None = None
 
 
-def check_run(scenario_folder: Path, run: Path) -> Verdict:
+def check_run(
+    scenario_folder: Path, run: Path, calls: Iterable[Iterable[Setpoints]] | None = None
+) -> Verdict:
+    """`calls` are all those to each host's equipment, if a witness saw them."""
     scenario = load_scenario(scenario_folder)
     if not run.is_dir():
         raise BadInput(f"{run}: no such folder. Give the one that was passed to `hushgrid run --out`")
@@ -31,6 +36,7 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
     summary = _summary(run / "summary.json", found)
     named_file = run / "named.jsonl"
     named = _lines(named_file, Named, 5, found) if named_file.exists() else ()
+    orders_file = run / "orders.jsonl"
     terms = Terms(
         scenario.generator,
         settings.intervals,
@@ -39,6 +45,8 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
         period_s=summary.period_s,
         min_share=settings.min_share,
         grid=scenario.grid,
+        orders=[*_lines(orders_file, Given, 3, found)] if orders_file.exists() else None,
+        premium=PROGRAMME.premium,
         envelopes=Envelopes(*scenario.envelopes_kw) if scenario.has_envelopes else None,
         lies=Lies(
             settings.faults.lie_kw, lambda: scenario.rating_kw, {each.interval: each.agents for each in named}
@@ -50,7 +58,7 @@ def check_run(scenario_folder: Path, run: Path) -> Verdict:
     acts = SetpointFiles(run / "setpoints", settings.intervals, found).each_interval()
     openings = _lines(run / "openings.jsonl", Opening, 6, found)
     return judge(
-        terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found, openings
+        terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found, openings, calls
     )
 
 

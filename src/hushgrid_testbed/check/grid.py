@@ -13,6 +13,7 @@ from hushgrid.market.units import Flags, Floats, Ints
 from hushgrid_testbed.check.central import Curves
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers
 from hushgrid_testbed.check.evidence import Terms
+from hushgrid_testbed.check.orders import GUARD_INTERVALS
 from hushgrid_testbed.check.records import Entry
 
 UNLIMITED_KW = 1e9
@@ -20,8 +21,8 @@ UNLIMITED_KW = 1e9
 _STEP_KW, _ROUNDED_FROM_HOMES = 100.0, 3000
 """Of the residual, likewise."""
 _WATT_KW = 0.001
-_DAY, _TWO_HOURS = 288, 24
-"""How long a peak event's guard lasts, as docs/events.md has it."""
+_TWO_HOURS = 24
+"""How long the guard lasts after an event that is cancelled before it has begun."""
 
 
 def grid_curves(terms: Terms, entry: Entry) -> Curves:
@@ -57,12 +58,6 @@ def judge_import(entry: Entry, curves: Curves, implied_kw: Floats, tolerance: fl
         blame.say(2, f"the grid would not give {import_kw:.10g} kW at any price near {entry.price:.8g}")
 
 
-def generators_out(terms: Terms, entry: Entry) -> Flags:
-    """By agent."""
-    named = entry.controls.generators_out if entry.controls else ()
-    return terms.generator & np.isin(np.arange(len(terms.generator)), named)
-
-
 class Connection:
     """Follows the records in order. Arrays are by seat."""
 
@@ -83,7 +78,6 @@ class Connection:
 
     def judge(self, entry: Entry, blame: Blame) -> None:
         previous, self._previous = self._previous, entry
-        self._judge_controls(entry, previous, blame)
         grid = self._terms.grid
         figures = entry.wholesale_price, entry.residual_kw, entry.import_kw, entry.over_limit_kw
         given = [each is not None for each in (*figures, entry.meter_stale, entry.grid_terms)]
@@ -96,9 +90,8 @@ class Connection:
             entry.controls.events if entry.controls else ()
         ):
             stop = end if cancelled is None else cancelled
-            is_guarded = (
-                max(called, first - _DAY) <= entry.interval < stop + (_DAY if stop > first else _TWO_HOURS)
-            )
+            guard_ends = stop + (GUARD_INTERVALS if stop > first else _TWO_HOURS)
+            is_guarded = max(called, first - GUARD_INTERVALS) <= entry.interval < guard_ends
             most_kw = cap_kw if first <= entry.interval < stop else guard_kw
             if is_guarded and most_kw < limits.limit_kw:
                 limits = replace(
@@ -139,18 +132,6 @@ class Connection:
         both_kw = np.concatenate([self._held_kw, shown_kw])[:, offers.made]
         other_kw = float(self._terms.grid.other_kw[entry.interval])
         self._reading_kw = other_kw + both_kw.min(axis=0).sum(), other_kw + both_kw.max(axis=0).sum()
-
-    def _judge_controls(self, entry: Entry, previous: Entry | None, blame: Blame) -> None:
-        before = previous.controls if previous else None
-        if (
-            before
-            and before != entry.controls
-            and (not entry.controls or entry.controls.number <= before.number)
-        ):
-            blame.say(3, "the controls differ from the last record's, but not by a later change")
-        out = np.flatnonzero(generators_out(self._terms, entry))
-        if entry.status == "fresh" and len(scheduled := np.setdiff1d(out, entry.left_out)):
-            blame.say(2, f"generator {scheduled[0]} took part, although the operator had taken it out")
 
     def _judge_residual(self, entry: Entry, previous: Entry | None, range_kw: float, blame: Blame) -> None:
         least_kw, most_kw = self._reading_kw

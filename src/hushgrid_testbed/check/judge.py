@@ -20,15 +20,18 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 import numpy as np
 
 from hushgrid.market.bids import Bids
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Flags
 from hushgrid_testbed.check import clearing
+from hushgrid_testbed.check.calls import Calls
 from hushgrid_testbed.check.credits import Credits
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers, Seating, seat_acts
 from hushgrid_testbed.check.evidence import Acts, Fault, Opening, Terms
-from hushgrid_testbed.check.grid import Connection, generators_out, grid_curves
+from hushgrid_testbed.check.grid import Connection, grid_curves
 from hushgrid_testbed.check.liars import Liars
 from hushgrid_testbed.check.memory import Memory
 from hushgrid_testbed.check.openings import judge_openings
+from hushgrid_testbed.check.orders import Orders
 from hushgrid_testbed.check.participation import Attendance, Excuses
 from hushgrid_testbed.check.records import IMBALANCES, Entry, judge_ledger
 from hushgrid_testbed.check.verdict import ClearingTimes, Findings, Verdict
@@ -42,10 +45,11 @@ def judge(
     faults: Sequence[Fault] = (),
     found: Findings | None = None,
     openings: Iterable[Opening] | None = None,
+    calls: Iterable[Iterable[Setpoints]] | None = None,
 ) -> Verdict:
     """`found` may hold what the caller has found already, such as files that can't be read.
 
-    Without `openings`, the auditor's rules are not judged.
+    Without `openings`, the auditor's rules are not judged. `calls` are by host, if a witness saw them.
     """
     found = found or Findings()
     if any(fault.kind == "clock_jump" for fault in faults):
@@ -53,7 +57,7 @@ def judge(
     entries = judge_ledger(terms, records, found)
     if openings is not None:
         judge_openings(terms, entries, openings, faults, found)
-    trial = _Trial(terms, faults, found)
+    trial = _Trial(terms, faults, None if calls is None else Calls(calls, found), found)
     for interval in range(terms.intervals):
         acts = acts_of(interval)
         if interval in entries:
@@ -65,12 +69,15 @@ def judge(
 
 
 class _Trial:
-    def __init__(self, terms: Terms, faults: Sequence[Fault], found: Findings) -> None:
+    def __init__(self, terms: Terms, faults: Sequence[Fault], calls: Calls | None, found: Findings) -> None:
         self._terms, self._found = terms, found
         self._liars = Liars(terms, terms.lies, faults, found) if terms.lies else None
         self._excuses = Excuses(terms, [*faults, *(self._liars.excuses if self._liars else ())])
         self._attendance = Attendance(terms, found)
-        self._credits = Credits(self._excuses)
+        self._credits = Credits(self._excuses, calls)
+        self._orders = Orders(terms)
+        self._have_run = terms.enrolled_in(0)
+        """A home that is enrolled later counts towards `min_share` once it has taken part."""
         self._seating = Seating()
         self._memory = Memory(terms.expire_after, terms.envelopes is not None)
         self._connection = Connection(terms)
@@ -85,7 +92,7 @@ class _Trial:
     def hear(self, entry: Entry, bids: Bids, acts: Acts) -> None:
         terms, interval = self._terms, entry.interval
         blame = Blame(interval, self._seating, self._found)
-        out = generators_out(terms, entry)
+        out = self._orders.judge(entry, blame)
         own_bids = bids
         if out.any():
             bids = bids.switched_off(np.setdiff1d(np.flatnonzero(out), [*entry.generators]))
@@ -124,6 +131,8 @@ class _Trial:
         clearing.judge_against_all(terms, entry, taking_part, awaited, offers, blame)
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
+            self._have_run |= taking_part
+            clearing.judge_quorum(terms, taking_part, self._have_run & terms.enrolled_in(interval), blame)
             right, power_kw = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
             self._connection.read_the_meter(
                 entry, taking_part[offers.agent] & offers.made, power_kw, offers, conduct
@@ -143,7 +152,7 @@ class _Trial:
             if not self._excuses.may_be_stale(interval):
                 at_most = self._excuses.may_have_stayed_up(interval, entry.gate_closed_at)
                 clearing.judge_refusal(terms, entry, healthy, at_most & in_the_market, blame)
-            if clearing.could_clear(terms, healthy, offers):
+            if clearing.could_clear(terms, entry, healthy, offers):
                 self._feasible_but_stale.append(interval)
             self._time(entry, conduct, (healthy & taking_part)[offers.agent])
 

@@ -48,7 +48,9 @@ def _passes(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:
     for how, kinds, most in _MOST_OPENINGS:
         if (count := sum(opening.exact in kinds for opening in opened)) > most:
             yield f"{count} columns were opened {how}, and {most} may be"
-    if (fewest := min(opening.homes for opening in opened)) < terms.fewest_homes:
+    if (fewest := min(opening.homes for opening in opened)) < terms.fewest_homes(
+        terms.enrolled_in(0) & terms.enrolled_in(opened[0].interval)
+    ):
         yield f"a total of {fewest} homes was opened, which is too few"
     if len(exact_passes := {opening.pass_number for opening in opened if opening.exact}) > 1:
         yield f"{len(exact_passes)} passes were opened exactly, and one may be"

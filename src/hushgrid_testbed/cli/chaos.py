@@ -17,7 +17,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.chaos.aimed import with_aimed_blows
 from hushgrid_testbed.chaos.campaign import Campaign
 from hushgrid_testbed.chaos.judge import RULES, Report
-from hushgrid_testbed.chaos.storms import AIMED_KINDS, KINDS, Blow, draw_storms
+from hushgrid_testbed.chaos.storms import AIMED_KINDS, KINDS, Blow, draw_storms, with_brokers_cut_off
 from hushgrid_testbed.cli.run import add_tuning_arguments, parse_tuning
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.cluster.launcher import RunFailed
@@ -25,6 +25,7 @@ from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.progress import say
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe, generate
 from hushgrid_testbed.scenario.placement import spread_evenly, with_a_host_of_homes
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
 from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 
 _FINDINGS_SHOWN = 5
@@ -42,6 +43,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--kinds", nargs="+", choices=_ALL_KINDS, default=_ALL_KINDS, help="by default all")
     add("--homes", type=int, default=40, help="without a SCENARIO; default %(default)s")
     add("--intervals", type=int, default=200, help="without a SCENARIO; default %(default)s")
+    # Gains: peak events among the faults. Off because a grid connection takes up any shortage, and so hides a
+    # false one. Turn it on after a change to posts, controls or pay. See journal/design/one-judge.md.
+    add("--grid", action="store_true", help="without a SCENARIO: add a grid connection, and call events")
     add("--hosts", type=int, metavar="H", help=f"by default one for each home, up to {_MOST_ALONE} homes")
     add("--brokers", type=int, default=Options.brokers, metavar="B", help="NATS servers; 0 for direct links")
     add("--concentrators", type=int, metavar="N", help="by default one for each cell, if there are brokers")
@@ -98,7 +102,9 @@ def _placed(scenario: Scenario, arguments: argparse.Namespace) -> Index:
 def _storms(arguments: argparse.Namespace, campaign: Campaign) -> Iterator[list[Blow]]:
     plain_kinds = [kind for kind in arguments.kinds if kind in KINDS]
     plain = draw_storms(arguments.seed, campaign.names, plain_kinds) if plain_kinds else itertools.repeat([])
-    storms = itertools.islice(plain, arguments.storms)
+    storms: Iterator[list[Blow]] = itertools.islice(plain, arguments.storms)
+    if "cut" in arguments.kinds:
+        storms = with_brokers_cut_off(storms, arguments.seed, campaign.names)
     return with_aimed_blows(storms, arguments.seed, campaign.names, arguments.kinds, campaign.home_hosts)
 
 
@@ -108,9 +114,8 @@ def _make_scenario(arguments: argparse.Namespace) -> Path:
     faults = msgspec.structs.replace(
         STANDARD_FAULTS, seed=arguments.seed, control_duplicate=0.01, late=0.001, slow_hosts=0
     )
-    generate(
-        folder, Recipe(arguments.homes, intervals=arguments.intervals, seed=arguments.seed, faults=faults)
-    )
+    market = {"intervals": arguments.intervals, "seed": arguments.seed, "grid": arguments.grid}
+    generate(folder, Recipe(arguments.homes, min_share=DEFAULT_MIN_SHARE, faults=faults, **market))
     return folder
 
 

@@ -9,6 +9,7 @@ import msgspec
 from hushgrid_testbed.cluster.folders import new_folder
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe, generate
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
 
 _FAULT_FLAGS = {
     "agent_churn": (float, "share of homes that crash in each interval"),
@@ -48,6 +49,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--inelastic", action="store_true", help="a market in which 0.1%% of demand moves the price 6%%")
     add("--grid", action="store_true", help="a grid connection, with hourly prices and a peak target")
     add("--rating-kw", type=float, metavar="KW", help="of each home that it fits; otherwise `run` chooses")
+    add(
+        "--min-share",
+        type=float,
+        default=DEFAULT_MIN_SHARE,
+        help="of the homes, and of each kind; default %(default)s",
+    )
     add("--hosts", type=int, help="fix each agent's host; otherwise `run` chooses")
     add("--uneven", type=float, default=1.0, metavar="RATIO", help="largest host's size over the smallest's")
     add("--diameter", type=int, help="allow only the links of a directed host graph of this diameter")

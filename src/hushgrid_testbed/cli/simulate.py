@@ -14,7 +14,7 @@ from hushgrid_testbed.simulator.campaign import Played, play
 from hushgrid_testbed.simulator.nemesis import Blow, at_once
 from hushgrid_testbed.simulator.planted import BUGS
 from hushgrid_testbed.simulator.restores import play_restores
-from hushgrid_testbed.simulator.stories import draw_story
+from hushgrid_testbed.simulator.stories import draw_story, in_full
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,7 +27,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # These two gain stories with cells, and with a grid connection. They are off because they change the
     # story that a seed tells. Turn them on after a change to that part. See journal/design/simulator.md.
     parser.add_argument("--cells", action="store_true", help="divide each fleet into cells")
-    parser.add_argument("--grid", action="store_true", help="add a grid connection, and use the controls")
+    parser.add_argument("--grid", action="store_true", help="add a grid connection, controls and events")
+    # Gains: fresh intervals under churn that the default rules refuse, and the stories of the seeds that
+    # tests pin. Off because deployments have those rules. See journal/design/one-judge.md.
+    parser.add_argument(
+        "--plain", action="store_true", help="without the auditor's default rules, brokers' faults and events"
+    )
     parser.add_argument("--ratings", action="store_true", help=argparse.SUPPRESS)  # every story has them
     # Gains: stories that try to fork the ledger (nothing to measure). Off because they replace the usual
     # ones. Turn it on after a change to the commit. See journal/design/commit.md.
@@ -65,7 +70,8 @@ def _simulate(arguments: argparse.Namespace) -> int:
 
 def _play(arguments: argparse.Namespace, seed: int) -> Played:
     if not arguments.restores:
-        return play(draw_story(seed, arguments.homes, arguments.cells, arguments.grid))
+        story = draw_story(seed, arguments.homes, arguments.cells, arguments.grid)
+        return play(story if arguments.plain else in_full(story))
     cluster, told, findings = play_restores(seed, harms_the_log=arguments.restores == "log")
     return Played(cluster, [Blow(line.split()[2], line, at_once) for line in told], findings)
 

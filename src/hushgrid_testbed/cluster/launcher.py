@@ -32,6 +32,7 @@ from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
 from hushgrid.transport.config import DIRECTORY_FILE, load_config
+from hushgrid_testbed.check.evidence import Given
 from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
 from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
@@ -92,6 +93,8 @@ class Launcher:
         """By node name. They, and the nodes' configs, may be changed before `start`."""
         self.faults: list[dict[str, Any]] = []
         """Lines for `faults.jsonl` beyond the kills, pauses and wipes of nodes, which are seen anyway."""
+        self.orders: list[Given] | None = None if options.http else []
+        """Lines for `orders.jsonl`. With None there is no such file, since anyone may use the console."""
         self.first_gate_at: float | None = None
         self.etcds: dict[StoreRole, EtcdCluster] = {}
         self.ports = Ports()
@@ -221,6 +224,8 @@ class Launcher:
         provisioned = self.prepared.provisioned
         fleet = provisioned.directory.fleet
         write_lines(self.run.root / "named.jsonl", named_lines(self.run, self.records, fleet))
+        if self.orders is not None:
+            write_lines(self.run.root / "orders.jsonl", self.orders)
         if self.options.record_transcripts:  # seals are bound to the directory as it was signed
             signed = read_directory(
                 provisioned.folder / DIRECTORY_FILE, provisioned.authority.key.public_key()

@@ -37,6 +37,8 @@ from hushgrid_testbed.cluster.feed import write_feeds
 from hushgrid_testbed.cluster.provision import Provisioned, provision, write_nodes
 from hushgrid_testbed.cluster.run_folder import Field, Plan, RunFolder
 from hushgrid_testbed.cluster.swarm import with_the_swarm, write_roster
+from hushgrid_testbed.kinds import with_kinds_counted
+from hushgrid_testbed.scenario.grid import PROGRAMME
 from hushgrid_testbed.scenario.placement import links_between
 from hushgrid_testbed.scenario.scenario import Scenario
 
@@ -255,7 +257,8 @@ def _disk(name: str) -> Path:
 
 
 def _fleet(scenario: Scenario, host: Index) -> Fleet:
-    return Fleet(
+    """A scenario that has a `min_share` asks it of each kind of home too."""
+    fleet = Fleet(
         version=1,
         seed=secrets.token_bytes(32),
         price_floor=scenario.settings.price_floor,
@@ -271,7 +274,9 @@ def _fleet(scenario: Scenario, host: Index) -> Fleet:
         min_share=scenario.settings.min_share,
         terms=(HomeTerms(version=1).with_envelopes(*scenario.envelopes_kw),),
         protocols=NEW_PROTOCOLS,
+        programme=PROGRAMME if scenario.grid else None,
     )
+    return with_kinds_counted(fleet) if fleet.min_share else fleet
 
 
 def _consoles(options: Options) -> tuple[list[HttpConfig], list[str]]:

@@ -34,6 +34,7 @@ from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import Journal
 from hushgrid.system.errors import Rejected
+from hushgrid_testbed.kinds import traits_of_host
 
 T = TypeVar("T")
 
@@ -310,7 +311,16 @@ class FaultyHost:
         self._control_wire = _ControlWire(self._slow_wire, faults, control, "host")
         self._lossy_wire = _LossyWire(self._control_wire, lossy)
         self._meter = _Meter(self._lossy_wire, self._sent)
-        self.host = Host(self._meter, number, membership, timetable, journal, equipment, prover=prover)
+        self.host = Host(
+            self._meter,
+            number,
+            membership,
+            timetable,
+            journal,
+            equipment,
+            prover=prover,
+            traits=traits_of_host(number),
+        )
         self.device = self.host.device
         self.connected = self.host.connected
         self._slow = number in faults.slow(self._fleet)

@@ -42,6 +42,7 @@ from hushgrid_testbed.field.journals import JOURNALS_FILE, HomeJournal, SharedDi
 from hushgrid_testbed.field.line import Delays
 from hushgrid_testbed.field.slow_disk import SlowJournal
 from hushgrid_testbed.field.workers import Workers
+from hushgrid_testbed.kinds import traits_of_host
 
 Wrap = Callable[[str, World, Callable[[World], Node]], Node]
 """Given a home's name, it may put another node around the home's."""
@@ -173,7 +174,14 @@ class Emulator:
                 name,
                 world,
                 lambda seen: Host(
-                    seen, number, membership, config.timetable, journal, self._feed, prover=self._prover
+                    seen,
+                    number,
+                    membership,
+                    config.timetable,
+                    journal,
+                    self._feed,
+                    prover=self._prover,
+                    traits=traits_of_host(number),
                 ),
             )
 

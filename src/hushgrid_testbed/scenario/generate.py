@@ -37,6 +37,7 @@ def generate(folder: Path, recipe: Recipe) -> None:
         intervals=recipe.intervals,
         price_floor=PRICE_FLOOR,
         price_cap=PRICE_CAP,
+        min_share=recipe.min_share,
         faults=recipe.faults,
     )
     check_settings(settings, "the options")

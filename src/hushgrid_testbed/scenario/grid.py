@@ -14,6 +14,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Posted, Reading, Span
 from hushgrid.market.dispatch import Schedule, dispatch
+from hushgrid.market.events import MOST_A_MONTH, Programme
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import MAX_PRICE, Floats
@@ -22,6 +23,8 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.scenario.columns import ColumnFile, table_path
 
 GRID_FILE = "grid.parquet"
+PROGRAMME = Programme(premium=400.0, events_a_month=MOST_A_MONTH)
+"""The peak events that the board of a scenario or a story with a grid connection allows."""
 
 _EXPIRE_AFTER = 12
 _INTERVALS_AN_HOUR = 12

@@ -16,6 +16,8 @@ from hushgrid_testbed.scenario.sample_generators import Generators
 from hushgrid_testbed.scenario.sample_homes import Block, Conditions, Homes
 
 PRICE_FLOOR, PRICE_CAP = -1000.0, 17500.0
+DEFAULT_MIN_SHARE = 0.75
+"""What `hushgrid init` gives a deployment."""
 
 _DEVICES = ("base", "solar", "battery", "heat_pump", "ev", "unit")
 _INTERVALS_AN_HOUR = 12
@@ -41,6 +43,7 @@ class Recipe:
     grid: bool = False
     rating_kw: float | None = None
     """Of each home whose bids fit it. The others' are left to the run."""
+    min_share: float = 0.0
     faults: Faults = field(default_factory=Faults)
 
 

@@ -33,6 +33,7 @@ def audit(cluster: Cluster, **other_terms: Any) -> list[str]:
         period_s=timetable.period_s,
         min_share=fleet.min_share,
         grid=cluster.setup.grid,
+        premium=fleet.programme.premium if fleet.programme else None,
         lacks_cover=partial(lacks_cover, fleet),
         enrolled=partial(_enrolled, cluster),
         envelopes=Envelopes(*fleet.terms[0].envelopes_of(fleet.agent_numbers)) if fleet.terms else None,
@@ -45,11 +46,12 @@ def audit(cluster: Cluster, **other_terms: Any) -> list[str]:
             cluster.setpoints(interval), cluster.own_prices(interval)
         ),
         faults=[msgspec.convert(line, Fault) for line in cluster.notes],
+        calls=([act.setpoints for act in cluster.acts if act.host == host.number] for host in cluster.hosts),
     )
     wrong = [f"interval {interval}: a device's own price is wrong" for interval in verdict.wrong_own_price]
     witnessed = [
         *_ledger_history(cluster),
-        *_device_history(cluster),
+        *_uncommitted_acts(cluster),
         *audit_history(cluster),
         *_countersignatures(cluster),
     ]
@@ -111,26 +113,8 @@ def _ledger_history(cluster: Cluster) -> Iterator[str]:
             yield f"interval {record.interval}: a confirmed record was lost or replaced"
 
 
-def _device_history(cluster: Cluster) -> Iterator[str]:
-    newest: dict[int, int] = {}
-    seen: dict[tuple[int, int, int, str], float] = {}
+def _uncommitted_acts(cluster: Cluster) -> Iterator[str]:
     for act in cluster.acts:
-        setpoints, where = act.setpoints, f"interval {act.setpoints.interval}, host {act.host}"
-        if setpoints.hash is None:
-            if not setpoints.stale_for.all():
-                yield f"{where}: a device took a setpoint as fresh without a record"
-            continue
-        if not act.committed:
+        if act.setpoints.hash is not None and not act.committed:
+            where = f"interval {act.setpoints.interval}, host {act.host}"
             yield f"{where}: acted on a record that was not committed"
-        if setpoints.interval < newest.get(act.host, 0):
-            yield f"{where}: acted on an older record after a newer one"
-        newest[act.host] = setpoints.interval
-        for row in np.flatnonzero(setpoints.stale_for == 0).tolist():
-            device = (
-                act.host,
-                setpoints.interval,
-                int(setpoints.agent[row]),
-                setpoints.names[setpoints.device[row]],
-            )
-            if seen.setdefault(device, setpoints.setpoint_kw[row]) != setpoints.setpoint_kw[row]:
-                yield f"{where}: a device arrived at another setpoint after a restart"

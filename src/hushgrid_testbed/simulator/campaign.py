@@ -1,7 +1,8 @@
 """Plays one story, and judges it.
 
 The nemesis strikes in the first few intervals. The story goes on until an interval has been left in peace,
-which must get a real answer in good time. Then the operator cheats, and only the rules of safety still hold.
+which must get a real answer in good time. In a full story a broker fails in the next interval. Then the
+operator cheats, and only the rules of safety still hold.
 """
 
 import dataclasses
@@ -33,7 +34,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cheats import Cheater
 from hushgrid_testbed.simulator.cluster import Build, Cluster
 from hushgrid_testbed.simulator.directories import Authority
-from hushgrid_testbed.simulator.grid import use_controls
+from hushgrid_testbed.simulator.grid import Operator
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import STORMY_INTERVALS, Blow, Evidence, Nemesis, at_once
 from hushgrid_testbed.simulator.peace import amiss_in_peace, outside_the_trees, without_their_own_price
@@ -87,8 +88,9 @@ class Telling:
         most = self._draw.randint(2, 8) if most_blows is None else most_blows
         self.nemesis = Nemesis(self.cluster, story.seed, most, (self.change_directory,))
         self.nemesis.calm_for = _CALM_START * (story.severity == "mild")
-        if setup.grid:
-            use_controls(story.seed, self.cluster)
+        if story.fails_brokers:
+            self.nemesis.fail_a_broker(f"in the storm of {story.seed}")
+        self._orders = Operator(story.seed, self.cluster).given if setup.grid else []
         whole_run = {"interval": 0, "until": setup.timetable.intervals}
         for host in story.misbehaving:
             agents = fleet.agents_of(host).tolist()
@@ -106,6 +108,8 @@ class Telling:
             self._play_until_peace()
             self.nemesis.withdraw_idle_excuses()
             findings = [*self._judged(), *self._beyond_the_judge()]
+            if story.fails_brokers:
+                findings += self._with_a_broker_failing()
             faults = [*self._standing_faults(lies), *self.nemesis.blows]
             if self._cheater:
                 findings += self._cheated(self._cheater)
@@ -158,7 +162,7 @@ class Telling:
 
     def _play_until_peace(self) -> None:
         timetable = self.cluster.setup.timetable
-        last = (timetable.intervals or 0) - _CHEATED_INTERVALS - 1
+        last = (timetable.intervals or 0) - _CHEATED_INTERVALS - self._story.fails_brokers - 1
         for interval in range(last + 1):
             self._play_through(interval)
             if interval >= STORMY_INTERVALS and self._is_in_peace(timetable.gate_at(interval) or 0.0):
@@ -172,6 +176,12 @@ class Telling:
 
     def _is_in_peace(self, gate_at: float) -> bool:
         return gate_at - EPOCH > self.nemesis.quiet_from
+
+    def _with_a_broker_failing(self) -> list[str]:
+        """In a storm, other faults would excuse most of what this one can cost."""
+        self.nemesis.fail_a_broker(f"alone in {self._story.seed}", is_alone=True)
+        self._play_through(self._gates_closed)
+        return self._judged()
 
     def _cheated(self, cheater: Cheater) -> list[str]:
         first = self._gates_closed
@@ -255,6 +265,7 @@ class Telling:
             intervals=self._gates_closed,
             lies=Lies(story.lie_kw, lambda: first.rating_of(first.agent_numbers), self._named, member),
             enrolled=self._enrolled,
+            orders=self._orders,
             lacks_cover=lambda up: any(lacks_cover(fleet, up & fleet.active) for fleet in fleets),
         )
 

@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import random
+from collections.abc import Iterator
 
 import numpy as np
 from msgspec.structs import asdict
@@ -10,10 +11,15 @@ from msgspec.structs import asdict
 from hushgrid.fleet.names import Peer
 from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Order, Posted
+from hushgrid.market.events import Call
+from hushgrid.market.outlook import HOUR
+from hushgrid.market.requests import Listing, Request
+from hushgrid_testbed.check.evidence import Given
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.simulator.cluster import Cluster, Setup
 
 _CHANGE_A_MOMENT = 0.03
+_EVENT_A_MOMENT = 0.05
 _MOST_KW = 1e7
 
 
@@ -35,24 +41,75 @@ def with_grid(seed: int, setup: Setup) -> Setup:
     return dataclasses.replace(setup, grid=Grid(terms, np.array(prices), np.array(others_kw)))
 
 
-def use_controls(seed: int, cluster: Cluster) -> None:
-    """Each coordinator's message is a chance of a change, so a successor often reads other controls."""
-    draw, others, grid = random.Random(f"controls {seed}"), cluster.on_moment, cluster.setup.grid
-    assert grid
-    generators = cluster.setup.fleet.generator_numbers.tolist()
+class Operator:
+    """Gives orders at the worst moments, and keeps them for the judge.
 
-    def on_moment(peer: Peer, name: str) -> None:
-        if peer.role == "coordinator" and "Ask" in name and draw.random() < _CHANGE_A_MOMENT:
-            posted = Posted.from_bytes(cluster.ledger.notices.get("grid", b""))
-            out = {agent: draw.random() < 0.2 for agent in generators}
-            terms = {} if grid.terms.island else asdict(_terms(draw, grid.terms.limit_kw))
-            terms.pop("island", None)
-            recorded = cluster.ledger.records[-1].controls if cluster.ledger.records else None
-            posted = posted.with_order(Order("drawn", 0.0, out, terms), recorded)
-            cluster.ledger.notices["grid"] = posted.to_bytes()
-        others(peer, name)
+    Each coordinator's message is a chance of a change, so a successor often reads other controls.
+    """
 
-    cluster.on_moment = on_moment
+    def __init__(self, seed: int, cluster: Cluster) -> None:
+        assert cluster.setup.grid
+        self.given: list[Given] = []
+        self._cluster = cluster
+        self._configured = cluster.setup.grid.terms
+        self._draw = random.Random(f"controls {seed}")
+        self._events = drawn_events(seed, self._configured) if cluster.setup.fleet.programme else iter(())
+        self._draw_for_events = random.Random(f"moments of events {seed}")
+        self._others, cluster.on_moment = cluster.on_moment, self._moment
+        self._order_an_event()
+
+    def _moment(self, peer: Peer, name: str) -> None:
+        if peer.role == "coordinator" and "Ask" in name:
+            if self._draw.random() < _CHANGE_A_MOMENT:
+                self._change_the_controls()
+            if self._draw_for_events.random() < _EVENT_A_MOMENT:
+                self._order_an_event()
+        self._others(peer, name)
+
+    def _change_the_controls(self) -> None:
+        generators = self._cluster.setup.fleet.generator_numbers.tolist()
+        out = {agent: self._draw.random() < 0.2 for agent in generators}
+        terms = {} if self._configured.island else asdict(_terms(self._draw, self._configured.limit_kw))
+        terms.pop("island", None)
+        self._give(Order("drawn", 0.0, out, terms))
+
+    def _order_an_event(self) -> None:
+        if order := next(self._events, None):
+            self._give(order)
+
+    def _give(self, order: Order) -> None:
+        """It misses the interval that is being cleared, unless the lead moves."""
+        ledger, interval = self._cluster.ledger, self._cluster.interval
+        recorded = ledger.records[-1].controls if ledger.records else None
+        posted = Posted.from_bytes(ledger.notices.get("grid", b""))
+        ledger.notices["grid"] = posted.with_order(order, recorded).to_bytes()
+        self.given.append(Given(order, interval, interval + bool(self._cluster.network.now)))
+
+
+def drawn_events(seed: int, terms: Terms) -> Iterator[Order]:
+    """Yields orders that the programme allows. The first is for an event that runs all through the story.
+
+    Either the operator calls the events, or a supplier lists them. Their caps change, a later event brings
+    its guard, and in the end the first is withdrawn.
+    """
+    draw = random.Random(f"events {seed}")
+    guard_kw = 0.9 * terms.limit_kw
+
+    def cap_kw() -> float:
+        return guard_kw * draw.choice([0.05, 0.3, 0.6, 1.0])
+
+    def called(first: int) -> Order:
+        return Order("drawn", 0.0, call=Call(first, first + 2 * HOUR, cap_kw(), guard_kw))
+
+    def listed(*hours: int) -> Order:
+        """The first event is one request of two hours, and any other is one for each hour."""
+        requests = (Request(at * HOUR, max(2, at + 1) * HOUR, f"hour {at}", cap_kw()) for at in hours)
+        return Order("supplier", 0.0, listing=Listing(tuple(requests), guard_kw))
+
+    if seed % 2:
+        yield from (called(0), called(3 * HOUR), called(0), Order("drawn", 0.0, cancel=0))
+    else:
+        yield from (listed(0), listed(0, 3, 4), listed(0, 3, 4), listed(3, 4))
 
 
 def _terms(draw: random.Random, size_kw: float) -> Terms:

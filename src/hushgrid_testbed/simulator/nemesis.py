@@ -29,6 +29,10 @@ _SECONDS = (0.3, 1.5, 4.0, 14.0)
 _OUTAGE_S = 70.0  # several periods, and deadlines
 _CHANCE_A_KIND = 0.02  # at the first such step of an interval, half of that at the second, and so on
 _CHANCE_AT_AN_APPEND = 0.12
+_STEPS_OF_A_CELL = ("sending Prepare", "sending Begin", "sending Commit")
+_CHANCE_AT_A_BROKER = 0.15  # for each of those, among all the hosts that it is sent to
+_BROKER_SHARES = (0.1, 0.4, 0.4)  # of the deadline: no host is promised grace beyond half of it
+_SHARE_CUT_OFF = 0.3
 _STOP_A_HOST = ("killed", "power_loss", "disk_wipe", "disk_rollback", "disk_damage")
 
 
@@ -70,7 +74,15 @@ class Nemesis:
         self._step: tuple[Peer, str] | None = None
         """The one at which a blow is being drawn."""
         self._watches: list[tuple[Callable[[Peer, str], bool], float, list[bool]]] = []
+        self._at_a_broker: tuple[random.Random, bool] | None = None
         cluster.on_moment = self._moment
+
+    def fail_a_broker(self, purpose: str, is_alone: bool = False) -> None:
+        """Draws one more blow, at a broker, and leaves the draw of the others as it was.
+
+        It falls at some step of the stormy intervals. One that `is_alone` falls as the next pass begins.
+        """
+        self._at_a_broker = random.Random(f"broker {purpose}"), is_alone
 
     def deal(self, strike: Strike, peer: Peer, seconds: float, moment: str = "as scripted") -> None:
         cluster, now = self._cluster, self._cluster.network.now
@@ -97,9 +109,13 @@ class Nemesis:
         for is_it, until, seen in self._watches:
             if now < until and is_it(peer, name):
                 seen.append(True)
-        if not self._left or max(cluster.interval, newest_gate - 1) >= STORMY_INTERVALS:
-            return
-        if newest_gate < self.calm_for:
+        is_stormy = self.calm_for <= newest_gate and max(cluster.interval, newest_gate - 1) < STORMY_INTERVALS
+        if self._at_a_broker and name in _STEPS_OF_A_CELL and peer.role != "host":
+            draw, is_alone = self._at_a_broker
+            chance = _CHANCE_AT_A_BROKER / len(cluster.hosts)
+            if name == "sending Begin" if is_alone else is_stormy and draw.random() < chance:
+                self._strike_a_broker(draw, peer, name)
+        if not (self._left and is_stormy):
             return
         if peer.role == "host" and self._draw.random() < 0.01:
             self._snapshots[peer] = dict(cluster.disks[peer].entries)
@@ -109,6 +125,19 @@ class Nemesis:
             self._step = peer, name
             self.deal(*self._drawn(peer, name), name)
             self._step = None
+
+    def _strike_a_broker(self, draw: random.Random, runner: Peer, name: str) -> None:
+        """Half of the frozen brokers are a generator's, since that is what moves the price most."""
+        fleet, left = self._cluster.setup.fleet, self._left
+        self._at_a_broker = None
+        seconds = draw.choice(_BROKER_SHARES) * self._cluster.setup.timetable.deadline_s
+        if draw.random() < _SHARE_CUT_OFF:
+            self.deal(self.cut_from_brokers, runner, seconds, name)
+        else:
+            among = fleet.generator if fleet.generator.any() and draw.random() < 0.5 else fleet.active
+            host = Peer("host", draw.choice(fleet.host[among].tolist()))
+            self.deal(self.freeze_broker, host, seconds, name)
+        self._left = left
 
     def _drawn(self, peer: Peer, name: str) -> tuple[Strike, Peer, float]:
         draw = self._draw
@@ -259,7 +288,7 @@ class Nemesis:
         held = all(("record", cluster.interval - 1) in disk.synced for disk in cluster.disks.values())
         if self.blows or not held:
             return None
-        self._left = 0
+        self._left, self._at_a_broker = 0, None
         self._excuse([], "ledger_rollback", seconds)
         for coordinator in cluster.coordinators:
             cluster.kill(coordinator, seconds)

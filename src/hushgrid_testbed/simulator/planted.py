@@ -15,11 +15,12 @@ from weakref import WeakKeyDictionary
 from hushgrid.consensus.gossip import PushSum
 from hushgrid.consensus.masks import mask_from_key
 from hushgrid.consensus.tally import Tally
-from hushgrid.market import dispatch
+from hushgrid.market import controls, dispatch, following
 from hushgrid.proof import verifier
-from hushgrid.protocol import signing
+from hushgrid.protocol import signing, timeouts
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
+from hushgrid.protocol.coordinator import verdict
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.masking import Masking
@@ -61,7 +62,7 @@ def _answer_before_saving() -> Iterator[None]:
 
 
 @contextmanager
-def _edited(function: Callable[..., Any], old: str, new: str) -> Iterator[None]:
+def edited(function: Callable[..., Any], old: str, new: str) -> Iterator[None]:
     """Changes one piece of a function's source, for all its callers. It fails if that piece has gone."""
     source = textwrap.dedent(inspect.getsource(function))
     if source.count(old) != 1:
@@ -78,23 +79,26 @@ def _edited(function: Callable[..., Any], old: str, new: str) -> Iterator[None]:
 BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
     "deliver-before-appending": _deliver_before_appending,
     "answer-before-saving": _answer_before_saving,
-    "drop-a-correction": lambda: _edited(Tally.total, "less.append(mask)", "pass"),
-    "no-masks": lambda: _edited(mask_from_key, "return edge", "return Row.sum(context.probes, []) or edge"),
-    "old-running-sum-wins": lambda: _edited(PushSum.hear, "round_number >", "round_number !="),
+    "drop-a-correction": lambda: edited(Tally.total, "less.append(mask)", "pass"),
+    "no-masks": lambda: edited(mask_from_key, "return edge", "return Row.sum(context.probes, []) or edge"),
+    "old-running-sum-wins": lambda: edited(PushSum.hear, "round_number >", "round_number !="),
     "any-proof-holds": lambda: patch.object(verifier, "_batches", lambda *_: []),
     "device-trusts-the-plan": lambda: patch.object(Masking, "covers", lambda *_: True),
-    "device-shows-its-last-key": lambda: _edited(Masking.give_up, "if not hiding", "if False"),
-    "auditor-trusts-the-lines": lambda: _edited(
-        AuditorMachine._true_terms, "and record.generators ==", "and"
-    ),
-    "follows-a-fork": lambda: _edited(
-        Chain.follow, "not (record.follows(self.head) or passes_over)", "False"
-    ),
-    "no-countersignature-needed": lambda: _edited(
+    "device-shows-its-last-key": lambda: edited(Masking.give_up, "if not hiding", "if False"),
+    "auditor-trusts-the-lines": lambda: edited(AuditorMachine._true_terms, "and record.generators ==", "and"),
+    "follows-a-fork": lambda: edited(Chain.follow, "not (record.follows(self.head) or passes_over)", "False"),
+    "no-countersignature-needed": lambda: edited(
         signing._has_both_signatures, " and membership.verify_auditor(auditors_key_covers, *signed)", ""
     ),
     "sets-may-grow": lambda: patch.object(rules, "check_shrinks", lambda *_: None),
-    "wrong-fill": lambda: _edited(
+    "wrong-fill": lambda: edited(
         dispatch.row_setpoints_kw, "at_low_kw + fill * (", "at_low_kw + (1 - fill) * ("
     ),
+    "no-grace": lambda: patch.object(timeouts, "GRACE_SHARE", 0.0),
+    "nobody-is-paid": lambda: edited(verdict._not_acted, "agent_runs.without(scheduled, acted)", "scheduled"),
+    "orders-are-dropped": lambda: edited(
+        controls.Posted.controls_after, "_applied(due, recorded, configured, rules)[0]", "recorded"
+    ),
+    "cap-a-fifth-high": lambda: edited(following._call, "cap_kw = min(", "cap_kw = 1.2 * min("),
+    "cap-halved": lambda: edited(following._call, "cap_kw = min(", "cap_kw = 0.5 * min("),
 }

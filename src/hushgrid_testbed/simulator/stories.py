@@ -15,9 +15,12 @@ from hushgrid.market.units import Flags, Index
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS, Misdeed
+from hushgrid_testbed.kinds import with_kinds_counted
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
+from hushgrid_testbed.scenario.grid import PROGRAMME
 from hushgrid_testbed.scenario.markets import nasty_market
 from hushgrid_testbed.scenario.ratings import largest_bids_kw, ratings_for
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
 from hushgrid_testbed.simulator.cheats import CHEATS, Cheat
 from hushgrid_testbed.simulator.cluster import Setup, make_fleet
 from hushgrid_testbed.simulator.grid import with_grid
@@ -56,6 +59,7 @@ class Story:
     """The homes that the first directory lacks."""
     cheat: Cheat | None = None
     """What the operator does once the rest of the story has been judged."""
+    fails_brokers: bool = False
 
 
 def draw_story(seed: int, homes: int | None = None, cells: bool = False, grid: bool = False) -> Story:
@@ -83,6 +87,19 @@ def draw_story(seed: int, homes: int | None = None, cells: bool = False, grid: b
     if story.severity != "mild":
         faults = _with_handicaps(faults)
     return dataclasses.replace(story, setup=dataclasses.replace(setup, faults=faults))
+
+
+def in_full(story: Story) -> Story:
+    """Returns it with the auditor's default rules, faults of brokers and, on a grid connection, peak events.
+
+    These have draws of their own. A test that pins the seed of an earlier failure plays it without them.
+    """
+    setup = story.setup
+    programme = PROGRAMME if setup.grid and not setup.grid.terms.island else None
+    fleet = with_kinds_counted(
+        dataclasses.replace(setup.fleet, min_share=DEFAULT_MIN_SHARE, programme=programme)
+    )
+    return dataclasses.replace(story, setup=dataclasses.replace(setup, fleet=fleet), fails_brokers=True)
 
 
 def _draw_setup(seed: int, homes: int | None) -> Setup:

@@ -25,6 +25,18 @@ def test_a_short_campaign_keeps_every_promise(tmp_path: Path) -> None:
     assert_checks_clean(tmp_path / "scenario", tmp_path / "run")
 
 
+@pytest.mark.processes(minutes=1)
+def test_so_does_one_that_calls_an_event_and_cuts_off_a_broker(tmp_path: Path) -> None:
+    servers = "--brokers", 2, "--coordinators", 1, "--auditors", 1, "--ledger", "sqlite"
+    market = "--grid", "--homes", 60, "--hosts", 6, "--intervals", 18
+    done = hushgrid("chaos", "--out", tmp_path, "--storms", 1, "--kinds", "cut", *servers, *market)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "cut broker" in json.loads((tmp_path / "report.json").read_text())["blows"]
+    (given,) = map(json.loads, (tmp_path / "run/orders.jsonl").read_text().splitlines())
+    last = json.loads((tmp_path / "run/ledger.jsonl").read_text().splitlines()[-1])
+    assert last["grid_terms"]["target_kw"] == min(given["order"]["call"][2], 60)
+
+
 def test_aimed_blows_join_a_seeds_own_and_spare_two_ledger_disks_and_all_generators() -> None:
     for seed in range(50):
         plain = list(itertools.islice(draw_storms(seed, _NAMES), 4))

@@ -92,9 +92,9 @@ def _read_misses_what_was_acted_on(case: Case) -> None:
     case.see(2503, case.records[14])
 
 
-def _acts_on_an_old_record(case: Case) -> None:
-    case.acts[-1] = case.acts[0]
-    case.act(2503, 0, case.records[0], 1.0)
+def _gives_up_after_the_record(case: Case) -> None:
+    case.acts[-1] = case.acts[_LAST]
+    case.act(2562, _LAST, None, 1.0, "held")
 
 
 def _acts_on_a_late_record(case: Case) -> None:
@@ -125,7 +125,7 @@ _SPOILERS: dict[str, tuple[str, Callable[[Case], object]]] = {
     "a record before its gate": ("never_early", lambda c: c.see(2100, c.records[14])),
     "acts on an uncommitted record": ("committed_first", lambda c: c.act(1002, 0, c.other(0), 1.0)),
     "acts before the commit": ("committed_first", _read_misses_what_was_acted_on),
-    "acts on an old record": ("in_order", _acts_on_an_old_record),
+    "gives up after the record": ("in_order", _gives_up_after_the_record),
     "takes a late record as fresh": ("never_late", _acts_on_a_late_record),
     "a wrong setpoint": ("right_setpoints", lambda c: c.act(2502, _LAST, c.records[_LAST], 1.001)),
     "fresh with no record": ("right_setpoints", lambda c: c.act(1162, 1, None, 1.0)),
@@ -217,10 +217,18 @@ def test_only_a_lone_auditors_lost_disk_excuses_missing_openings(auditors, kind,
     assert [line["kind"] for line in excuses(history, 2, {})] == ["server_fault", *excused]
 
 
+@pytest.mark.parametrize("server", ["broker-0", "concentrator-1"])
+def test_the_hosts_behind_a_server_are_only_out_of_reach(server) -> None:
+    history = History(Timetable(), [Struck(Blow("pause", (server,)), 1.0, 1.0, 2.0)])
+    (line,) = (line for line in excuses(history, 2, {"host-0": [0]}) if line["agents"])
+    assert line["out_of_reach_s"] == 30
+
+
 def test_only_hosts_that_were_hit_are_excused() -> None:
     others = ("host-1", "host-2", "coordinator-0")
     assert excused_hosts(Blow("cut", ("host-0",), peers=others)) == ("host-0",)
     assert excused_hosts(Blow("cut", ("host-0",), peers=others[:1])) == ()
+    assert excused_hosts(Blow("cut", ("host-0",), peers=("broker-0",))) == ("host-0",)
     assert excused_hosts(Blow("clock", ("host-0",))) == ()
     assert excused_hosts(Blow("kill", ("coordinator-0",))) == ()
     assert excused_hosts(Blow("cut", ("ledger-0",), peers=others)) == ()

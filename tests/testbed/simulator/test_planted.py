@@ -6,7 +6,7 @@ from hushgrid.proof import Commitment
 from hushgrid_testbed.simulator.campaign import Telling, play
 from hushgrid_testbed.simulator.cheats import CHEATS
 from hushgrid_testbed.simulator.planted import BUGS
-from hushgrid_testbed.simulator.stories import draw_story
+from hushgrid_testbed.simulator.stories import draw_story, in_full
 from tests.protocol.support import once_at
 from tests.testbed.simulator.support import story_of_a_street
 
@@ -18,6 +18,14 @@ CAUGHT = {
     "wrong-fill": (4, "a setpoint is not the one that the record and the saved bid give"),
     "deliver-before-appending": (4, "acted on a record that was not committed"),
     "drop-a-correction": (8, "a total was false, though no host had spoiled it"),
+}
+# These take the full stories of `hushgrid simulate`. The last item is whether they need `--grid`.
+CAUGHT_IN_FULL = {
+    "no-grace": (12, "only because healthy agents were left out", False),
+    "nobody-is-paid": (12, "not_acted lists an agent that followed", False),
+    "orders-are-dropped": (2, "orders, and 1 were due", True),
+    "cap-a-fifth-high": (4, "and the orders give", True),
+    "cap-halved": (4, "and the orders give", True),
 }
 # These show only under one cheat, which seeds take turns at.
 CAUGHT_BY_A_CHEAT = {
@@ -31,7 +39,7 @@ CAUGHT_BY_A_CHEAT = {
 
 
 def test_every_bug_is_tried_here_and_seeds_take_turns_at_the_cheats():
-    assert {*CAUGHT, *CAUGHT_BY_A_CHEAT, "answer-before-saving"} == {*BUGS}
+    assert {*CAUGHT, *CAUGHT_IN_FULL, *CAUGHT_BY_A_CHEAT, "answer-before-saving"} == {*BUGS}
     assert {draw_story(seed, homes=2).cheat for seed in range(len(CHEATS))} == {*CHEATS}
 
 
@@ -50,6 +58,15 @@ def test_a_planted_bug_is_caught(bug):
     with BUGS[bug]():
         findings = (finding for seed in range(seeds) for finding in play(draw_story(seed, homes=12)).findings)
         assert any(words in finding for finding in findings)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("bug", CAUGHT_IN_FULL)
+def test_so_is_one_in_waiting_pay_or_orders(bug):
+    seeds, words, grid = CAUGHT_IN_FULL[bug]
+    stories = (in_full(draw_story(seed, homes=12, grid=grid)) for seed in range(seeds))
+    with BUGS[bug]():
+        assert any(words in finding for story in stories for finding in play(story).findings)
 
 
 def test_so_is_an_auditor_that_opens_a_member_with_anothers_proof(monkeypatch):

@@ -68,6 +68,8 @@ class FlatDirectory:
     A restored authority may have forgotten some."""
     sites: tuple[tuple[str, str], ...] = ()
     """As in the index."""
+    superseded_keys: tuple[PublicKey, ...] = ()
+    """As in the charter."""
 
     def __post_init__(self) -> None:
         if len(self.hosts) != self.fleet.hosts or len(self.cell_pairs) != len(self.fleet.cell_versions):

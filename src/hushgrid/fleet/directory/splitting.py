@@ -66,6 +66,7 @@ def draft_of(flat: FlatDirectory) -> Draft:
         fees=tuple(Fee(terms.version, terms.first_interval, float(terms.fee)) for terms in fleet.terms),
         coordinators=flat.coordinators,
         record_keys=flat.record_keys,
+        superseded_keys=flat.superseded_keys,
         auditor=flat.auditor,
         revoked=tuple(sorted(flat.revoked.difference(serial for _, serial in serials))),
         revoked_before=tuple(sorted(flat.revoked_before.items() - of_hosts.items())),
