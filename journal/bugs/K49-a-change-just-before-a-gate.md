@@ -25,4 +25,4 @@ notices ([K70](K70-a-leader-cut-off-from-a-few.md)), which changed its story. Ju
 
 **A wrong turn.** The third fix first went by the misnamed reason, and so began again whenever a pass was slow. Two intervals of four were then stale.
 
-**Test.** `tests/protocol/simulated/test_directories_at_a_gate.py`.
+**Test.** `tests/protocol/simulated/test_directories_at_a_gate.py`. What is left is expected to fail in `tests/protocol/timing/test_no_time_to_spare.py`.

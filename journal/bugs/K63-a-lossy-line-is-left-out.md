@@ -23,4 +23,4 @@ Giving a lone home 1.5 s for each debt broke five such limits. Giving it that on
 **Left.** A first stall of four losses, 3 s, looks like a death, which may cost only 2 s. Beside three or more dead hosts a home still has 0.4 s.
 Seed 94200003 with `--grid` still fails. There a new leader has about 4 s left, so a debt gets 1 s, and a tenth of the messages are lost. Waiting longer risks the interval.
 
-**Test.** `tests/protocol/timing/test_lossy_lines.py`. The first stall of 3 s is expected to fail.
+**Test.** `tests/protocol/timing/test_lossy_lines.py`. The first stall of 3 s is expected to fail, and so is the late leader of `test_no_time_to_spare.py`.

@@ -10,4 +10,3 @@
 | The cases `has_a_history` of three tests | An earlier file changes nothing | Nothing of an earlier file is kept |
 | The xfail `test_a_flipped_digit_in_a_file_with_no_checks…` | As its name says | The same file, which is now refused |
 | The lane `cut_files`, for its file with no checks | A bid that is cut is left out | That host is `unchecked`, and its cut falls within a row. The file with checks is cut as before |
-| Seed 301314, and `test_stories_that_still_fail` | A late record takes no effect after a power cut, and four known issues | The same seeds. The new `SignedTime` is lost in them, since passing it on changes their draws: the power cut did not strike, and three known issues passed by luck |

@@ -9,9 +9,7 @@ import pytest
 
 from hushgrid.consensus.examination import Examination
 from hushgrid.fleet.graph import draw_edges
-from hushgrid.protocol.cell.head_relay import HeadRelay
 from hushgrid.protocol.device.own_ratio import OwnRatio
-from hushgrid.protocol.messages import SignedTime
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.faults.misdeeds import MISDEEDS
 from hushgrid_testbed.simulator.campaign import Telling, play
@@ -79,49 +77,10 @@ def test_a_host_that_withholds_its_evidence_does_not_make_its_cell_late_for_a_sh
     assert play(draw_story(40314, cells=True)).findings == []
 
 
-@pytest.fixture
-def signed_times_are_lost(monkeypatch):
-    """These seeds were found before that message existed, and tell other stories if it is passed on."""
-    takes = HeadRelay.takes
-
-    def loses_or_takes(relay, event):
-        return isinstance(getattr(event, "message", None), SignedTime) or takes(relay, event)
-
-    monkeypatch.setattr(HeadRelay, "takes", loses_or_takes)
-
-
-@pytest.mark.slow
-@pytest.mark.usefixtures("signed_times_are_lost")
-def test_a_record_that_came_too_late_takes_no_effect_after_a_power_cut_as_it_is_saved():
-    played = play(draw_story(301314, cells=True))
-    assert "black_out" in played.struck and played.findings == []
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(("seed", "grid"), [(94000082, False), (94000249, False), (94200179, True)])
 def test_a_clock_that_jumps_before_the_first_record_leaves_no_home_out(seed, grid):
     assert play(draw_story(seed, grid=grid)).findings == []
-
-
-def known_issue(seed, flags, symptom):
-    return pytest.param(
-        seed, flags, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=symptom)
-    )
-
-
-@pytest.mark.slow
-@pytest.mark.usefixtures("signed_times_are_lost")
-@pytest.mark.parametrize(
-    ("seed", "flags"),
-    [
-        known_issue(301072, "--cells", "a host of generators that never hands in its bid adds 20 s"),
-        known_issue(7200107, "--grid", "a directory in mid-clearing leaves no time for the second pass"),
-        known_issue(94100172, "--cells", "the last home of a tiny cell has no cover"),
-        known_issue(94200003, "--grid", "a pass that begins just before the deadline hurries lossy hosts"),
-    ],
-)
-def test_stories_that_still_fail(seed, flags):
-    assert play(draw_story(seed, cells=flags == "--cells", grid=flags == "--grid")).findings == []
 
 
 @pytest.mark.parametrize("kind", [*AT_A_HOST, *AT_A_SERVER, "change_directory"])
