@@ -180,6 +180,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [The simulator, and what it found](simulator.md) | The real protocol on a virtual clock | in part, by [safety-net.md](safety-net.md) |
 | [A safety net that outlives the pass](safety-net.md) | Making the simulator catch planted bugs | |
 | [Checking a run from outside](checking.md) | The judge, and its central solver | |
+| [One judge that knows the truth](one-judge.md) | All healthy agents' answer, true orders and true acts | |
 | [Testing the defences](defences.md) | A test aimed at each defence | |
 | [The suite](the-suite.md) | Tests by subject, a quick tier by markers, and two pools of workers | |
 | [Breaking the real cluster](fault-campaign.md) | Faults on real processes | |
