@@ -90,6 +90,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [The broker: homes that only dial out](broker.md) | NATS, with sessions encrypted from end to end | in part, by [revoking-at-brokers.md](revoking-at-brokers.md) |
 | [Useless brokers, and idle traffic](useless-brokers.md) | Beacons in place of pings | |
 | [Revoking tokens at running brokers](revoking-at-brokers.md) | Revocation with no restart | |
+| [How a follower learns that a host has died](dead-hosts-on-a-follower.md) | The guard reports who leaves, since idle homes may say little | |
 | [Floods: a budget for each host](floods.md) | Budgets, and a guard beside each broker | |
 | [A host heeds few stray packets, even from a server](stray-packets-from-servers.md) | Why a copied coordinator got honest hosts cut off | |
 | [Sizes: what one member can make another hold](sizes.md) | Limits on frames | |
