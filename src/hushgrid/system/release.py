@@ -2,7 +2,7 @@
 
 import sys
 
-RELEASE = "0.3.1"
+RELEASE = "0.4.0"
 
 
 def needs_extra(extra: str) -> str:
