@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 
 from hushgrid_testbed.cluster.launcher import Launcher
 
-_ROLES = "broker", "concentrator", "auditor", "coordinator", "host"
+_ROLES = "broker", "concentrator", "coordinator", "host"
 
 
 def cpu_ms_by_phase(launcher: Launcher, clearing_s: list[float], homes: int) -> dict[str, dict[str, float]]:

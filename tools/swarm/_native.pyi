@@ -7,6 +7,7 @@ FRAME: int
 PACKET: int
 """Any other packet has come from a peer: a step of a handshake, or a part of an unknown session."""
 BEACON: int
+"""It is from a server that the home has no session with, unless the home wants every one."""
 OPENED: int
 """The TLS handshake is over."""
 PONG: int
@@ -18,14 +19,14 @@ def lay_line(seat: int, number: int, delay_s: float, jitter_s: float, bits_s: fl
 def poll(longest_s: float, /) -> list[tuple[int, int, int, bytes]]:
     """Sends what is due, and reads a few sockets. Returns each event's seat, kind, peer and data."""
 
-def dial(seat: int, name: str, port: str, /) -> None:
+def dial(seat: int, name: str, port: str, wants_every_beacon: bool, /) -> None:
     """Raises `OSError`."""
 
 def write(seat: int, lines: bytes, /) -> None:
     """Writes to the broker itself, with no delay."""
 
-def heard_at(seat: int, /) -> float:
-    """Returns when the broker last said anything or was dialled, by the monotonic clock."""
+def quiet_since(at: float, /) -> list[tuple[int, float]]:
+    """Returns the seats whose brokers have not spoken or been dialled since then, and when they last did."""
 
 def hang_up(seat: int, /) -> None: ...
 def crash(seat: int, /) -> None:
@@ -39,9 +40,14 @@ def say(seat: int, peer: int, packet: bytes, /) -> None: ...
 def send(seat: int, peer: int, frame: bytes, /) -> bool:
     """Returns whether there was a session to send it in."""
 
-def addends(points: bytes, /) -> bytes: ...
 def prove(
-    shape: tuple[int, int, bytes, bytes, bytes, bytes], digest: bytes, entry: bytes, key: bytes, kw: Floats, /
+    shape: tuple[int, int, bytes, bytes, bytes, bytes],
+    digest: bytes,
+    entry: bytes,
+    key: bytes,
+    kw: Floats,
+    portable: bool,
+    /,
 ) -> tuple[bytes, bytes]:
     """Returns the proof and the input row. See `bidding.py`."""
 

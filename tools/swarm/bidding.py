@@ -49,7 +49,9 @@ class Prover:
         """Returns what a home hands in, and its row under its seal and the masks of these edges."""
         context, member = self.context, keys.member
         shape = _shape(len(bid_kw), member.roots_per_probe)
-        proof, row = native.prove(shape, context.digest, member.entry, keys.proving_key, bid_kw)
+        proof, row = native.prove(
+            shape, context.digest, member.entry, keys.proving_key, bid_kw, curve.PORTABLE
+        )
         salt = salt_of(context, Row(row), Traits.NONE, keys.proof_secret, keys.seal_key)
         seal_key = keys.seal_key + self._name
         edges = [(edge.seed, edge.number, edge.layer, True) for edge in sent]
@@ -63,5 +65,4 @@ class Prover:
 @lru_cache(maxsize=8)
 def _shape(probes: int, each: int) -> tuple[int, int, bytes, bytes, bytes, bytes]:
     on_falls, on_roots, draws = fixed_parts(probes, each)
-    addends = native.addends(on_falls.tobytes()), native.addends(on_roots.tobytes())
-    return probes, each, *addends, draws, curve.generator("B")
+    return probes, each, on_falls.tobytes(), on_roots.tobytes(), draws, curve.generator("B")

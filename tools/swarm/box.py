@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import math
+from collections import deque
 from collections.abc import Callable
 from time import monotonic
 from typing import Any
@@ -14,11 +15,15 @@ _SLICE_S = 0.001
 
 
 class Timers:
-    """Those of a whole process."""
+    """Those of a whole process, and the work that its homes have for their worker threads.
+
+    Work waits for the timers. Otherwise a far home's packets would queue behind thousands of proofs.
+    """
 
     def __init__(self) -> None:
         self._due: list[tuple[float, int, Box | None, Callable[..., object], tuple[Any, ...]]] = []
         self._serial = itertools.count()
+        self.work: deque[tuple[Box, Callable[[], object]]] = deque()
 
     def call_at(self, at: float, box: "Box | None", action: Callable[..., object], *arguments: Any) -> None:
         heapq.heappush(self._due, (at, next(self._serial), box, action, arguments))
@@ -27,7 +32,7 @@ class Timers:
         self.call_at(monotonic() + seconds, None, action, *arguments)
 
     def run_some(self) -> float:
-        """Runs those that are due, but only for a moment. Returns the seconds until the next is."""
+        """Runs what is due, but only for a moment. Returns the seconds until more is."""
         due, now = self._due, monotonic()
         ends_at = now + _SLICE_S
         while due and due[0][0] <= now < ends_at:
@@ -37,7 +42,13 @@ class Timers:
             elif box is None or box.is_up:
                 action(*arguments)
             now = monotonic()
-        return due[0][0] - now if due else math.inf
+        ends_at = now + _SLICE_S
+        while self.work and now < ends_at:
+            box, job = self.work.popleft()
+            if box.is_up:
+                job()
+            now = monotonic()
+        return 0.0 if self.work else due[0][0] - now if due else math.inf
 
 
 class Box:
@@ -55,6 +66,9 @@ class Box:
     def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None:
         """The action waits for the end of a stall, and is forgotten in a crash."""
         self._timers.call_at(monotonic() + seconds, self, action, *arguments)
+
+    def work_after(self, seconds: float, job: Callable[[], object]) -> None:
+        self.later(seconds, self._timers.work.append, (self, job))
 
     def save(self) -> float:
         """Takes the time of one sync, after any that are under way. Returns the seconds until it is done."""

@@ -19,8 +19,7 @@ from .cell import Cell
 from .compiled import native
 from .keys import Keys
 
-_PING_AFTER_S = BEACON_EVERY_S + 2
-_DIAL_S = 3 * ANSWER_S
+PING_AFTER_S = BEACON_EVERY_S + 2
 _REDIAL_WITHIN_S_A_HOST = 0.001
 _GO_BACK_SHARE = 0.2
 
@@ -38,10 +37,15 @@ class Broker:
         self._keys = keys
         self._group = random.randrange(QUEUE_GROUPS)
         self._state = "down"
+        self._pinged_at = 0.0
 
     @property
     def is_up(self) -> bool:
         return self._state == "up"
+
+    @property
+    def _is_astray(self) -> bool:
+        return self._cell.first_broker not in (None, self._address)
 
     def start(self, box: Box) -> None:
         self._box, brokers = box, self._cell.brokers
@@ -55,30 +59,27 @@ class Broker:
     def hear_pong(self, speak_first: Callable[[], None]) -> None:
         if self._state != "dialling":
             return
-        self._state, self._pinged_at, self._group = "up", 0.0, (self._group + 1) % QUEUE_GROUPS
+        self._state, self._group = "up", (self._group + 1) % QUEUE_GROUPS
         name = f"host-{self._keys.number}"
         beacons, inbox = beacon_subject(self._cell.fleet.cell_number, "*"), subject("*", name)
         native.write(self._box.seat, f"SUB {beacons} 1\r\nSUB {inbox} {self._group} 2\r\n".encode())
         log.info(CONNECTED, extra={"fields": {"node": name, "address": self._address}})
         speak_first()
 
-    def hear_beacon(self, payload: bytes) -> bool:
-        """Returns whether its sender has just connected. Between gates, the home may follow it back."""
+    def hear_beacon(self, payload: bytes) -> None:
+        """Between gates, a home that is astray may follow its concentrator back to their first broker."""
         beacon = _read_beacon(payload)
-        is_astray = self._address != beacon.broker == self._cell.first_broker
-        if is_astray and beacon.is_calm and random.random() < _GO_BACK_SHARE:
+        is_invited = beacon.is_calm and beacon.broker == self._cell.first_broker
+        if self._is_astray and is_invited and random.random() < _GO_BACK_SHARE:
             self.leave("it goes back to its cell's first broker")
-        return beacon.number == 1
 
-    def look(self, now: float) -> None:
+    def mind_the_quiet(self, heard_at: float, now: float) -> None:
         """Pings a broker that has been quiet, and leaves one that stays so."""
-        heard_at = native.heard_at(self._box.seat)
-        if self._state == "down" or now < heard_at + (_PING_AFTER_S if self.is_up else _DIAL_S):
-            return
-        if self.is_up and self._pinged_at < heard_at:
+        if self._pinged_at < heard_at:
             self._pinged_at = now
-            native.write(self._box.seat, b"PING\r\n")
-        elif not self.is_up or now > self._pinged_at + ANSWER_S:
+            if self.is_up:
+                native.write(self._box.seat, b"PING\r\n")
+        elif now > self._pinged_at + ANSWER_S:
             self.leave("it does not answer")
 
     def leave(self, why: str) -> None:
@@ -96,6 +97,6 @@ class Broker:
         self._state = "dialling"
         name, port = parse_address(self._address)
         try:
-            native.dial(self._box.seat, name, str(port))
+            native.dial(self._box.seat, name, str(port), self._is_astray)
         except OSError as error:
             self.leave(str(error))

@@ -27,7 +27,7 @@ from hushgrid.services.host.bidding import Bidding
 from hushgrid.services.host.entries import Entries
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.transport.membership import ListedKeys
-from hushgrid_testbed.cluster.swarm import CellRoster
+from hushgrid_testbed.cluster.roster import CellRoster
 
 from .bidding import Prover, curves_kw
 from .keys import Keys

@@ -45,8 +45,8 @@ class Contacts:
             native.say(self._box.seat, peer, KNOCK)
         self._keep_trying()
 
-    def hear_beacon(self, server: int, *, sender_is_new: bool) -> None:
-        if sender_is_new or server not in self.servers:
+    def hear_beacon(self, server: int) -> None:
+        if server not in self.servers:
             self._show_life_or_call(server)
 
     def hear(self, peer: int, packet: bytes) -> bool:

@@ -126,7 +126,8 @@ class Home:
                 if self.box.is_up:
                     self._from_a_server(peer, message)
             elif kind == native.BEACON:
-                self._contacts.hear_beacon(peer, sender_is_new=self.lasting.broker.hear_beacon(data))
+                self.lasting.broker.hear_beacon(data)
+                self._contacts.hear_beacon(peer)
             elif self._contacts.hear(peer, data):
                 self._ask_for_the_head(peer, timeouts.ASK_THE_HEAD_AGAIN_S)
         except Rejected as why:

@@ -35,7 +35,6 @@ class HomePass:
         self._bid_kw = plan.bids_kw[keys.number]
         self._prepared = prepared
         self._host = prepared.wiring.host
-        self._bid: m.Bid | None = None
         self._row: bytes | None = None
         self._branches: dict[int, m.Branch] = {}
         """By their first host: its children's, and then its own."""
@@ -45,7 +44,7 @@ class HomePass:
         self._sent_in: dict[int | str, int] = {}
         """The number of the `HandIn` that last had its bid, its row, or a host's branch."""
         self.saving_s = self._save_the_note()
-        box.later(self.saving_s + timeouts.PROVING_STEP_S, self._prove)
+        box.work_after(self.saving_s + timeouts.PROVING_STEP_S, self._prove)
 
     # Its times. When the product's change, these two methods and `_is_time_to_sum` change with them.
 
@@ -66,14 +65,18 @@ class HomePass:
     def _prove(self) -> None:
         if self._has_left:
             return
-        role, prepared = self._role, self._prepared
-        sent, heard = map(prepared.sent.__getitem__, role.out), map(prepared.heard.__getitem__, role.into)
-        self._bid, self._row = self._prover.bid(self._keys, self._bid_kw, sent, heard)
+        bid, self._row = self._bid()
         self._number = self._sent_in["bid"] = self._number + 1
-        self._send(self._server, m.HandIn(self.plan, self._number, self._bid))
+        self._send(self._server, m.HandIn(self.plan, self._number, bid))
         if not self._is_time_to_sum():
             self._box.later(self._wait_s, self._end_the_wait)
         self._sum_if_due()
+
+    def _bid(self) -> tuple[m.Bid, bytes]:
+        """It is the same each time, so the few homes that are asked again need not make all keep theirs."""
+        role, prepared = self._role, self._prepared
+        sent, heard = map(prepared.sent.__getitem__, role.out), map(prepared.heard.__getitem__, role.into)
+        return self._prover.bid(self._keys, self._bid_kw, sent, heard)
 
     def _sum_if_due(self) -> None:
         if self._row is None or self._has_left or self._host in self._branches or not self._is_time_to_sum():
@@ -89,7 +92,7 @@ class HomePass:
             parent = self._prepared.wiring.fleet.host_numbers[self._role.parent]
             self._send(parent, sign_branch(branch, context, cast(Membership, self._keys)))
         if self._is_examined:
-            self._box.later(0.0, self._give_evidence)
+            self._box.work_after(0.0, self._give_evidence)
 
     def _give_evidence(self) -> None:
         if self._evidence is None and not self._has_left:
@@ -112,14 +115,14 @@ class HomePass:
 
     def leave(self) -> None:
         self._has_left = True
-        self._bid = self._row = None
+        self._row = None
         self._branches.clear()
 
     def hear_ask(self, ask: m.Ask) -> None:
         if ask != m.Ask(self.plan, 0, last_call=True):
             self.answer(ask)
         if ask.evidence and not self._is_examined and self._host in self._branches:
-            self._box.later(0.0, self._give_evidence)
+            self._box.work_after(0.0, self._give_evidence)
         self._had_the_last_call |= ask.last_call
         self._is_examined |= ask.evidence
         self._sum_if_due()
@@ -142,7 +145,7 @@ class HomePass:
         hand_in = m.HandIn(
             plan=self.plan,
             number=self._number,
-            bid=self._bid if ask.bid and is_due("bid") else None,
+            bid=self._bid()[0] if ask.bid and is_due("bid") else None,
             row=self._row if (ask.row or lacks_a_branch) and is_due("row") else None,
             branches=[each for top, each in self._branches.items() if top in ask.branches and is_due(top)],
             keys={edge.number: edge.key(self._prover.context) for edge in keys},

@@ -41,8 +41,10 @@ class Journal:
         self._cells = cells
         self._homes = np.array([keys.number for cell in cells for keys in cell.homes], np.int32)
         """By seat."""
+        self._by_number = self._homes.argsort()
         self._writer = ThreadPoolExecutor(1, "disk")
         self._saves: list[Future[None]] = []
+        self._next_interval = np.zeros(len(self._homes), np.int32)
         self._acts: dict[int, _Acts] = {}
         self._new_prices: set[int] = set()
         """The intervals whose prices have changed since they were saved."""
@@ -55,17 +57,21 @@ class Journal:
             self.head = parse_record(disk.load("record", interval) or b"")
 
     def note_act(self, seat: int, record: Record, has_followed: bool, acted_at: float) -> None:
-        acts = self._acts.get(record.interval) or self._acts.setdefault(
-            record.interval, _Acts(record, len(self._homes))
-        )
+        if record.interval not in self._acts:
+            self._acts[record.interval] = _Acts(record, len(self._homes))
+        acts = self._acts[record.interval]
         acts.has_had_it[seat], acts.has_followed[seat], acts.acted_at[seat] = True, has_followed, acted_at
+        self._next_interval[seat] = record.interval + 1
 
     def note_price(self, seat: int, interval: int, price: float) -> None:
         self._acts[interval].own_price[seat] = price
         self._new_prices.add(interval)
 
-    def save(self, before: float) -> None:
-        """Saves all that is known of the intervals before this one. Raises `OSError` if a save has failed."""
+    def save(self) -> None:
+        """Saves the intervals that every home is past. Raises `OSError` if an earlier save has failed."""
+        self._save_before(self._next_interval.min())
+
+    def _save_before(self, before: float) -> None:
         for interval in sorted(each for each in self._acts if each < before):
             acts = self._acts[interval]
             if self.head is None or interval > self.head.interval:
@@ -74,19 +80,15 @@ class Journal:
                 self._save("setpoints", interval, self._settled.to_bytes())
             if interval in self._new_prices:
                 self._new_prices.remove(interval)
-                order = self._homes.argsort()
-                self._save(
-                    "prices",
-                    interval,
-                    OwnPrices(interval, self._homes[order], acts.own_price[order]).to_bytes(),
-                )
+                prices = OwnPrices(interval, self._homes[self._by_number], acts.own_price[self._by_number])
+                self._save("prices", interval, prices.to_bytes())
             if interval + 1 < before:  # no home waits for its ratio any more
                 del self._acts[interval]
         while self._saves and self._saves[0].done():
             self._saves.pop(0).result()
 
     def close(self) -> None:
-        self.save(math.inf)
+        self._save_before(math.inf)
         for save in self._saves:
             save.result()
         self._writer.shutdown()
@@ -99,8 +101,8 @@ class Journal:
         schedule = Schedule(record.interval, record.hash, record.price, prices, record.fill or 0.0)
         holding, limits = np.sort(homes[~acts.has_followed]), self._cells[0].fleet.limits
         setpoints = dispatch(bids, schedule, holding, self._settled, limits, _EXPIRE_AFTER)
-        order = homes.argsort()
-        setpoints.acted_at[:] = acts.acted_at[order[homes.searchsorted(setpoints.agent, sorter=order)]]
+        seats = self._by_number[homes.searchsorted(setpoints.agent, sorter=self._by_number)]
+        setpoints.acted_at[:] = acts.acted_at[seats]
         return setpoints
 
     def _save(self, kind: Kind, interval: int, data: bytes) -> None:

@@ -10,7 +10,7 @@ from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.proof.curve import SCALAR_BYTES, Q
 from hushgrid.proof.keys import key_pair
 from hushgrid.transport.membership import SIGNATURE_CONTEXT
-from hushgrid_testbed.cluster.swarm import Enrolled
+from hushgrid_testbed.cluster.roster import Enrolled
 
 _BASE_POINT = bytes.fromhex("58" + "66" * 31)
 

@@ -12,16 +12,16 @@ import numpy as np
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.cluster.feed import SharedFeed
+from hushgrid_testbed.cluster.roster import Roster
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import note_start
-from hushgrid_testbed.cluster.swarm import Roster
 from hushgrid_testbed.field.churn import Churn
 from hushgrid_testbed.field.faults import line_of
 from hushgrid_testbed.field.frame_faults import FrameFaults
 from hushgrid_testbed.field.slow_disk import FSYNC_S
 
 from .box import USUAL_SAVE_S, Box, Timers
-from .broker import Broker
+from .broker import PING_AFTER_S, Broker
 from .cell import Cell
 from .compiled import native
 from .contacts import Contacts
@@ -110,9 +110,10 @@ class Swarm:
     def _look(self) -> None:
         self._timers.call_later(_LOOK_EVERY_S, self._look)
         now = time.monotonic()
-        for home in self._up.values():
-            home.lasting.broker.look(now)
-        self.journal.save(before=min(each.head.interval + 1 if each.head else 0 for each in self._lasting))
+        for seat, heard_at in native.quiet_since(now - PING_AFTER_S):
+            if seat in self._up:
+                self._lasting[seat].broker.mind_the_quiet(heard_at, now)
+        self.journal.save()
 
 
 def _pass_on(way: tuple[Contacts, int], frame: bytes) -> None:

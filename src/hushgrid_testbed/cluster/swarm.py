@@ -1,7 +1,6 @@
 """Hands most of a run's homes to the swarm, the load generator in tools/swarm of the repository.
 
-Its processes come after the emulators. Each plays whole cells as far as it can, and is given one file, its
-*roster*, in place of a folder for each home.
+Its processes come after the emulators. Each plays whole cells as far as it can.
 """
 
 import math
@@ -23,32 +22,14 @@ from hushgrid.market.units import Flags, Index
 from hushgrid.system.errors import BadInput
 from hushgrid.system.forks import map_in_forks
 from hushgrid_testbed.cluster.provision import host_key
+from hushgrid_testbed.cluster.roster import CellRoster, Enrolled, Roster
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.scenario.placement import PRODUCTS_SHARE
 
 _TOOLS = Path(__file__).parents[3] / "tools"
-SWARM_ENV = {"PYTHONPATH": str(_TOOLS)}
+SWARM_ENV = {"PYTHONPATH": str(_TOOLS), "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 _HOMES_WORTH_A_CORE = 2000
 _MOST_HOMES_A_PROCESS = 15_000  # each has a socket, and some systems allow a process 20,000
-
-
-class Enrolled(msgspec.Struct, frozen=True, array_like=True):
-    number: int
-    key: bytes
-    certificate: bytes
-    token: str
-
-
-class CellRoster(msgspec.Struct, frozen=True):
-    directory: bytes
-    homes: list[Enrolled]
-
-
-class Roster(msgspec.Struct, frozen=True):
-    authority: bytes
-    broker_authority: bytes
-    """Both are certificates."""
-    cells: list[CellRoster]
 
 
 def build_the_swarm() -> None:

@@ -42,9 +42,13 @@ def test_its_homes_clear_among_the_products_own_and_come_back_from_crashes(tmp_p
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("rating_kw", "first_kw"), [(100.0, 7.3), (20.0, -3.1), (500.0, 500.0)])
-def test_its_proof_and_its_row_are_the_emulators_to_the_byte(rating_kw: float, first_kw: float) -> None:
+@pytest.mark.parametrize("portable", [False, True])
+def test_its_proof_and_its_row_are_the_emulators_to_the_byte(
+    rating_kw: float, first_kw: float, portable: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
     from tools.swarm.bidding import Prover  # importing it builds the native module
 
+    monkeypatch.setattr("hushgrid.proof.curve.PORTABLE", portable)
     context = Context(b"announcement", tuple(map(float, range(40))), b"token", b"plan")
     fleet = SimpleNamespace(cell_number=2, version=7, digest=bytes(32))
     secret, seal_key = bytes(range(32)), bytes(range(1, 33))

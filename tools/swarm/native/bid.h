@@ -4,7 +4,7 @@
 #include <math.h>
 
 #include "ciphers.h"
-#include "ifma.h"
+#include "multiples.h"
 #include "prover.h"
 
 enum { SEAL_BITS = 100, SECRET_ROUNDS = 3 };
@@ -20,47 +20,65 @@ typedef struct {
 /* What all proofs of one shape share: see `emulated_proof.fixed_parts`. */
 typedef struct {
     shape shape;
-    const addend *on_falls, *on_roots;
-    const u8 *draws, *base;
+    const u8 *on_falls, *on_roots, *draws, *base;
+    bool portable;
 } fixed_parts;
 
-static void write_multiples(u8 out[POINT_BYTES], const addend *points, const u64 *factors, int count) {
-    term terms[count];
-    int used = 0;
-    for (int i = 0; i < count; i++)
-        if (factors[i]) terms[used++] = (term){points[i], scalar_of(factors[i])};
-    point sum;
-    if (!public_sum(&sum, terms, used, false)) abort();
+/* As `round_bid`, but its time may depend on the bid. */
+static void round_openly(u8 *roots, const shape *s, const member *who, const double *bid_kw) {
+    double units_per_kw = 0x1p56 / who->scale;
+    u64 fallen = 0;
+    for (int j = 0; j < s->roots; j++) {
+        int k = j / s->roots_per_probe;
+        u64 aim = k < s->probes ? who->rating - (int64_t)ceil(bid_kw[k] * units_per_kw) : 2 * who->rating;
+        u64 fall = aim > fallen ? aim - fallen : 0, root = sqrt(fall);
+        while ((u128)root * root > fall) root--;
+        while ((u128)(root + 1) * (root + 1) <= fall) root++;
+        fallen += root * root;
+        memcpy(roots + ROOT_BYTES * j, &root, ROOT_BYTES);
+    }
+}
+
+/* The tables of each F and each H. They are made at their first use, and serve every ladder. */
+static table *of_falls[MOST_ROOTS], *of_roots[MOST_ROOTS];
+
+static const table *places_in(table **tables, const u8 *points, int index, int bits) {
+    if (!tables[index]) tables[index] = tabulate_places(points + POINT_BYTES * index, bits);
+    return tables[index];
+}
+
+/* Every blinding is one, so each sum starts from B. */
+static void write_from_base(u8 out[POINT_BYTES], const fixed_parts *fixed, const step *steps, const step *end) {
+    addend base;
+    point sum = IDENTITY;
+    read_point(&base, fixed->base);
+    add_addend(&sum, &base);
+    add_steps(&sum, steps, end, fixed->portable);
     write_point(out, &sum);
 }
 
 static void write_open_commitment(u8 out[POINT_BYTES], const fixed_parts *fixed, const witness *w, u64 rating) {
-    int probes = w->shape.probes;
-    u64 factors[probes + 2], first_fall = fall_at(w, 0);
-    for (int k = 1; k < probes; k++) factors[k] = fall_at(w, k);
-    factors[0] = first_fall > rating ? first_fall - rating : 0;
-    factors[probes] = first_fall > rating ? 0 : rating - first_fall;
-    factors[probes + 1] = 1;
-    write_multiples(out, fixed->on_falls, factors, probes + 2);
+    step steps[places_of(64) * w->shape.probes], *end = steps;
+    for (int k = 0; k < w->shape.probes; k++) {
+        u64 fall = fall_at(w, k), less = k ? 0 : rating, size = fall < less ? less - fall : fall - less;
+        if (size) end = list_steps(end, places_in(of_falls, fixed->on_falls, k, 64), size, fall < less);
+    }
+    write_from_base(out, fixed, steps, end);
 }
 
 static void write_open_t1(u8 out[POINT_BYTES], const fixed_parts *fixed, const witness *w) {
-    int roots = w->shape.roots;
-    u64 factors[roots + 1];
-    for (int j = 0; j < roots; j++) factors[j] = root(w, j);
-    factors[roots] = 1;
-    write_multiples(out, fixed->on_roots, factors, roots + 1);
+    step steps[places_of(32) * w->shape.roots], *end = steps;
+    for (int j = 0; j < w->shape.roots; j++)
+        if (root(w, j)) end = list_steps(end, places_in(of_roots, fixed->on_roots, j, 32), root(w, j), false);
+    write_from_base(out, fixed, steps, end);
 }
 
 /* Writes the proof, and the input row. The bid has a power for each probe, within the member's rating. */
 static void prove_openly(u8 *proof, u8 *row, const fixed_parts *fixed, const u8 context[HASH_BYTES], const member *who,
                          const u8 key[SCALAR_BYTES], const double *bid_kw) {
     const shape *s = &fixed->shape;
-    int64_t units[s->probes];
     u8 roots[ROOT_BYTES * s->roots], picks[picks_bytes(s)], state[HASH_BYTES];
-    double units_per_kw = 0x1p56 / who->scale;
-    for (int k = 0; k < s->probes; k++) units[k] = ceil(bid_kw[k] * units_per_kw);
-    round_bid(roots, s, who->rating, (const u8 *)units);
+    round_openly(roots, s, who, bid_kw);
     witness w = {*s, roots, fixed->draws};
 
     write_open_commitment(proof + C_AT, fixed, &w, who->rating);

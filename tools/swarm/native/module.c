@@ -3,6 +3,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "arenas.h"
 #include "bid.h"
 #include "line.h"
 #include "nats.h"
@@ -14,12 +15,15 @@ typedef struct {
     sessions sessions;
     int number;
     double heard_at;
+    bool wants_every_beacon;
 } home;
 
 enum { FRAME, PACKET, BEACON, OPENED, PONG, LOST };
 enum { SOCKETS_A_POLL = 32 }; /* so that bursts leave on time, however many sockets wait */
+enum { NAP_MS = 4 };          /* when it is idle, since waking for each packet costs more than the packet */
 
 static home *homes;
+static int seats;
 
 static int to_home(PyObject *seat, home **found) {
     *found = homes + PyLong_AsLong(seat);
@@ -31,12 +35,17 @@ static int to_piece(PyObject *object, piece *found) {
     return !PyErr_Occurred();
 }
 
+static void add_item(PyObject *list, PyObject *item) {
+    if (!item || PyList_Append(list, item)) abort();
+    Py_DECREF(item);
+}
+
 /* Connections */
 
 static PyObject *py_start(PyObject *self, PyObject *args) {
-    int seats;
     piece authority;
     if (!PyArg_ParseTuple(args, "iO&", &seats, to_piece, &authority)) return NULL;
+    use_huge_pages();
     if (!start_tls(authority.data, authority.size)) return PyErr_Format(PyExc_ValueError, "not a certificate");
     if ((poller = epoll_create1(EPOLL_CLOEXEC)) < 0) return PyErr_SetFromErrno(PyExc_OSError);
     if (!(homes = calloc(seats, sizeof *homes))) return PyErr_NoMemory();
@@ -56,7 +65,9 @@ static PyObject *py_lay_line(PyObject *self, PyObject *args) {
 static PyObject *py_dial(PyObject *self, PyObject *args) {
     home *h;
     const char *name, *port;
-    if (!PyArg_ParseTuple(args, "O&ss", to_home, &h, &name, &port)) return NULL;
+    int wants_every_beacon;
+    if (!PyArg_ParseTuple(args, "O&ssp", to_home, &h, &name, &port, &wants_every_beacon)) return NULL;
+    h->wants_every_beacon = wants_every_beacon;
     struct addrinfo *broker;
     int error = getaddrinfo(name, port, &(struct addrinfo){.ai_socktype = SOCK_STREAM}, &broker);
     if (error) return PyErr_Format(PyExc_OSError, "%s: %s", name, gai_strerror(error));
@@ -98,9 +109,12 @@ static PyObject *py_stall(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_heard_at(PyObject *self, PyObject *seat) {
-    home *h;
-    return to_home(seat, &h) ? PyFloat_FromDouble(h->heard_at) : NULL;
+static PyObject *py_quiet_since(PyObject *self, PyObject *at) {
+    double since = PyFloat_AsDouble(at);
+    PyObject *quiet = PyErr_Occurred() ? NULL : PyList_New(0);
+    for (int seat = 0; quiet && seat < seats; seat++)
+        if (homes[seat].heard_at < since) add_item(quiet, Py_BuildValue("id", seat, homes[seat].heard_at));
+    return quiet;
 }
 
 /* Sessions */
@@ -169,9 +183,7 @@ static PyObject *py_send(PyObject *self, PyObject *args) {
 /* Events */
 
 static void report(PyObject *events, const home *h, int kind, int peer, const void *data, size_t size) {
-    PyObject *event = Py_BuildValue("niiy#", h - homes, kind, peer, data, size);
-    if (!event || PyList_Append(events, event)) abort();
-    Py_DECREF(event);
+    add_item(events, Py_BuildValue("niiy#", h - homes, kind, peer, data, size));
 }
 
 static void lose(PyObject *events, home *h, const void *why, size_t size) {
@@ -195,9 +207,11 @@ static void read_home(PyObject *events, home *h) {
     if (!was_open && c->phase == OPEN) report(events, h, OPENED, 0, "", 0);
     operation op;
     size_t at = 0, size;
-    for (; at < c->received.size && (size = read_operation(&op, c->received.data + at, c->received.size - at)); at += size) {
+    while (at < c->received.size && (size = read_operation(&op, c->received.data + at, c->received.size - at))) {
+        at += size;
         if (op.kind == MESSAGE) hear_packet(events, h, op.sender, op.payload, op.size);
-        if (op.kind == BEACON_MESSAGE) report(events, h, BEACON, op.sender, op.payload, op.size);
+        if (op.kind == BEACON_MESSAGE && (h->wants_every_beacon || !session_with(&h->sessions, op.sender, true)))
+            report(events, h, BEACON, op.sender, op.payload, op.size);
         if (op.kind == PING_LINE) write_plain(c, "PONG\r\n", strlen("PONG\r\n"));
         if (op.kind == PONG_LINE) report(events, h, PONG, 0, "", 0);
         if (op.kind == ERROR_LINE) return lose(events, h, op.payload, op.size);
@@ -212,7 +226,11 @@ static PyObject *py_poll(PyObject *self, PyObject *longest) {
     struct epoll_event ready[SOCKETS_A_POLL];
     int count;
     Py_BEGIN_ALLOW_THREADS
-    count = epoll_wait(poller, ready, SOCKETS_A_POLL, ceil(1000 * fmax(wait_s, 0)));
+    count = epoll_wait(poller, ready, SOCKETS_A_POLL, 0);
+    if (count == 0 && wait_s > 0) {
+        usleep(1000 * NAP_MS);
+        count = epoll_wait(poller, ready, SOCKETS_A_POLL, fmax(1000 * wait_s - NAP_MS, 0));
+    }
     Py_END_ALLOW_THREADS
     double now = now_s();
     for (int i = 0; i < count; i++) {
@@ -226,24 +244,15 @@ static PyObject *py_poll(PyObject *self, PyObject *longest) {
 
 /* Bids */
 
-static PyObject *py_addends(PyObject *self, PyObject *object) {
-    piece points;
-    if (!to_piece(object, &points)) return NULL;
-    size_t count = points.size / POINT_BYTES;
-    PyObject *out = PyBytes_FromStringAndSize(NULL, count * sizeof(addend));
-    for (size_t i = 0; out && i < count; i++)
-        read_point((addend *)PyBytes_AS_STRING(out) + i, (const u8 *)points.data + POINT_BYTES * i);
-    return out;
-}
-
 static PyObject *py_prove(PyObject *self, PyObject *args) {
-    int probes, each;
+    int probes, each, portable;
     piece on_falls, on_roots, draws, base, context, entry, key;
     Py_buffer bid_kw;
-    if (!PyArg_ParseTuple(args, "(iiO&O&O&O&)O&O&O&y*", &probes, &each, to_piece, &on_falls, to_piece, &on_roots, to_piece,
-                          &draws, to_piece, &base, to_piece, &context, to_piece, &entry, to_piece, &key, &bid_kw))
+    if (!PyArg_ParseTuple(args, "(iiO&O&O&O&)O&O&O&y*p", &probes, &each, to_piece, &on_falls, to_piece, &on_roots, to_piece,
+                          &draws, to_piece, &base, to_piece, &context, to_piece, &entry, to_piece, &key, &bid_kw,
+                          &portable))
         return NULL;
-    fixed_parts fixed = {shape_of(NULL, probes, each), on_falls.data, on_roots.data, draws.data, base.data};
+    fixed_parts fixed = {shape_of(NULL, probes, each), on_falls.data, on_roots.data, draws.data, base.data, portable};
     u8 proof[proof_bytes(&fixed.shape)], row[row_bytes(probes)];
     prove_openly(proof, row, &fixed, context.data, entry.data, key.data, bid_kw.buf);
     PyBuffer_Release(&bid_kw);
@@ -276,10 +285,10 @@ static PyObject *py_hide(PyObject *self, PyObject *args) {
 
 static PyMethodDef functions[] = {
     TAKING_SEVERAL(start),       TAKING_SEVERAL(lay_line),   TAKING_SEVERAL(dial),        TAKING_SEVERAL(write),
-    TAKING_ONE(hang_up),         TAKING_ONE(crash),          TAKING_SEVERAL(stall),       TAKING_ONE(heard_at),
+    TAKING_ONE(hang_up),         TAKING_ONE(crash),          TAKING_SEVERAL(stall),       TAKING_ONE(quiet_since),
     TAKING_SEVERAL(add_session), TAKING_SEVERAL(session_id), TAKING_SEVERAL(end_session), TAKING_SEVERAL(say),
-    TAKING_SEVERAL(send),        TAKING_ONE(poll),           TAKING_ONE(addends),         TAKING_SEVERAL(prove),
-    TAKING_SEVERAL(hide),        {0},
+    TAKING_SEVERAL(send),        TAKING_ONE(poll),           TAKING_SEVERAL(prove),       TAKING_SEVERAL(hide),
+    {0},
 };
 
 PyMODINIT_FUNC PyInit__native(void) {

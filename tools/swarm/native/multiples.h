@@ -1,0 +1,108 @@
+/* Sums of small multiples of fixed points, from tables and with no doubling. For one home's bid that takes
+ * less than half as long as the product's `public_sum`, which is made for thousands of terms. */
+#pragma once
+#include "ifma.h"
+#include "secret_sum.h"
+
+/* One table's entry, to be added or taken off. */
+typedef struct {
+    const entry *entry;
+    bool is_taken_off;
+} step;
+
+static const entry NOTHING = {.addend = {{{1}}, {{1}}, {{0}}}};
+
+/* Signed digits need one bit more than the factor has. */
+static int places_of(int bits) { return bits / DIGIT_BITS + 1; }
+
+/* Returns a table of the point for each place of a factor's digits. */
+static table *tabulate_places(const u8 point_bytes[POINT_BYTES], int bits) {
+    table *places = aligned_alloc(64, places_of(bits) * sizeof *places);
+    if (!places) abort();
+    addend next;
+    read_point(&next, point_bytes);
+    for (int place = 0; place < places_of(bits); place++) {
+        tabulate(&places[place], &next);
+        point p = IDENTITY;
+        u8 shifted[POINT_BYTES];
+        add_addend(&p, &places[place].times[MULTIPLES - 1].addend);
+        double_point(&p, 1);
+        write_point(shifted, &p);
+        read_point(&next, shifted);
+    }
+    return places;
+}
+
+/* Lists the steps that add a multiple of a point, and returns their end. */
+static step *list_steps(step *steps, const table *places, u64 factor, bool is_taken_off) {
+    for (u128 rest = factor; rest; places++) {
+        int digit = ((int)(rest % (2 * MULTIPLES)) ^ MULTIPLES) - MULTIPLES;
+        rest = (rest - digit) >> DIGIT_BITS;
+        if (!digit) continue;
+        *steps = (step){&places->times[abs(digit) - 1], is_taken_off != (digit < 0)};
+        __builtin_prefetch(steps->entry);
+        __builtin_prefetch((const u8 *)steps++->entry + 64);
+    }
+    return steps;
+}
+
+static void add_steps_portably(point *sum, const step *steps, const step *end) {
+    for (; steps < end; steps++) {
+        addend q = steps->is_taken_off ? negated(&steps->entry->addend) : steps->entry->addend;
+        add_addend(sum, &q);
+    }
+}
+
+#ifdef __x86_64__
+IFMA INLINE void transpose(lanes rows[LANES]) {
+    const lanes lane = {0, 1, 2, 3, 4, 5, 6, 7};
+    UNROLLED for (u64 gap = 1; gap < LANES; gap *= 2) {
+        lanes from_below = lane + ((lanes)((lane & gap) != 0) & (LANES - gap));
+        UNROLLED for (u64 i = 0; i < LANES; i++) {
+            if (i & gap) continue;
+            __m512i upper = (__m512i)rows[i], lower = (__m512i)rows[i + gap];
+            rows[i] = (lanes)_mm512_permutex2var_epi64(upper, (__m512i)from_below, lower);
+            rows[i + gap] = (lanes)_mm512_permutex2var_epi64(upper, (__m512i)(from_below + gap), lower);
+        }
+    }
+}
+
+/* Each lane takes every eighth step. */
+IFMA static void add_steps_in_lanes(point *sum, const step *steps, const step *end) {
+    point8 p = {.y.limb[0] = (lanes){0} + 1, .z.limb[0] = (lanes){0} + 1};
+    for (; steps < end; steps += LANES) {
+        lanes words[ENTRY_WORDS];
+        __mmask8 is_taken_off = 0;
+        UNROLLED for (int lane = 0; lane < LANES; lane++) {
+            step one = steps + lane < end ? steps[lane] : (step){&NOTHING};
+            memcpy(&words[lane], one.entry->word, sizeof(lanes));
+            memcpy(&words[LANES + lane], one.entry->word + LANES, sizeof(lanes));
+            is_taken_off |= one.is_taken_off << lane;
+        }
+        transpose(words);
+        transpose(words + LANES);
+        lanes flips = (lanes)_mm512_maskz_set1_epi64(is_taken_off, -1);
+        field8 plus, minus, product;
+        UNROLLED for (int i = 0; i < 5; i++) {
+            lanes swap = flips & (words[i] ^ words[5 + i]);
+            plus.limb[i] = words[i] ^ swap;
+            minus.limb[i] = words[5 + i] ^ swap;
+            product.limb[i] = (~flips & words[10 + i]) | (flips & (FOUR_P.limb[i] - words[10 + i]));
+        }
+        add_parts8(&p, plus, minus, mul8(p.t, carry8(product)), add8(p.z, p.z));
+    }
+    for (int lane = 0; lane < LANES; lane++) {
+        u64 words[POINT_WORDS];
+        point of_lane;
+        for (int w = 0; w < POINT_WORDS; w++) words[w] = p.word[w][lane];
+        memcpy(&of_lane, words, sizeof of_lane);
+        add_point(sum, &of_lane);
+    }
+}
+#else
+#define add_steps_in_lanes add_steps_portably
+#endif
+
+static void add_steps(point *sum, const step *steps, const step *end, bool portable) {
+    (portable || !has_ifma() ? add_steps_portably : add_steps_in_lanes)(sum, steps, end);
+}
