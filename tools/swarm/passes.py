@@ -45,7 +45,7 @@ class Passes:
         self._keys = keys
         self._send = send
         self._exchanges: list[SeedExchange] = []
-        """The last two, since a late `Prepare` may be for an earlier one."""
+        """Two at most, since a late `Prepare` may be for an earlier one."""
         self._early: dict[int, m.Seed] = {}
         """By the neighbour that is ahead of this home."""
         self._current: HomePass | None = None
@@ -92,6 +92,7 @@ class Passes:
         else:
             self._leave()
             self._plans += (begin.plan,)
+            del self._exchanges[: self._exchanges.index(exchange)]
             plan, prepared = self._cell.plan(begin), exchange.prepared()
             self._current = HomePass(self._box, self._keys, self._send, server, begin, plan, prepared)
             return True
@@ -119,7 +120,6 @@ class Passes:
     def end_the_interval(self) -> None:
         self._leave()
         self._plans = ()
-        del self._exchanges[:-1]
 
     def _leave(self) -> None:
         if self._current:
