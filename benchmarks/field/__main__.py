@@ -189,7 +189,7 @@ def shares_by_tree(launcher: Launcher) -> list[float]:
 
 def idle(launcher: Launcher, counts: BrokerCounts, for_s: float) -> Figures:
     """For a home, in five minutes. A broker does not count pings as messages, but they are segments."""
-    emulators = [psutil.Process(launcher.nodes.pid(f"host-{host}")) for host in range(launcher.emulators - 1)]
+    emulators = [process for role, process in processes(launcher) if role in ("host", "swarm")]
 
     def so_far() -> np.ndarray:
         cpu_ms = 1000 * sum(sum(emulator.cpu_times()[:2]) for emulator in emulators)
