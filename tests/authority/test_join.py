@@ -179,7 +179,7 @@ def test_a_home_that_crashes_at_each_write_in_turn_joins_once(board, tmp_path):
     hosts = board.register.directory.fleet.hosts
     files = (
         "node.key daily.key authority.crt node.crt directory.signed broker-authority.crt broker.jwt "
-        "node.toml home.toml"
+        "pending-invitation node.toml home.toml"
     )
     for name in files.split():
         with pytest.raises(Crash), crashing(lambda path, name=name: path.name == name):

@@ -35,6 +35,7 @@ from hushgrid.fleet.key_files import own_key
 from hushgrid.fleet.names import peer_name
 from hushgrid.services.home.first_file import HOME_FILE, first_file, parse_fuse
 from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.pending_join import INVITATION_FILE
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, sync
 from hushgrid.system.process import locked
@@ -94,6 +95,8 @@ def main(arguments: argparse.Namespace) -> int:
         ) from error
     config = load_config(folder / CONFIG_FILE, HostConfig)
     print(f"Joined as {peer_name(config.peer)}. {folder / KEY_FILE} never leaves this machine.", flush=True)
+    if (folder / INVITATION_FILE).exists():
+        print("That is pending until the agent has its first record. If need be, it joins again by itself.")
     print(asyncio.run(_check_connection(config, arguments.wait_s)))
     if had_file:
         print(f"Kept {folder / HOME_FILE} as it was.")
@@ -181,6 +184,7 @@ async def join_into(folder: Path, invitation: Invitation, wait_s: float) -> None
     replace_file(folder / DIRECTORY_FILE, given.directory)
     replace_file(folder / BROKER_AUTHORITY_FILE, invitation.broker_authority.encode())
     replace_file(folder / TOKEN_FILE, given.token.encode(), private=True)
+    replace_file(folder / INVITATION_FILE, invitation.text().encode(), private=True)
     write_config(folder / CONFIG_FILE, HostConfig(number=given.host, timetable=given.timetable, renews=True))
 
 

@@ -147,8 +147,8 @@ class BrokerAccess:
             "system_account": system,
             "resolver": "MEMORY",
             "resolver_preload": {
-                self.account: _account_jwt(self._operator, self.account, guard, []),
-                system: _account_jwt(self._operator, system, guard, []),
+                self.account: _account_jwt(self._operator, self.account, guard, {}),
+                system: _account_jwt(self._operator, system, guard, {}),
             },
         }
 
@@ -223,13 +223,14 @@ class GuardAccess:
     def fleet_token(self) -> str:
         return self._token(self.account)
 
-    def account_jwt(self, revoked: Iterable[str]) -> str:
-        """Returns the account with these users revoked, and no others."""
-        return _account_jwt(self._key, self.account, self._key, revoked)
+    def account_jwt(self, revoked: Iterable[str], before: Mapping[str, int] = {}) -> str:
+        """Returns the account with just these users revoked. A date in `before` spares a later token."""
+        dates = {user: before[user] - 1 if user in before else _END_OF_TIME for user in revoked}
+        return _account_jwt(self._key, self.account, self._key, dates)
 
-    def accounts(self, revoked: Iterable[str]) -> dict[str, str]:
+    def accounts(self, revoked: Iterable[str], before: Mapping[str, int] = {}) -> dict[str, str]:
         """Returns the server's `resolver_preload`, with these users revoked."""
-        return {**self._accounts, self.account: self.account_jwt(revoked)}
+        return {**self._accounts, self.account: self.account_jwt(revoked, before)}
 
     def _token(self, account: str) -> str:
         claims = {"sub": _nkey(_USER, self._key), "name": GUARD}
@@ -237,12 +238,12 @@ class GuardAccess:
 
 
 def _account_jwt(
-    issuer: Ed25519PrivateKey, account: str, guard: Ed25519PrivateKey, revoked: Iterable[str]
+    issuer: Ed25519PrivateKey, account: str, guard: Ed25519PrivateKey, revoked: dict[str, int]
 ) -> str:
     details = {
         "type": "account",
         "limits": dict.fromkeys(("subs", "data", "payload", "conn"), _UNLIMITED),
-        "revocations": dict.fromkeys(revoked, _END_OF_TIME),
+        "revocations": revoked,
         "signing_keys": [_nkey(_ACCOUNT, guard)],
     }
     return _jwt(_OPERATOR, issuer, {"sub": account, "name": "hushgrid"}, details)

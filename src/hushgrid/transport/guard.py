@@ -185,12 +185,15 @@ class Guard:
         events = (f"$SYS.ACCOUNT.{access.account}.{event}" for event in ("CONNECT", "DISCONNECT"))
         self._system.subscribe_to({subject.encode() for subject in (self._replies, *events)})
         self._debts = Debts()
-        self._refused: set[str] = set()
-        """The users that the server was last told to refuse."""
+        self._refused: dict[str, int | None] = {}
+        """The users that the server was last told to refuse, each with any date that spares later tokens."""
         self._has_let_one_in = False
         """Whether one of those has connected since the last look."""
-        self._caught: dict[str, None] = {}
-        """The revoked users that have connected, the latest last."""
+        self._caught: dict[str, int | None] = {}
+        """The revoked users that have connected, the latest last, each with any date that ends that.
+
+        A home that the board has forgotten joins again as the same user, with a later token.
+        """
         self._to_refuse: list[str] = []
         """The latest of those at the last look, so that many cost the server one change."""
         self._left: set[int] = set()
@@ -270,13 +273,14 @@ class Guard:
             yield connection
 
     def _catch(self, connection: int) -> bool:
-        user = self._users[connection]
-        if not (user in self._revoked or self._revoked.is_outdated(self._tags[connection])):
+        user, date = self._users[connection], self._revoked.outdated_by(self._tags[connection])
+        if not (user in self._revoked or date):
             return False
         if user not in self._caught:
             reading = self._whose[connection]
             log.warning(SHUT_OUT, extra={"fields": {"peer": _name(reading.host) if reading else "a server"}})
-        self._caught[user] = self._caught.pop(user, None)
+        self._caught.pop(user, None)
+        self._caught[user] = date and max(date, int(time.time()) + 1)  # a token may be newer than it says
         return True
 
     def _hear_event(self, event: dict[str, Any], is_new: bool, now: float) -> Iterator[int]:
@@ -333,14 +337,17 @@ class Guard:
 
     def _update_refused(self, again: bool = False) -> None:
         cut_off = self._debts.cut_off
-        refused = set([*cut_off, *self._to_refuse, *self._revoked.foremost][:MOST_REFUSED])
+        refused = {
+            user: None if user in cut_off or user in self._revoked else self._caught.get(user)
+            for user in [*cut_off, *self._to_refuse, *self._revoked.foremost][:MOST_REFUSED]
+        }
         if (refused == self._refused and not again) or not self._system.up:
             return
-        for user in (refused - self._refused) & cut_off.keys():
+        for user in (refused.keys() - self._refused.keys()) & cut_off.keys():
             fields = {"peer": _name(cut_off[user].host), "reason": cut_off[user].offence}
             log.warning(CUT_OFF, extra={"fields": fields | {"for_s": CUT_OFF_FOR_S}})
         self._refused = refused
-        accounts = self._access.accounts(refused)
+        accounts = self._access.accounts(refused, {user: date for user, date in refused.items() if date})
         update = f"$SYS.REQ.ACCOUNT.{self._access.account}.CLAIMS.UPDATE"
         self._system.publish(update.encode(), accounts[self._access.account].encode())
         with contextlib.suppress(OSError):  # it then learns of a reload from the first that gets in

@@ -160,10 +160,10 @@ class KeptPages:
     def __len__(self) -> int:
         return len(self._urgency)
 
-    def is_outdated(self, tags: Mapping[str, int]) -> bool:
-        """Returns whether a token with these tags is revoked by its date. One of them names its node."""
+    def outdated_by(self, tags: Mapping[str, int]) -> int | None:
+        """Returns the date that revokes a token with these tags, if one does. One tag names its node."""
         before = max((self._revoked_before.get(f"{tag}-{n}", 0) for tag, n in tags.items()), default=0)
-        return 0 < tags.get("signed", 0) < before
+        return before if 0 < tags.get("signed", 0) < before else None
 
     def foremost(self) -> list[str]:
         """Returns as many users as a server can be told to refuse: servers, and then the newest."""
@@ -207,7 +207,7 @@ class RevokedTokens:
         names.append(ENROLMENT)
         self._reply_to = {subject(name, GUARD).encode(): subject(GUARD, name).encode() for name in names}
         self.inboxes = set(self._reply_to)
-        self.is_outdated = self._kept.is_outdated
+        self.outdated_by = self._kept.outdated_by
 
     def __contains__(self, user: str) -> bool:
         return user in self._kept

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.host.config import HostConfig
+from hushgrid.services.host.pending_join import until_confirmed
 from hushgrid.services.host.renewal import keep_renewed
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.transport.runtime import Runtime
@@ -19,6 +20,7 @@ def serve(
         make_proof_tables(runtime.membership.fleet.limits)
         if config.renews:
             runtime.beside(keep_renewed(config, runtime.membership))
+            runtime.beside(until_confirmed(config, runtime.membership))
         node = build(runtime, runtime.membership)
         try:
             runtime.run(node)
