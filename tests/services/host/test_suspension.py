@@ -204,7 +204,7 @@ def test_a_console_has_the_time_again_with_the_first_record(monkeypatch):
     monkeypatch.setattr(
         consoles, "time", SimpleNamespace(monotonic=lambda: clocks.monotonic, time=lambda: clocks.wall)
     )
-    clock = consoles.Clock()
+    clock = consoles.Clock(lambda: None)
     for clocks.monotonic, clocks.wall in (0.0, 1000.0), (300.0, 1300.0), (301.0, 1900.0):
         clock.see(SimpleNamespace(committed_at=clocks.wall))
     assert clock.now() == 1900.0
