@@ -71,7 +71,7 @@ def judge(
 class _Trial:
     def __init__(self, terms: Terms, faults: Sequence[Fault], calls: Calls | None, found: Findings) -> None:
         self._terms, self._found = terms, found
-        self._liars = Liars(terms, terms.lies, faults, found) if terms.lies else None
+        self._liars = Liars(terms, terms.lies, faults) if terms.lies else None
         self._excuses = Excuses(terms, [*faults, *(self._liars.excuses if self._liars else ())])
         self._attendance = Attendance(terms, found)
         self._credits = Credits(self._excuses, calls)
@@ -112,7 +112,7 @@ class _Trial:
         disk_lost = self._excuses.disk_lost(interval)[offers.agent]
 
         if self._liars:
-            self._liars.judge(entry, bids, taking_part)
+            self._liars.judge(entry, bids, taking_part, blame)
         ignored = _judge_rows(entry, taking_part, offers, conduct, disk_lost, blame)
         self._credits.judge(entry, taking_part, blame)
         self._credits.note(entry, taking_part, bids, offers, conduct)
@@ -127,8 +127,6 @@ class _Trial:
                 blame.devices(3, ignored & ~in_reach, "a participant's device ignored its setpoint")
             self._memory.judge_order(entry.committed_at, conduct, blame)
             self._memory.judge_age(entry.gate_closed_at + terms.fresh_for_s, ignored, conduct, blame)
-        awaited = self._excuses.awaited(interval) & in_the_market
-        clearing.judge_against_all(terms, entry, taking_part, awaited, offers, blame)
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
             self._have_run |= taking_part
@@ -155,6 +153,8 @@ class _Trial:
             if clearing.could_clear(terms, entry, healthy, offers):
                 self._feasible_but_stale.append(interval)
             self._time(entry, conduct, (healthy & taking_part)[offers.agent])
+        awaited = self._excuses.awaited(interval) & in_the_market
+        clearing.judge_against_all(terms, entry, taking_part, awaited, offers, blame)
 
     def verdict(self) -> Verdict:
         self._attendance.judge_run()

@@ -11,20 +11,19 @@ from msgspec.structs import replace
 
 from hushgrid.market.bids import Bids
 from hushgrid.market.units import Flags
+from hushgrid_testbed.check.devices import Blame
 from hushgrid_testbed.check.evidence import Fault, Lies, Terms
 from hushgrid_testbed.check.participation import Excuses
 from hushgrid_testbed.check.records import Entry
-from hushgrid_testbed.check.verdict import Findings
 from hushgrid_testbed.faults.injection import lie_at
 
 _SLACK = 1.005  # of a rating, for a proof's rounding and the price's tolerance
 
 
 class Liars:
-    def __init__(self, terms: Terms, lies: Lies, faults: Sequence[Fault], found: Findings) -> None:
+    def __init__(self, terms: Terms, lies: Lies, faults: Sequence[Fault]) -> None:
         self._terms = terms
         self._lies = lies
-        self._found = found
         self._other_faults = Excuses(terms, (fault for fault in faults if fault.kind != "liar"))
         self._lying: defaultdict[int, list[int]] = defaultdict(list)
         self.excuses: list[Fault] = []
@@ -34,7 +33,7 @@ class Liars:
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._lying[interval] += fault.agents
 
-    def judge(self, entry: Entry, bids: Bids, taking_part: Flags) -> None:
+    def judge(self, entry: Entry, bids: Bids, taking_part: Flags, blame: Blame) -> None:
         """A liar that had another fault, or whose server had one, may be left out without being named.
 
         Naming follows the commit, and a simulated fault after that counts as the next interval's.
@@ -45,7 +44,7 @@ class Liars:
         beside_a_liar[self._lies.with_their_members(self._lying[interval])] = True
         named[[agent for agent in self._lies.named.get(interval, ()) if agent < len(named)]] = True
         _, healthy = self._other_faults.stayed_up_and_healthy(interval)
-        self._blame(interval, named & healthy & ~beside_a_liar, "an honest agent was named for a false power")
+        blame.agents(5, named & healthy & ~beside_a_liar, "an honest agent was named for a false power")
         if entry.status != "fresh" or entry.price is None or not lying.any():
             return
         true_kw = np.bincount(bids.agent, bids.power_kw(entry.price), len(lying))
@@ -55,12 +54,8 @@ class Liars:
             np.bincount(member, kw)[member] for kw in (claimed_kw, self._lies.rating_kw())
         )
         beyond = lying & (np.abs(together_kw) > _SLACK * rating_kw)
-        self._blame(interval, beyond & taking_part, "a home that claimed more than its rating was counted")
+        blame.agents(5, beyond & taking_part, "a home that claimed more than its rating was counted")
         until_delivered = range(interval, min(interval + 2, self._terms.intervals))
         if not any(map(self._other_faults.may_be_stale, until_delivered)):
             unnamed = beyond & healthy & ~taking_part & ~named & self._terms.enrolled_in(interval)
-            self._blame(interval, unnamed, "a home that claimed more than its rating was not named")
-
-    def _blame(self, interval: int, agents: Flags, what: str) -> None:
-        if agents.any():
-            self._found.add(5, interval, f"{what} ({agents.sum()} in all; first agent {agents.argmax()})")
+            blame.agents(5, unnamed, "a home that claimed more than its rating was not named")

@@ -44,7 +44,8 @@ def test_a_broken_promise_exits_1_and_is_named(run, scenario, tmp_path):
     )
     assert (text.returncode, machine.returncode) == (1, 1)
     assert "BROKEN  promise 5: participation\n          interval 4: 1 of the 6 homes" in text.stdout
-    assert [(f["promise"], f["interval"]) for f in json.loads(machine.stdout)["findings"]] == [(5, 4)]
+    assert [(f["promise"], f["interval"]) for f in json.loads(machine.stdout)["findings"]] == [(5, 4)] * 2
+    assert "only because healthy agents were left out" in text.stdout
 
 
 @pytest.mark.parametrize(("deadline_s", "broken"), [(240.0, {}), (0.001, {4: 6})])
