@@ -76,6 +76,7 @@ def test_every_cell_keeps_a_hundredth_of_its_homes_for_the_products_code() -> No
     assert np.bincount(process).all()
 
 
+@pytest.mark.processes
 def test_a_missing_compiler_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(build, "_BUILT", tmp_path)
     monkeypatch.setenv("CC", str(tmp_path / "no-compiler"))
