@@ -7,10 +7,12 @@ import numpy as np
 from hushgrid.market.bids import Bids
 from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
-from hushgrid.market.units import Index, Limits, among
+from hushgrid.market.units import KW_DECIMALS, Index, Limits, among
 from hushgrid.protocol.record import Record
 
 _TOLERANCE_KW = 1e-3
+_ROUNDING_KW = 10.0**-KW_DECIMALS
+"""A line may be this far from the setpoints that it stands for."""
 
 
 def switched_off_by(record: Record, generators: Index) -> tuple[int, ...]:
@@ -49,6 +51,8 @@ def nearest_to_its_line(bids: Bids, record: Record, generator: int, limits: Limi
     own = np.array([generator], np.int32)
     setpoints = at_its_prices(bids, record, own, limits)
     short_kw = record.generators[generator] - setpoints.setpoint_kw.sum()
+    if abs(short_kw) <= _ROUNDING_KW:
+        return setpoints
     rows = bids.select(bids.agent == generator)
     end_kw = np.bincount(rows.device, rows.p_max_kw if short_kw > 0 else rows.p_min_kw)[setpoints.device]
     room_kw = end_kw - setpoints.setpoint_kw
