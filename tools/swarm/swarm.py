@@ -21,7 +21,7 @@ from hushgrid_testbed.field.frame_faults import FrameFaults
 from hushgrid_testbed.field.slow_disk import FSYNC_S
 
 from .box import USUAL_SAVE_S, Box, Timers
-from .broker import PING_AFTER_S, Broker
+from .broker import PING_AFTER_S, Broker, tls_group
 from .cell import Cell
 from .compiled import native
 from .contacts import Contacts
@@ -48,7 +48,7 @@ class Swarm:
         )
         self.journal = Journal(FileJournal(run.journal(number), None), cells)
         self.fresh_for_s = Timetable(plan.period_s, deadline_s=plan.deadline_s).fresh_for_s
-        native.start(sum(len(cell.homes) for cell in cells), roster.broker_authority)
+        native.start(sum(len(cell.homes) for cell in cells), roster.broker_authority, tls_group())
         self._lasting: list[Lasting] = []
         """By seat, as the homes are."""
         handicaps = self.churn.handicaps
