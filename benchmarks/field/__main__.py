@@ -31,6 +31,7 @@ from benchmarks.field.costs import acted_after_s, cpu_ms_by_phase
 from benchmarks.field.kills import VICTIMS, Kills
 from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
 from benchmarks.field.starving import shares_of_a_core, starved
+from benchmarks.field.times import stored_times, waterfall_lines, waterfalls
 from benchmarks.field.town import MARKETS, write_town
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.check.files import check_run
@@ -84,8 +85,10 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         if arguments.idle_s:
             figures |= idle(launcher, counts, arguments.idle_s)
         figures["load_after"] = round(os.getloadavg()[0], 1)
+        times = stored_times(launcher)
         figures |= condense(launcher.collect(), figures["sent_by_interval"])
         figures |= cpu_ms_by_phase(launcher, figures["clearing_s"], arguments.homes)
+        figures |= waterfalls(times, figures["clearing_s"])
         figures["kills"] = kills.figures(figures["clearing_s"])
     verdict = check_run(folder / "scenario", folder / "run")
     return figures | {
@@ -297,8 +300,9 @@ def describe(figures: Figures) -> str:
     verdict = (
         ["Check clean."] if figures["promises_kept"] else ["A PROMISE WAS BROKEN:", *figures["findings"]]
     )
+    kills = map(_KILL.format_map, figures["kills"])
     return "\n".join(
-        [*(line.format(**figures) for line in lines), *map(_KILL.format_map, figures["kills"]), *verdict]
+        [*waterfall_lines(figures), *(line.format(**figures) for line in lines), *kills, *verdict]
     )
 
 

@@ -20,3 +20,6 @@ def test_a_real_home_takes_part_and_the_brokers_count_what_homes_send(tmp_path: 
     assert figures["real_home_took_part"] == [2, 2]
     assert figures["sent_by_interval"][1] > 6
     assert figures["real_home_clearing_ms"] > 0
+    slowest = figures["waterfalls"]["slowest"]
+    assert f"Interval {slowest['interval']} took" in result.stdout
+    assert {"summing", "opening", "delivering"} <= {step["name"] for step in slowest["steps"]}

@@ -35,7 +35,7 @@ class FileNotices:
     def notice(self, topic: Topic) -> bytes:
         """No post is empty, so an empty file reads as damage."""
         try:
-            return Path(f"{self._ledger}.{topic}").read_bytes() or _CUT_TO_NOTHING
+            return self._path(topic).read_bytes() or _CUT_TO_NOTHING
         except FileNotFoundError:
             return b""
         except OSError as error:
@@ -43,17 +43,24 @@ class FileNotices:
 
     def change(self, topic: Topic, change: Change) -> bytes:
         try:
-            self._ledger.parent.mkdir(parents=True, exist_ok=True)
-            with Path(f"{self._ledger}.{topic}.lock").open("wb") as lock:
+            path = self._path(topic)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with Path(f"{path}.lock").open("wb") as lock:
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 changed = change(self.notice(topic))
-                replace_file(Path(f"{self._ledger}.{topic}"), changed)
+                replace_file(path, changed)
         except OSError as error:
             raise Unavailable(str(error)) from error
         return changed
 
     def close(self) -> None:
         """It holds nothing open."""
+
+    def _path(self, topic: Topic) -> Path:
+        """Pages are many, so they have a folder. Its name leaves `ledger.db*` meaning only files."""
+        if "/" in topic:
+            return self._ledger.with_name(f"history-of-{self._ledger.name}") / topic
+        return Path(f"{self._ledger}.{topic}")
 
 
 def open_notices(config: LedgerConfig) -> Notices:

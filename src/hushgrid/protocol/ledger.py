@@ -1,12 +1,14 @@
 """What a coordinator needs from the place where records are kept. Every call blocks, for a bounded time."""
 
-from typing import Literal, Protocol
+from typing import Literal, NewType, Protocol
 
 from hushgrid.protocol.record import Record
 
-Topic = Literal["notice", "sealed_totals", "acted", "grid", "acknowledged"]
+Page = NewType("Page", str)
+"""One of many topics of a kind, such as `times/7`."""
+Topic = Literal["notice", "sealed_totals", "acted", "grid", "acknowledged"] | Page
 """What coordinators leave for each other: who should lead, the totals that are about to be opened, and who
-has acted on the newest record.
+has acted on the newest record. A leader also leaves the times of each interval.
 
 Their consoles leave what the operator gives the market, and the alarms that it has acknowledged."""
 

@@ -23,7 +23,7 @@ Some moves are open from every phase, and so are not listed. A clearing ends at 
 when it loses the lead, or finds that the ledger is not as it left it.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from enum import Enum, auto
 from typing import Generic, TypeVar
 
@@ -81,10 +81,12 @@ class Phases(Generic[Phase]):
     def __init__(self, moves: Mapping[Phase, set[Phase]]) -> None:
         self._moves = moves
         self.now = next(iter(moves))
+        self.on_entering: Callable[[Phase], None] = lambda _: None
 
     def enter(self, phase: Phase) -> None:
         assert phase in self._moves[self.now], f"{self.now} does not lead to {phase}"
         self.now = phase
+        self.on_entering(phase)
 
     def after(self, phase: Phase) -> bool:
         """Returns whether the present phase is listed after that one."""

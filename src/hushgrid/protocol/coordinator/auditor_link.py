@@ -54,6 +54,8 @@ class AuditorLink:
         """Those that are connected."""
         self._versions_sent: dict[int, int] = {}
         """Of the directory, by replica, on its present link."""
+        self.requests = 0
+        """How many it has been given."""
         self._preferred = 0
         self._request: m.AuditRequest | None = None
         """Until it is answered."""
@@ -110,6 +112,7 @@ class AuditorLink:
         return AuditorHealth([each in self.replicas for each in range(self._membership.auditors)], problem)
 
     def ask(self, request: m.AuditRequest) -> None:
+        self.requests += 1
         self._request = request
         self._reply = self._refusal = None
         self._asked_at = self._context.now()

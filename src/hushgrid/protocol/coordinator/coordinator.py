@@ -22,6 +22,7 @@ from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.coordinator.ledger_watch import LedgerWatch
 from hushgrid.protocol.coordinator.market_time import MarketTime
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
+from hushgrid.protocol.coordinator.stopwatch import Stopwatch
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.liars import with_liars
@@ -50,6 +51,7 @@ class CoordinatorMachine:
         self.concentrator = Concentrator(context, membership)
         self._auditor = AuditorLink(context, membership)
         self._auditor_for_terms = AuditorLink(context, membership)
+        self.stopwatch = Stopwatch(context, number, self._auditor)
         self._heads = HeadRelay(context, "auditor")
         self._election = Election(context, number, membership, lambda: self.concentrator.route_to(0))
         self._resources = Resources(
@@ -66,6 +68,7 @@ class CoordinatorMachine:
             SleepCheck(context, timeouts.clock_slack_s(timetable.period_s)),
             senses.now(),
             LedgerWatch(senses.now),
+            self.stopwatch,
             may_close_gate,
         )
         self.leader: Leader | None = None
@@ -107,7 +110,7 @@ class CoordinatorMachine:
         hosts = with_liars(hosts, leader.inherited_liars if leader else {}, self._membership.fleet)
         guilty = (host.host for host in hosts if host.complaint in m.PROVEN)
         connected = self._election.connected["concentrator"] - (cells.unusable() if cells else set())
-        of_clearing = self._auditor.health()
+        of_clearing, timed = self._auditor.health(), self.stopwatch.recent.values()
         return Health(
             coordinator=self._resources.number,
             leading=leader is not None,
@@ -115,7 +118,7 @@ class CoordinatorMachine:
             problem=problem,
             next_interval=cells.next_interval if cells else 0,
             hosts=hosts,
-            clearing_s=leader.clearing_s if leader else {},
+            clearing_s={it.interval: it.clearing_s for it in timed if it.clearing_s is not None},
             guilty=[a for h in guilty for a in self._membership.fleet.agents_of(h).tolist()][:_GUILTY_NAMED],
             idle_generators=leader.idle_generators() if leader else [],
             price_checks=added_up([each.price_checks for each in healths.values()]),

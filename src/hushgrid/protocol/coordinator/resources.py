@@ -11,6 +11,7 @@ from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.ledger_watch import LedgerWatch
 from hushgrid.protocol.coordinator.market_time import MarketTime
+from hushgrid.protocol.coordinator.stopwatch import Stopwatch
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
@@ -37,6 +38,7 @@ class Resources:
     sleep: SleepCheck
     started_at: float
     ledger_watch: LedgerWatch
+    stopwatch: Stopwatch
     may_close_gate: Callable[[int], bool]
     """Of an interval. With no period, whoever runs the market may hold a gate open."""
     searches: dict[int, Search] = field(default_factory=dict)

@@ -93,6 +93,7 @@ class Summing:
         while not self._is_given_up():
             self._mind_an_outage(began_at)
             if not (self._shortfall() or self._awaits_the_rest()):
+                self._resources.stopwatch.begin("checking")
                 proved = yield from self._borne_out(announce)
                 is_whole = len(proved) == len(self.totals)
                 if were_all_proved and not is_whole:  # so a cell has time to send its proofs again
@@ -112,6 +113,7 @@ class Summing:
                     return replace(sealed, liars=liars)
             else:
                 self._lateness.start_again()  # likewise
+            self._resources.stopwatch.begin("summing")
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first

@@ -5,6 +5,7 @@ import msgspec
 from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, ByNumber, Count, Seconds, Word
 from hushgrid.protocol.messages.openings import Points
 from hushgrid.protocol.messages.passes import Announce, ByMember
+from hushgrid.protocol.messages.times import CellTimes
 
 
 class AwaitHosts(BaseMessage, frozen=True, tag="AwaitHosts"):
@@ -78,6 +79,7 @@ class Summed(BaseMessage, frozen=True, tag="Summed"):
     """A bitmap of the homes `without_cover`."""
     liars: ByNumber[Word] = {}
     """By host of the whole fleet: the `PROVEN` complaint against it."""
+    times: CellTimes | None = None
 
 
 class RunGossip(BaseMessage, frozen=True, tag="RunGossip"):

@@ -23,6 +23,7 @@ from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
 from hushgrid.services.coordinator.mirroring import mirroring
+from hushgrid.services.coordinator.timekeeper import storing_times
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
 from hushgrid.system.errors import BadInput
@@ -77,6 +78,7 @@ def serve(
                 functools.partial(_check_head, config.timetable),
                 store,
             )
+            stack.enter_context(storing_times(config.ledger, signer, node.machine.stopwatch.recent.copy))
             fleet = runtime.membership.fleet
             listed = fleet.cell(0).hosts + _HOSTS_LISTED_A_CELL * len(fleet.cells)
             every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * listed)

@@ -1,0 +1,98 @@
+"""Every interval keeps its times, and they say why it was slow. Times are virtual."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from hushgrid.console.waterfall import STEPS, Waterfall
+from hushgrid.fleet.names import Peer
+from hushgrid.market.bids import Bids, Row
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.coordinator.stopwatch import MOST_STEPS, Stopwatch
+from hushgrid.protocol.messages.times import CellTimes, Waited
+from hushgrid.protocol.phases import ClearingPhase
+from hushgrid_testbed.faults.injection import Faults
+from tests.protocol.street import AUDITOR, LEADER, Street, usual_rows
+from tests.protocol.support import health, once_at, play_until
+
+
+def a_street(form="tree", **setup) -> Street:
+    return Street(form, first_gate_s=20.0, faults=Faults(delay_ms=10), **setup)
+
+
+def times_of(street: Street, leader: Peer = LEADER):
+    return street.play().cluster.network.processes[leader].node.node.machine.stopwatch.recent
+
+
+def step_of(times, name):
+    return next(step for step in times.steps if step.name == name)
+
+
+def test_the_steps_follow_each_other_from_the_gate_to_the_last_act():
+    street = a_street(intervals=2)
+    times = times_of(street)[1]
+    assert [step.name for step in times.steps] == [
+        "starting", "controls", "consulting", "summing", "checking", "saving", "opening", "countersigning",
+        "appending", "delivering",
+    ]  # fmt: skip
+    assert sum(step.took_s for step in times.steps) == pytest.approx(times.clearing_s, abs=0.001)
+    assert street.clearing_s[1] < times.clearing_s == health(street.cluster).clearing_s[1] < 1
+    assert step_of(times, "opening").auditor_requests >= 2
+    assert {phase.name.lower() for phase in ClearingPhase} - {"decided"} <= STEPS.keys()
+
+
+def test_a_slow_auditor_shows_in_the_step_that_waited_for_it():
+    street = a_street()
+    street.delay(AUDITOR, 0.4, m.Opening)
+    waterfall = Waterfall.of(times_of(street)[0], {})
+    assert street.struck and waterfall.why.startswith("The longest step was 'openings (")
+
+
+def test_a_stale_interval_names_the_cell_that_never_answered():
+    street = a_street("cells", deadline_s=29.0)
+    street.alter(AUDITOR, m.Seals, lambda _: None)
+    waterfall = Waterfall.of(times_of(street)[0], {})
+    assert street.record.status == "stale" and waterfall.steps[-3].name == "committing"
+    assert "3 of 3 cells had not answered: 0, 1, 2." in waterfall.why
+
+
+def test_a_leader_that_takes_over_counts_from_the_gate():
+    street = a_street(coordinators=2, intervals=2)
+    play_until(street.cluster, 30.0)
+    first = Peer("coordinator", 0 if health(street.cluster).leading else 1)
+    once_at(street.cluster, "sending Begin", 1, lambda: street.cluster.kill(first, 1000.0))
+    times = times_of(street, Peer("coordinator", 1 - first.number))[1]
+    assert times.steps[0].name == "taking_over" and times.steps[0].took_s > 0.5
+    assert street.clearing_s[1] < times.clearing_s < street.clearing_s[1] + 0.2
+
+
+def test_they_are_the_same_whatever_a_home_uses():
+    rows = usual_rows()
+    swapped = [
+        *rows[:-2],
+        Row(rows[-2].agent, "base", 0.25, 0.25, 0.0, 0.0),
+        Row(rows[-1].agent, "base", 1.75, 1.75, 0.0, 0.0),
+    ]
+    one, other = (times_of(a_street(bids=Bids.from_rows(each))) for each in (rows, swapped))
+    assert one == other
+
+
+def test_they_stay_small_with_800_cells_and_endless_tries():
+    waits = (Waited(1 << 20, "evidence", "left_out", 0.1, 1.1, 1.0),) * 4
+    summed = {
+        cell: m.Summed(None, None, times=CellTimes(0.1, 1 + cell / 1000, *[0.5] * 5, waits=waits))
+        for cell in range(700)
+    }
+    cells = SimpleNamespace(asked=dict.fromkeys(range(800)), runners={}, replies=lambda _: summed)
+    clock = iter(range(10_000))
+    stopwatch = Stopwatch(SimpleNamespace(now=lambda: next(clock)), 0, SimpleNamespace(requests=0))
+    stopwatch.start("starting", cells)
+    for name in ["summing", "checking"] * 500:
+        stopwatch.begin(name)
+    stopwatch.keep(0)
+    times = stopwatch.recent[0]
+    assert len(times.steps) < MOST_STEPS and sum(step.took_s for step in times.steps) == 1000
+    assert len(msgspec.msgpack.encode(times)) < 14_000
+    found = times.steps[-1].cells
+    assert (found.slowest.cell, found.median.cell, found.unanswered) == (699, 349, 100)
