@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from hushgrid.fleet.fleet import Fleet, runs_of_ascending
 from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import peers
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
@@ -91,6 +92,8 @@ class Cell:
 
     def obey(self, orders: m.Orders) -> None:
         self.follow_directory()
+        if orders.is_gate_closed and not self.delivery.orders.is_gate_closed:
+            self._tell_slow_disks_of_the_gate()
         self.delivery.orders = orders
         self._attendance.obey(orders)
         if (request := orders.requests.get(self._number)) and orders.turn > self._turn:
@@ -99,6 +102,13 @@ class Cell:
         self._masses.masses = orders.masses or self._masses.masses
         if orders.catch_up:
             self.delivery.catch_up(orders.catch_up)
+
+    def _tell_slow_disks_of_the_gate(self) -> None:
+        """With a period, they have their own clocks."""
+        if (summing := self._summing) and self._settings.period_s is None:
+            ready = summing.planner.preparation.ready
+            slow = [host for host, said in ready.items() if (said.saving_s or 0.0) > timeouts.PROMPT_S]
+            self._context.send(peers(summing.fleet, slow), m.GateClosed(summing.interval))
 
     def _take(self, request: m.CellRequest) -> None:
         if isinstance(request, m.AwaitHosts) and (running := self._running(self.delivery.orders)):

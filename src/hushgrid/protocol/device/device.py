@@ -15,10 +15,12 @@ from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
 from hushgrid.protocol.device.admission import objection
 from hushgrid.protocol.device.chain import Chain
 from hushgrid.protocol.device.device_pass import DevicePass
+from hushgrid.protocol.device.disk_speed import DiskSpeed
 from hushgrid.protocol.device.gates import Gates
 from hushgrid.protocol.device.head_request import HeadRequest
 from hushgrid.protocol.device.jobs import (
     Account,
+    CloseGate,
     ConfirmHead,
     EndFreshness,
     ForeseeSteps,
@@ -52,10 +54,11 @@ class Device:
         self._context = Context(senses)
         self._membership = membership
         self._idle_s = max(timeouts.IDLE_TICK_S, timeouts.IDLE_TICK_SHARE * timetable.deadline_s)
-        self._passes = Passes(self._context, number, membership, self._admit)
+        self._disk = DiskSpeed()
+        self._passes = Passes(self._context, number, membership, self._disk, self._admit)
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
-        self._gates = Gates(self._context, timetable, self.clock)
+        self._gates = Gates(self._context, timetable, self.clock, self._disk)
         self._chain = Chain(self._context, membership, timetable, self.clock, recovered)
         self._has_a_period = timetable.period_s is not None
         self._head_request = HeadRequest(self._context, membership) if recovered.is_silent else None
@@ -73,7 +76,7 @@ class Device:
         self._joined = recovered.passes
         """The passes of the newest interval."""
         self._key_of_the_pass: bytes | None = None
-        self._checks = PriceChecks(self._context, timeouts.RATIO_SHARE * timetable.deadline_s)
+        self._checks = PriceChecks(self._context, self._disk, timeouts.RATIO_SHARE * timetable.deadline_s)
         self._clocks_due_at = -math.inf
         """A pass takes dozens of ticks, and need not look at them in each."""
 
@@ -116,6 +119,8 @@ class Device:
                     self._give_account(job, result)
                 elif isinstance(job, ForeseeSteps) and not error:
                     self._give_steps(job, result)
+                elif isinstance(job, CloseGate) and job.has_a_slow_disk:
+                    self._disk.note(job.interval, self._context.now() - job.asked_at, len(job.agents))
                 elif isinstance(job, Retry) and result and self._last_commit:
                     self._acknowledge()
                 elif isinstance(job, ConfirmHead) and result:
@@ -190,6 +195,9 @@ class Device:
                 self._passes.from_cell(peer, message)
                 if self.current and self.current is not before:
                     self._checks.expect(self.current)
+            case "leader", m.GateClosed(interval):
+                if interval == self.next_interval and not self._awaits_the_time():
+                    self._gates.hear_that_it_has_closed(interval, self.agents)
             case "host", m.Ratio(pass_id, mass):
                 self._checks.hear(peer, pass_id, [mass])
             case "host", m.AskClock(asked_at):

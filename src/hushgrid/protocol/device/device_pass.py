@@ -95,7 +95,8 @@ class DevicePass:
         bid, row = yield from self._prove(frozen)
         self._bid, self._row = bid, row
         host, parent = self.wiring.host, self.role.parent
-        self.answer(m.Ask(self.plan, 0, bid=True))
+        if self._begin.role is None or parent is not None or not self._has_all_branches():
+            self.answer(m.Ask(self.plan, 0, bid=True))
         if self._begin.role is None:
             return
         yield from self._pause(self._begin.wait_s, self._has_all_branches)
@@ -105,7 +106,7 @@ class DevicePass:
         summed = Row.sum(self._proofs.probes, [row, *(Row(branch.row) for branch in given)])
         self._branches[host] = branch = m.Branch(self.plan, hosts, summed.data)
         if parent is None:
-            self.answer(m.Ask(self.plan, 0, branches=[host]))
+            self.answer(m.Ask(self.plan, 0, bid=True, branches=[host]))  # the bid, if it has yet to go
         else:
             self._context.send(
                 peers(self._fleet, [parent]), sign_branch(branch, self._proofs, self._membership)

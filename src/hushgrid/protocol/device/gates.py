@@ -15,6 +15,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Index
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.clocks import NO_DEADLINE, Deadline
+from hushgrid.protocol.device.disk_speed import DiskSpeed
 from hushgrid.protocol.device.jobs import CloseGate, ForgetBids
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.messages import RefusalReason
@@ -22,10 +23,11 @@ from hushgrid.protocol.step import Context
 
 
 class Gates:
-    def __init__(self, context: Context, timetable: Timetable, clock: MarketClock) -> None:
+    def __init__(self, context: Context, timetable: Timetable, clock: MarketClock, disk: DiskSpeed) -> None:
         self._context = context
         self._timetable = timetable
         self._clock = clock
+        self._disk = disk
         self._slack_s = timeouts.clock_slack_s(timetable.period_s)
         self._started_at = context.now()
         self._closed = timetable.interval_at(clock.own())
@@ -39,9 +41,9 @@ class Gates:
         """`joined` is the interval of the host's newest pass. Returns the seconds until the next gate."""
         now = self._clock.own()
         before, closed = self._closed, self._timetable.interval_at(now)
-        self._closed = closed
         if before is None or closed is None:
             return math.inf
+        self._closed = closed
         if abs(self._clock.own_offset_s - self._offset_s) > self._slack_s:
             self._offset_s = self._clock.own_offset_s
             self._context.save(ForgetBids(max(closed + 1, next_interval)))
@@ -49,9 +51,14 @@ class Gates:
                 self._joined_early = joined
         last = math.inf if self._timetable.intervals is None else self._timetable.intervals - 1
         if before < closed and next_interval <= closed <= last:
-            is_confirmed = self._clock.is_confirmed and not self._clock.jump
-            self._context.save(CloseGate(closed, agents, self.read_by(closed), is_confirmed))
+            self._close(closed, agents, self._clock.is_confirmed and not self._clock.jump)
         return (self._timetable.gate_at(closed + 1) or math.inf) - now
+
+    def hear_that_it_has_closed(self, interval: int, agents: Index) -> None:
+        """With no period, a host has only its cell's word for that."""
+        if self._timetable.period_s is None and self._disk.is_slow and interval != self._closed:
+            self._closed = interval
+            self._close(interval, agents, is_confirmed=True)
 
     def objection(self, interval: int) -> RefusalReason | None:
         """It joins only between a gate and its deadline, give or take what honest clocks differ by."""
@@ -72,6 +79,10 @@ class Gates:
             max(timeouts.FREEZE_SHARE * period_s, timeouts.LEAST_TO_FREEZE_S), timeouts.MOST_TO_FREEZE_S
         )
         return Deadline(closed_at + within_s, self._clock.wall_offset_s)
+
+    def _close(self, interval: int, agents: Index, is_confirmed: bool) -> None:
+        read_by, now = self.read_by(interval), self._context.now()
+        self._context.save(CloseGate(interval, agents, read_by, is_confirmed, self._disk.is_slow, now))
 
     def _age_s(self, interval: int) -> float:
         """With no period, a gate closes when it is announced."""

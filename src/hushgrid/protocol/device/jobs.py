@@ -79,6 +79,9 @@ class CloseGate(Job[None]):
     read_by: Deadline
     confirmed: bool
     """The market has confirmed the clock that says so. Only then do they go on disk."""
+    has_a_slow_disk: bool = False
+    """Then they go on disk at once, with a note that serves every pass of the interval."""
+    asked_at: float = 0.0
 
 
 @dataclass(eq=False)
@@ -100,7 +103,7 @@ class FreezeBids(Job[FrozenBids | None]):
 
 @dataclass(eq=False)
 class NotePass(Job[bool]):
-    """Put the frozen bids on disk, and the announcement of a pass that they go into. False if they can't."""
+    """See that the frozen bids are on disk, with a note that stands for this pass. False if they can't be."""
 
     announce: Announce
     agents: Index
@@ -111,6 +114,8 @@ class NotePass(Job[bool]):
 @dataclass(eq=False)
 class SaveOwnPrices(Job[None]):
     prices: OwnPrices
+    has_a_slow_disk: bool = False
+    """Then they wait for the next save, which a sync of their own might hold up."""
 
 
 # To do.

@@ -17,13 +17,21 @@ from hushgrid.protocol.record import Record
 
 
 class NotedPass(NamedTuple):
-    """A pass that the host has joined, as its journal holds it."""
+    """A pass that the host has joined, and which of its agents were in that pass's directory."""
 
-    announce: Announce
+    announce: Announce | None
+    """None if the note is *blank*: it stands for any pass of its interval."""
     retired: list[int]
     """Agents whose bids are frozen, but which are no longer in this pass's directory."""
     enrolled_below: int
     """Agents from this number on were not yet in it."""
+
+    def stands_for(self, later: "NotedPass") -> bool:
+        """Returns whether a later pass needs no note of its own, if this is the first of its interval.
+
+        A host that has joined late may have lost its disk since an earlier pass, which then had other bids.
+        """
+        return self[1:] == later[1:] and (self.announce is None or self.announce.number == 1)
 
     def without_outsiders(self, bids: Bids) -> Bids:
         if not self.retired and past(bids.agent) <= self.enrolled_below:
@@ -45,20 +53,40 @@ _OLD_PLACES = {
 
 def passes_to_bytes(passes: list[NotedPass]) -> bytes:
     """Announcements are saved by their fields' names, so that the wire's form may change."""
-    return msgspec.msgpack.encode([(msgspec.structs.asdict(each.announce), *each[1:]) for each in passes])
+    return msgspec.msgpack.encode(
+        [(each.announce and msgspec.structs.asdict(each.announce), *each[1:]) for each in passes]
+    )
 
 
 def passes_from_bytes(data: bytes) -> list[NotedPass]:
     passes = []
     for saved, *rest in msgspec.msgpack.decode(
-        data, type=list[tuple[dict[str, Any] | list[Any], list[int], int]]
+        data, type=list[tuple[dict[str, Any] | list[Any] | None, list[int], int]]
     ):
+        if saved is None:
+            passes.append(msgspec.convert([None, *rest], NotedPass))
+            continue
         if isinstance(saved, list):
             fields = {name: saved[at] for name, at in _OLD_PLACES.items() if at < len(saved)}
         else:
             fields = {name: saved[name] for name in Announce.__struct_fields__ if name in saved}
         passes.append(msgspec.convert([[Announce.__struct_config__.tag, *fields.values()], *rest], NotedPass))
     return passes
+
+
+def announcements(passes: list[NotedPass]) -> list[Announce]:
+    return [each.announce for each in passes if each.announce]
+
+
+def as_recalled(saved: list[NotedPass], fleet: Fleet) -> list[NotedPass]:
+    """Returns all that an earlier life may have joined, which is more than it saved.
+
+    The signed record says whether a bid went into its pass. But it does not list agents that were retired.
+    """
+    if not (saved and saved[0].stands_for(saved[0])):
+        return saved
+    retired = fleet.agent_numbers[~fleet.active].tolist()
+    return [*saved, NotedPass(None, [*saved[0].retired, *retired], saved[0].enrolled_below)]
 
 
 class Judged(NamedTuple):
@@ -95,7 +123,9 @@ class Judged(NamedTuple):
 def judge(record: Record, frozen: Frozen | None, passes: list[NotedPass], fleet: Fleet) -> Judged:
     if record.status != "fresh" or frozen is None:
         return Judged(record, frozen, None, None)
-    joined = next((noted for noted in passes if noted.announce.pass_id == record.pass_id), None)
+    named = (each for each in passes if each.announce and each.announce.pass_id == record.pass_id)
+    blank = (each for each in reversed(passes) if each.announce is None)
+    joined = next(named, None) or next(blank, None)
     fault = contradiction(record, joined.announce, fleet.limits) if joined else None
     if not fault and not _lines_are_true(record, frozen, joined, fleet):
         fault = "wrong_generator"

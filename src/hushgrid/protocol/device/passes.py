@@ -19,6 +19,7 @@ from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.device_pass import DevicePass
+from hushgrid.protocol.device.disk_speed import DiskSpeed
 from hushgrid.protocol.device.seeds import SeedExchange
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
@@ -32,7 +33,9 @@ _MOST_EARLY = 256
 
 
 class Passes:
-    def __init__(self, context: Context, number: int, membership: Membership, admit: Admit) -> None:
+    def __init__(
+        self, context: Context, number: int, membership: Membership, disk: DiskSpeed, admit: Admit
+    ) -> None:
         self.current: DevicePass | None = None
         """The newest that is running."""
         self.down: Index = np.empty(0, np.int32)
@@ -40,6 +43,7 @@ class Passes:
         self._context = context
         self._number = number
         self._membership = membership
+        self._disk = disk
         self._admit = admit
         self._wirings: deque[Wiring] = deque(maxlen=2)
         self._exchanges: dict[Peer, list[SeedExchange]] = {}
@@ -51,7 +55,6 @@ class Passes:
         """Those that it has joined since the last record."""
         self._early: dict[tuple[int, type], FromNeighbour] = {}
         """The newest of each kind from each neighbour that is ahead of this host."""
-        self._saving_s: float | None = None
         self.follow_directory()
 
     @property
@@ -77,7 +80,7 @@ class Passes:
         for running in [*filter(is_over, self._running.values())]:
             del self._running[running.cell]
             if running.saving_s:
-                self._saving_s = running.saving_s if len(running.alive) == 1 else 0.0
+                self._disk.note(running.announce.interval, running.saving_s, len(running.alive))
         self.current = next(reversed(self._running.values()), None)
 
     def end_before(self, interval: int) -> None:
@@ -154,7 +157,7 @@ class Passes:
             self._exchanges[cell] = [*kept[-1:], exchange]
             self._ended.extend(each.preparation for each in kept[:-1])
             self._hear_the_early()
-        exchange.answer(prepare, self._saving_s)
+        exchange.answer(prepare, self._disk.saving_s)
 
     def _wiring_for(self, prepare: m.Prepare) -> Wiring:
         usual = next((each for each in self._wirings if each.fleet.version == prepare.version), None)
@@ -183,6 +186,7 @@ class Passes:
         self.current = DevicePass(self._context, self._membership, cell, begin, prepared, read_by)
         self.current.alive &= ~among(prepared.wiring.agent_numbers, self.down)
         self._running[cell] = self.current
+        self._hear_the_early()
 
     def _refuse(self, cell: Peer, begin: m.Begin, reason: m.RefusalReason) -> None:
         self._context.send([cell], m.Refusal(begin.plan, reason))

@@ -9,6 +9,7 @@ from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.device_pass import DevicePass
+from hushgrid.protocol.device.disk_speed import DiskSpeed
 from hushgrid.protocol.device.jobs import SaveOwnPrices
 from hushgrid.protocol.device.own_ratio import OwnRatio
 from hushgrid.protocol.record import Record
@@ -18,10 +19,11 @@ log = logging.getLogger(__name__)
 
 
 class PriceChecks:
-    def __init__(self, context: Context, wait_s: float) -> None:
+    def __init__(self, context: Context, disk: DiskSpeed, wait_s: float) -> None:
         self.to_tell: m.PriceCheck | None = None
         """The check of the record before the newest."""
         self._context = context
+        self._disk = disk
         self._wait_s = wait_s
         self._give_up_at = 0.0
         self._ratios: dict[int, OwnRatio] = {}
@@ -62,4 +64,4 @@ class PriceChecks:
         self._newest = m.PriceCheck(prices.interval, len(prices.agent) - unknown, unknown)
         if unknown:
             log.info("%d agents could not work out the price of interval %d", unknown, prices.interval)
-        self._context.save(SaveOwnPrices(prices))
+        self._context.save(SaveOwnPrices(prices, self._disk.is_slow))

@@ -29,7 +29,6 @@ from hushgrid.protocol.device.generator_lines import without_a_step
 from hushgrid.protocol.device.jobs import ConfirmHead, FollowRecord, Hold
 from hushgrid.protocol.device.judged import Judged
 from hushgrid.protocol.device.memory import Memory, Rules, held_unread, with_hold, with_record, with_told
-from hushgrid.protocol.messages import Announce
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
@@ -73,10 +72,10 @@ class Silent:
     """The journal may be an old copy, so the devices are told nothing."""
 
     memory: Memory
-    open_passes: frozenset[int] = frozenset()
-    """Those whose record the devices may have acted on, although no source says so.
+    open_interval: int | None = None
+    """One whose record the devices may have acted on, although no source says so.
 
-    The journal may be a copy from between such a pass and its record. The record then takes effect even if it
+    The journal may be a copy from between its passes and its record. The record then takes effect even if it
     comes too late, marked stale, since holding what came before it could be going back.
     """
 
@@ -109,10 +108,10 @@ def newest_offer(state: State) -> Offer | None:
 # Starting.
 
 
-def from_the_journal(memory: Memory, passes: Sequence[Announce]) -> Silent:
-    """`passes` are the newest that it has joined. Any later setpoints show what became of their record."""
+def from_the_journal(memory: Memory, noted: int | None) -> Silent:
+    """`noted` is the newest interval that has a note. Any later setpoints show what became of its record."""
     known_through = max((each.interval for each in (*memory.holds, memory.settled) if each), default=-1)
-    return Silent(memory, frozenset(each.pass_id for each in passes if each.interval > known_through))
+    return Silent(memory, noted if noted is not None and noted > known_through else None)
 
 
 def start(
@@ -199,7 +198,7 @@ def follow(
     if job.is_for_devices and memory.settled and memory.settled.interval > record.interval:
         as_if_now = replace(memory.settled, interval=record.interval, hash=None)  # that clock was ahead
         memory = replace(memory, settled=as_if_now)
-    may_have_acted = isinstance(state, Silent) and record.pass_id in state.open_passes
+    may_have_acted = isinstance(state, Silent) and record.interval == state.open_interval
     memory, setpoints = with_record(memory, judged, read, is_in_time or may_have_acted, rules)
     if job.is_for_devices or is_in_time:
         memory = replace(memory, holds=())  # any that are left were for intervals that have not come

@@ -111,6 +111,8 @@ class Orders(BaseMessage, frozen=True, tag="Orders"):
     """As `Deliver.greeted`, for the records that the concentrator has kept."""
     one_by_one: Hosts = []
     """The cells whose receipts it must not bundle."""
+    is_gate_closed: bool = False
+    """Some cell is being asked for a sum, although it may be none of these."""
 
 
 Complaint = Literal[

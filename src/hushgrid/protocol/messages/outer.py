@@ -164,6 +164,12 @@ class Commit(BaseMessage, frozen=True, tag="Commit"):
     """The host's that this answers. So it was sent after that jump, and two clocks agree on its time."""
 
 
+class GateClosed(BaseMessage, frozen=True, tag="GateClosed"):
+    """With intervals back to back, it lets a slow disk save its bids before a pass has been announced."""
+
+    interval: Count
+
+
 class Ping(BaseMessage, frozen=True, tag="Ping"):
     """Any coordinator may send one at any time. A host or an auditor sends it back."""
 
@@ -196,7 +202,7 @@ class SignedTime(BaseMessage, frozen=True, tag="SignedTime"):
 
 
 OuterFromHosts = Hello | Acted | Accusation | Ping | NewDirectory | AskHead
-OuterMessage = OuterFromHosts | Summon | Commit | SignedHead | SignedTime
+OuterMessage = OuterFromHosts | Summon | Commit | GateClosed | SignedHead | SignedTime
 
 
 def one_batch(bodies: Iterable[bytes]) -> list[bytes]:

@@ -1,6 +1,9 @@
 """Freezes a host's bids at each gate, and notes the passes that they go into.
 
-- Bids and the note of a pass are on disk before the host hands in anything. They go in one save.
+- Bids and a note are on disk before the host hands in anything. They go in one save, and the note of an
+  interval's first pass stands for its later ones too, so those take no sync.
+- A slow disk saves them at the gate, with a blank note. That can't say which token the bids went under, so a
+  home that restarts follows the interval's record, but joins no more of its passes.
 - If no pass soon follows a gate, the bids go on disk alone, but only if the market has confirmed their clock.
 - An agent that the host's directory lacked at the gate has its bid frozen with the first pass that it is in.
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
@@ -25,7 +28,13 @@ from hushgrid.market.units import Index, among
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.frozen import Frozen, past
 from hushgrid.protocol.device.jobs import CloseGate, FrozenBids
-from hushgrid.protocol.device.judged import NotedPass, passes_from_bytes, passes_to_bytes
+from hushgrid.protocol.device.judged import (
+    NotedPass,
+    announcements,
+    as_recalled,
+    passes_from_bytes,
+    passes_to_bytes,
+)
 from hushgrid.protocol.messages import Announce
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import outlook_for
@@ -38,12 +47,17 @@ from hushgrid.services.host.past_envelopes import past_envelopes
 log = logging.getLogger(__name__)
 
 _PASS_COMES_WITHIN_S = 0.75  # of the gate. A save that began sooner would hold it up
-_MAX_UNCONFIRMED = 16
+_MOST_INTERVALS_KEPT = 16
 _MAX_NAMED = 20
 _OTHER_OUTLOOK = (
     "its bid came from another outlook, fee or envelope than the one announced. That happens once if it has "
     "had no record for an hour; if it goes on, tell the board"
 )
+
+
+def _note_of(announce: Announce | None, frozen: Frozen, agents: Index) -> NotedPass:
+    bidders = frozen.whole.agent
+    return NotedPass(announce, sorted(set(bidders[~among(bidders, agents)].tolist())), past(agents))
 
 
 class Bidding:
@@ -68,10 +82,12 @@ class Bidding:
         self._take_outlook = take_outlook
         self._frozen: Frozen | None = None
         self._on_disk: Frozen | None = None
-        self._unconfirmed: deque[Frozen] = deque(maxlen=_MAX_UNCONFIRMED)
+        self._unconfirmed: deque[Frozen] = deque(maxlen=_MOST_INTERVALS_KEPT)
         """Read by a clock that the market had not confirmed."""
         self._awaiting_pass: tuple[Frozen, float] | None = None
         """The newest gate's bids, and when to save them if no pass has."""
+        self._joined: dict[int, list[NotedPass]] = {}
+        """By recent interval that this life has noted: all its passes, of which the disk may lack some."""
         self._past_envelopes: set[int] = set()
 
     @property
@@ -88,6 +104,10 @@ class Bidding:
         self.newest_gate = self._frozen
         if not job.confirmed:
             self._unconfirmed.append(self._frozen)
+        elif job.has_a_slow_disk and not self._saved_passes(job.interval):
+            with reporting_a_full_disk():
+                self._save_with_notes(self._frozen, [_note_of(None, self._frozen, job.agents)])
+                self._remember(job.interval, [])
         elif self._on_disk is not self._frozen:
             self._awaiting_pass = self._frozen, self._senses.now() + _PASS_COMES_WITHIN_S
 
@@ -99,12 +119,16 @@ class Bidding:
         for interval in saved:
             if interval >= first_to_come and not self.passes(interval):
                 log.warning("the bids of interval %d were read before its gate; setting them aside", interval)
+                if self._saved_passes(interval):  # a blank note, under which it has joined nothing
+                    self._entries.journal.set_aside("passes", interval)
                 self._entries.journal.set_aside("bids", interval)
         self.newest_gate = self.saved(first_to_come - 1) if first_to_come - 1 in saved else None
 
     def freeze(
         self, interval: int, agents: Index, read_by: Deadline, head: Record | None
     ) -> FrozenBids | None:
+        if self._has_forgotten_its_token(interval, agents):
+            return None
         frozen = self.saved(interval)
         if frozen is None:
             if read_by.has_passed(self._senses):
@@ -123,7 +147,7 @@ class Bidding:
 
     def note(self, announce: Announce, agents: Index, fleet: Fleet) -> bool:
         interval = announce.interval
-        if (frozen := self.saved(interval)) is None:
+        if (frozen := self.saved(interval)) is None or self._has_forgotten_its_token(interval, agents):
             return False
         if not frozen.for_a_pass(frozen.sound).came_from(announce, fleet):
             self.outlook_problem = _OTHER_OUTLOOK
@@ -132,23 +156,15 @@ class Bidding:
         self.outlook_problem = None
         if frozen is not self._frozen:
             raise OSError("the bids could not be read")
-        bidders = frozen.whole.agent
-        earlier = self.passes(interval)
-        if any(noted.announce.token != announce.token for noted in earlier):
+        earlier, noted = self.passes(interval), _note_of(announce, frozen, agents)
+        if any(each.token != announce.token for each in announcements(earlier)):
             raise OSError("these bids have gone into a pass under another token")
-        retired = sorted(set(bidders[~among(bidders, agents)].tolist()))
-        noted = NotedPass(announce, retired, past(agents))
-        if noted in earlier and self._on_disk is frozen:
-            return True
         if any(each.announce == announce and each != noted for each in earlier):
             raise OSError("this pass has been joined under another directory")
-        passes = [*(each for each in earlier if each != noted), noted]
-        # Bids that were loaded are saved again, since whoever wrote them may have died before the sync.
-        bids = None if self._on_disk is frozen else frozen.to_bytes()
-        self._entries.save_now("passes", interval, passes_to_bytes(passes), bids)
-        self._on_disk = frozen
-        if self._awaiting_pass and self._awaiting_pass[0].interval == interval:
-            self._awaiting_pass = None
+        saved = self._saved_passes(interval)
+        if not (self._on_disk is frozen and saved and (noted in saved or saved[0].stands_for(noted))):
+            self._save_with_notes(frozen, saved if noted in saved else [*saved, noted])
+        self._remember(interval, earlier if noted in earlier else [*earlier, noted])
         return True
 
     def save_what_is_due(self) -> None:
@@ -165,7 +181,10 @@ class Bidding:
         return self._entries.load("bids", interval, partial(Frozen.from_bytes, interval)) or unconfirmed
 
     def passes(self, interval: int) -> list[NotedPass]:
-        return self._entries.load("passes", interval, passes_from_bytes) or []
+        """Returns those that the interval's bids may have gone into."""
+        if interval in self._joined:
+            return self._joined[interval]
+        return as_recalled(self._saved_passes(interval), self._membership.fleet)
 
     def read_for_holding(self, interval: int, agents: Index, head: Record | None) -> Frozen:
         """Returns the bids as they stand, unfrozen. If they can't be read, every agent's is unsound.
@@ -180,6 +199,28 @@ class Bidding:
         except Exception as error:  # equipment can be anyone's code
             log.error("the bids can't be read, so setpoints are held within the last known limits: %r", error)
             return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, past(agents))
+
+    def _saved_passes(self, interval: int) -> list[NotedPass]:
+        return self._entries.load("passes", interval, passes_from_bytes) or []
+
+    def _save_with_notes(self, frozen: Frozen, notes: list[NotedPass]) -> None:
+        """Bids that were loaded are saved again, since whoever wrote them may have died before the sync."""
+        bids = None if self._on_disk is frozen else frozen.to_bytes()
+        self._entries.save_now("passes", frozen.interval, passes_to_bytes(notes), bids)
+        self._on_disk = frozen
+        if self._awaiting_pass and self._awaiting_pass[0].interval == frozen.interval:
+            self._awaiting_pass = None
+
+    def _remember(self, interval: int, passes: list[NotedPass]) -> None:
+        self._joined[interval] = passes
+        if len(self._joined) > _MOST_INTERVALS_KEPT:
+            del self._joined[next(iter(self._joined))]
+
+    def _has_forgotten_its_token(self, interval: int, agents: Index) -> bool:
+        """Only a home's bid must never go under two tokens, since a generator's is no secret."""
+        passes = self.passes(interval)
+        is_blank = bool(passes) and not announcements(passes)
+        return is_blank and not among(agents, self._membership.fleet.generator_numbers).all()
 
     def _not_read(self, agents: Index, frozen: Frozen) -> Index:
         """Those that the directory lacked at the gate: they are newer, or this host had seen them retired."""

@@ -5,6 +5,7 @@ disk refuses waits in memory, in order.
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -22,12 +23,16 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _MAX_UNSAVED = 64
+_RIDER_WAITS_S = 5.0
 _REPORT_DAMAGE_FOR_S = 86_400.0
 
 
 class Entries:
     def __init__(self, journal: Journal, senses: Senses) -> None:
         self.journal = journal
+        self.rider_due_at = math.inf
+        """When `retry` saves the rider, if no other save has taken it along. Any thread may read this."""
+        self._rider: Entry | None = None
         self._senses = senses
         self._unsaved: deque[Entry] = deque()
         self._is_put_off = False
@@ -68,7 +73,17 @@ class Entries:
     def save_now(self, kind: Kind, interval: int, data: bytes, bids: bytes | None = None) -> None:
         """Saves an entry after all that are waiting. Raises `OSError` if the disk can't."""
         self._flush()
-        self.journal.save(kind, interval, data, bids)
+        if self._rider is None or bids is None:
+            return self.journal.save(kind, interval, data, bids)
+        run: list[Entry] = [self._take_the_rider(), ("bids", interval, bids), (kind, interval, data)]
+        while run:
+            del run[: self.journal.save_run(run)]
+
+    def save_as_a_rider(self, kind: Kind, interval: int, data: bytes) -> None:
+        """Lets an entry that nothing depends on wait a moment for the sync of the next gate's bids."""
+        if self._rider:
+            self.save(*self._take_the_rider())
+        self._rider, self.rider_due_at = (kind, interval, data), self._senses.now() + _RIDER_WAITS_S
 
     @contextmanager
     def put_off(self, is_put_off: bool) -> Iterator[None]:
@@ -91,8 +106,15 @@ class Entries:
                 self.retry()
 
     def retry(self) -> None:
+        if self._rider and self._senses.now() >= self.rider_due_at:
+            self._unsaved.append(self._take_the_rider())
         with reporting_a_full_disk():
             self._flush()
+
+    def _take_the_rider(self) -> Entry:
+        assert self._rider
+        rider, self._rider, self.rider_due_at = self._rider, None, math.inf
+        return rider
 
     def _flush(self) -> None:
         while self._unsaved:

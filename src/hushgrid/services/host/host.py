@@ -97,7 +97,8 @@ class Host(Driver):
             self._wiring = self.device.wiring
             self._prepare_links()
         was_refused = self._entries.has_unsaved or isinstance(self._store.state, Offering)
-        if not was_refused and (retry_in_s := self._bidding.save_at - self._world.now()) > 0:
+        save_at = min(self._bidding.save_at, self._entries.rider_due_at)
+        if not was_refused and (retry_in_s := save_at - self._world.now()) > 0:
             return min(wake_in_s, retry_in_s)
         if not self._jobs and self._world.now() - self._retried_at >= _RETRY_S:
             self._retried_at = self._world.now()
@@ -183,9 +184,10 @@ class Host(Driver):
                 return store.steps(interval, is_short)
             case jobs.GiveAccount(summons=summons):
                 return store.account(summons)
-            case jobs.SaveOwnPrices(prices):
+            case jobs.SaveOwnPrices(prices, has_a_slow_disk):
                 self.own_prices = prices
-                return self._entries.save("prices", prices.interval, prices.to_bytes())
+                save = self._entries.save_as_a_rider if has_a_slow_disk else self._entries.save
+                return save("prices", prices.interval, prices.to_bytes())
             case jobs.Retry():
                 self._entries.retry()
                 bidding.save_what_is_due()

@@ -24,7 +24,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol.device import steering
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.jobs import Account, ConfirmHead, FollowRecord, Hold, Recovered
-from hushgrid.protocol.device.judged import Judged, NotedPass, judge
+from hushgrid.protocol.device.judged import Judged, announcements, judge
 from hushgrid.protocol.device.memory import (
     NOBODY,
     Memory,
@@ -36,7 +36,7 @@ from hushgrid.protocol.device.memory import (
 )
 from hushgrid.protocol.device.steering import Offer, Offering, Silent, State
 from hushgrid.protocol.late_acts import Owed, named_wrongly, still_owed
-from hushgrid.protocol.messages import Summon, one_batch
+from hushgrid.protocol.messages import Announce, Summon, one_batch
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Senses
 from hushgrid.protocol.world import Membership
@@ -91,10 +91,11 @@ class Store:
             head = self._newest_record(before=head.interval)  # so that it is sent again
         acted_through = memory.settled.interval if memory.settled and memory.settled.hash else -1
         # Only the newest is needed, but damage to any recent entry is reported.
-        recent = [self._bidding.passes(at) for at in self._recent(self._entries.intervals("passes"))]
-        passes = [noted.announce for noted in next(filter(None, reversed(recent)), list[NotedPass]())]
+        recent = {at: self._bidding.passes(at) for at in self._recent(self._entries.intervals("passes"))}
+        noted = max((at for at, notes in recent.items() if notes), default=None)
+        passes = next(filter(None, map(announcements, reversed(recent.values()))), list[Announce]())
         self._entries.journal.prepare()  # again, since setting an entry aside uses up its drafts
-        journal, told = steering.from_the_journal(memory, passes), self._last_told.recall()
+        journal, told = steering.from_the_journal(memory, noted), self._last_told.recall()
         self.state = steering.start(journal, told, generators, timetable, self._senses, self._rules)
         if isinstance(self.state, Silent) and self.state.memory.settled:
             log.info("the journal may be an old copy, so devices are told nothing until that is settled")
