@@ -8,6 +8,8 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Any
 
+from hushgrid.protocol.timeouts import PROMPT_S
+
 from .compiled import native
 
 USUAL_SAVE_S = 0.005
@@ -52,7 +54,7 @@ class Timers:
 
 
 class Box:
-    __slots__ = ("_saved_at", "_timers", "is_up", "save_s", "seat", "stalled_until")
+    __slots__ = ("_bid_saved", "_saved_at", "_timers", "is_up", "save_s", "saving_s", "seat", "stalled_until")
 
     def __init__(self, timers: Timers, seat: int, save_s: float) -> None:
         self.seat = seat
@@ -62,6 +64,15 @@ class Box:
         self._timers = timers
         self._saved_at = 0.0
         """When its disk will have finished all that it has been given."""
+        self._bid_saved = -1, 0.0
+        """The interval of its newest bid, and when that is on disk."""
+        self.saving_s: float | None = None
+        """How long that took."""
+
+    @property
+    def has_a_slow_disk(self) -> bool:
+        """As far as the home knows."""
+        return (self.saving_s or 0.0) > PROMPT_S
 
     def later(self, seconds: float, action: Callable[..., object], *arguments: Any) -> None:
         """The action waits for the end of a stall, and is forgotten in a crash."""
@@ -70,11 +81,17 @@ class Box:
     def work_after(self, seconds: float, job: Callable[[], object]) -> None:
         self.later(seconds, self._timers.work.append, (self, job))
 
-    def save(self) -> float:
-        """Takes the time of one sync, after any that are under way. Returns the seconds until it is done."""
+    def save(self) -> None:
+        """Takes the time of one sync, after any that are under way."""
+        self._saved_at = max(monotonic(), self._saved_at) + self.save_s
+
+    def save_the_bid(self, interval: int, ago_s: float = 0.0) -> float:
+        """Takes one sync an interval, which began so long ago. Returns the seconds until it is done."""
         now = monotonic()
-        self._saved_at = max(now, self._saved_at) + self.save_s
-        return self._saved_at - now
+        if self._bid_saved[0] != interval:
+            self._saved_at = max(now - ago_s, self._saved_at) + self.save_s
+            self._bid_saved, self.saving_s = (interval, self._saved_at), self._saved_at - now + ago_s
+        return max(0.0, self._bid_saved[1] - now)
 
     def once_saved(self, action: Callable[..., object], *arguments: Any) -> None:
         """A usual disk's wait is not worth a timer."""

@@ -52,6 +52,7 @@ class Street(Protocol):
     handshakes: Handshakes
     journal: Journal
     fresh_for_s: float
+    has_a_period: bool
 
 
 @dataclass(slots=True)
@@ -157,6 +158,9 @@ class Home:
         elif isinstance(message, m.Prepare):
             self.lasting.cell.bids(self.next_interval)  # so that they are not read after the gate
             self._passes.prepare(server, message)
+        elif isinstance(message, m.GateClosed):
+            if self.box.has_a_slow_disk and message.interval == self.next_interval:
+                self.box.save_the_bid(message.interval)
         elif isinstance(message, m.Out):
             self._passes.hear_out(message)
         elif isinstance(message, m.Masses):
@@ -178,6 +182,8 @@ class Home:
         if lasting.stall_s and begin.plan != self._stalled_for:
             self._stalled_for = begin.plan
             self.box.stall(lasting.stall_s)
+        if self._street.has_a_period and self.box.has_a_slow_disk:  # its own clock has closed the gate
+            self.box.save_the_bid(announce.interval, ago_s=max(0.0, time.time() - announce.gate_closed_at))
         if self._passes.join(server, begin, self.next_interval):
             lasting.last_pass = announce.interval, announce.number, announce.gate_closed_at
             self._own_price.expect(begin)

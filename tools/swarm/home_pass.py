@@ -43,14 +43,9 @@ class HomePass:
         self._number = 0
         self._sent_in: dict[int | str, int] = {}
         """The number of the `HandIn` that last had its bid, its row, or a host's branch."""
-        self.saving_s = self._save_the_note()
-        box.work_after(self.saving_s + timeouts.PROVING_STEP_S, self._prove)
+        box.work_after(box.save_the_bid(begin.announce.interval) + timeouts.PROVING_STEP_S, self._prove)
 
-    # Its times. When the product's change, these two methods and `_is_time_to_sum` change with them.
-
-    def _save_the_note(self) -> float:
-        """Each pass waits for one sync. Returns the seconds until that is done."""
-        return self._box.save()
+    # Its times. When the product's change, these two methods change with them.
 
     def _end_the_wait(self) -> None:
         self._has_waited = True
@@ -67,10 +62,13 @@ class HomePass:
             return
         bid, self._row = self._bid()
         self._number = self._sent_in["bid"] = self._number + 1
+        if self._role.parent is None and self._is_time_to_sum():
+            self._sent_in[self._host] = self._number
+            return self._sum_if_due(bid)
         self._send(self._server, m.HandIn(self.plan, self._number, bid))
         if not self._is_time_to_sum():
             self._box.later(self._wait_s, self._end_the_wait)
-        self._sum_if_due()
+        return self._sum_if_due()
 
     def _bid(self) -> tuple[m.Bid, bytes]:
         """It is the same each time, so the few homes that are asked again need not make all keep theirs."""
@@ -78,7 +76,8 @@ class HomePass:
         sent, heard = map(prepared.sent.__getitem__, role.out), map(prepared.heard.__getitem__, role.into)
         return self._prover.bid(self._keys, self._bid_kw, sent, heard)
 
-    def _sum_if_due(self) -> None:
+    def _sum_if_due(self, bid: m.Bid | None = None) -> None:
+        """A root may have its bid go with its branch."""
         if self._row is None or self._has_left or self._host in self._branches or not self._is_time_to_sum():
             return
         context, hosts, row = self._prover.context, [self._host], self._row
@@ -86,7 +85,9 @@ class HomePass:
             hosts += [below for branch in given for below in branch.hosts]
             row = proofs.add_rows(context.probes, (row, *[branch.row for branch in given]), 1 + len(given))
         self._branches[self._host] = branch = m.Branch(self.plan, hosts, row)
-        if self._role.parent is None:
+        if bid:
+            self._send(self._server, m.HandIn(self.plan, self._number, bid, branches=[branch]))
+        elif self._role.parent is None:
             self.answer(m.Ask(self.plan, 0, branches=[self._host]))
         else:
             parent = self._prepared.wiring.fleet.host_numbers[self._role.parent]

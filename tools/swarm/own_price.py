@@ -68,7 +68,8 @@ class OwnPrice:
         numbers = self._cell.fleet.host_numbers
         for neighbour in neighbours:
             self._send(numbers[neighbour], ratio)
-        self._box.save()
+        if not self._box.has_a_slow_disk:  # or the price rides with a later save
+            self._box.save()
         if took_part:
             self._found(excerpt.record.interval, price)
 

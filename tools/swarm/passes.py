@@ -37,7 +37,17 @@ class _Context:
 
 
 class Passes:
-    __slots__ = ("_box", "_cell", "_current", "_early", "_exchanges", "_keys", "_plans", "_saving_s", "_send")
+    __slots__ = (
+        "_box",
+        "_cell",
+        "_current",
+        "_early",
+        "_early_branches",
+        "_exchanges",
+        "_keys",
+        "_plans",
+        "_send",
+    )
 
     def __init__(self, box: Box, cell: Cell, keys: Keys, send: Send) -> None:
         self._box = box
@@ -48,10 +58,10 @@ class Passes:
         """Two at most, since a late `Prepare` may be for an earlier one."""
         self._early: dict[int, m.Seed] = {}
         """By the neighbour that is ahead of this home."""
+        self._early_branches: tuple[m.Branch, ...] = ()
         self._current: HomePass | None = None
         self._plans: tuple[int, ...] = ()
         """Those that it has joined or been put out of since the last record."""
-        self._saving_s: float | None = None
 
     def prepare(self, server: int, prepare: m.Prepare) -> None:
         exchange = next((each for each in self._exchanges if each.preparation == prepare.preparation), None)
@@ -64,7 +74,7 @@ class Passes:
             early, self._early = self._early, {}
             for neighbour, seed in early.items():
                 self.hear_seed(neighbour, seed)
-        exchange.answer(prepare, self._saving_s)
+        exchange.answer(prepare, self._box.saving_s)
 
     def hear_seed(self, neighbour: int, seed: m.Seed) -> None:
         for exchange in self._exchanges:
@@ -95,6 +105,9 @@ class Passes:
             del self._exchanges[: self._exchanges.index(exchange)]
             plan, prepared = self._cell.plan(begin), exchange.prepared()
             self._current = HomePass(self._box, self._keys, self._send, server, begin, plan, prepared)
+            early, self._early_branches = self._early_branches, ()
+            for branch in early:
+                self.hear_branch(branch)
             return True
         self._send(server, m.Refusal(begin.plan, reason))
         return False
@@ -108,9 +121,10 @@ class Passes:
             )
 
     def hear_branch(self, branch: m.Branch) -> None:
-        """As in the product, one that comes before this home's own `Begin` is lost."""
         if self._current and self._current.plan == branch.plan:
             self._current.hear_child(branch)
+        else:
+            self._early_branches += (branch,)
 
     def hear_out(self, out: m.Out) -> None:
         self._plans += (out.plan,)
@@ -119,10 +133,9 @@ class Passes:
 
     def end_the_interval(self) -> None:
         self._leave()
-        self._plans = ()
+        self._plans = self._early_branches = ()
 
     def _leave(self) -> None:
         if self._current:
-            self._saving_s = self._current.saving_s
             self._current.leave()
         self._current = None

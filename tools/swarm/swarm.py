@@ -48,6 +48,7 @@ class Swarm:
         )
         self.journal = Journal(FileJournal(run.journal(number), None), cells)
         self.fresh_for_s = Timetable(plan.period_s, deadline_s=plan.deadline_s).fresh_for_s
+        self.has_a_period = plan.period_s is not None
         native.start(sum(len(cell.homes) for cell in cells), roster.broker_authority, tls_group())
         self._lasting: list[Lasting] = []
         """By seat, as the homes are."""

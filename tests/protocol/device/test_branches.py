@@ -1,6 +1,5 @@
 """A host's row takes as few messages as it can on its way up a tree."""
 
-
 from hushgrid.protocol import messages as m
 from tests.protocol.street import ALL_IN, LEADER, Street, home_at
 
