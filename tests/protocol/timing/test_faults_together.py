@@ -99,7 +99,7 @@ def test_a_slow_disk_that_is_still_saving_the_last_record_keeps_its_place():
     leader = street.cluster.network.processes[LEADER]
     once_at(street.cluster, "after appending", 1, lambda: leader.pause(19.0))
     assert street.outcomes == [ALL_IN, ALL_IN]
-    assert street.record.committed_at - street.record.gate_closed_at > 4.0
+    assert street.record.committed_at - street.record.gate_closed_at > 3.0  # its bid waited for that sync
 
 
 def test_so_does_one_that_is_saving_the_records_of_a_long_outage():

@@ -121,7 +121,9 @@ def test_a_journal_that_cannot_be_read_does_not_keep_an_old_setpoint_fresh(stree
         street.cluster, "after appending", 2, lambda: monkeypatch.setattr(VirtualJournal, "load", unreadable)
     )
     street.play_through(1)
-    assert street.acts[-1].interval == 1 and street.stale_for(HOME) == set()
+    told, record = street.acts[-1], street.cluster.ledger.records[1]
+    assert (told.interval, told.hash, told.price) == (1, record.hash, record.price)
+    assert street.stale_for(HOME) == {0}  # its bids and its passes are still in memory
 
 
 @pytest.mark.parametrize("error", [asyncio.CancelledError(), SystemExit(1)], ids=repr)
