@@ -223,3 +223,27 @@ def test_the_hour_that_comes_twice_may_name_its_time(tmp_path):
 def test_a_zone_that_is_not_known_is_named(tmp_path, caplog, zone, cell, unknown):
     assert forecast(tmp_path, f"starts_at ({zone});price (EUR/MWh)", [f"1.1.1970 1:00{cell};50"]) == {}
     assert f"{unknown!r} is not a known zone" in caplog.text
+
+
+@pytest.mark.parametrize("newest_first", [False, True])
+@pytest.mark.parametrize(
+    ("title", "day", "hours"),
+    [
+        ("ends_at (America/Chicago)", "2027-11-07T05", (1, 2, 2, 3)),  # ERCOT's and PJM's "hour ending"
+        ("ends_at (America/Chicago)", "2027-11-07T05", (1, 1, 2, 3)),
+        ("ends_at (America/Chicago)", "2027-03-14T06", (1, 2, 4, 5)),
+        ("ends_at (America/Chicago)", "2027-03-14T06", (1, 3, 4, 5)),
+        ("starts_at (America/Chicago)", "2027-11-07T05", (0, 1, 1, 2)),
+        ("starts_at (America/Chicago)", "2027-03-14T06", (0, 1, 3, 4)),
+    ],
+)
+def test_each_hour_gets_its_own_price_on_a_day_when_clocks_change(tmp_path, title, day, hours, newest_first):
+    rows = [f"{day[:10]} {hour:02}:00,{50 + n}" for n, hour in enumerate(hours)]
+    first = int(datetime.fromisoformat(f"{day}Z").timestamp()) // 3600
+    read = forecast(tmp_path, f"{title},price ($/MWh)", rows[::-1] if newest_first else rows)
+    assert read == {first + n: price for n, price in PLAIN.items()}
+
+
+def test_the_end_of_the_hour_that_clocks_skip_costs_no_price(tmp_path):
+    rows = [f"2027-03-14 0{hour}:00,{price}" for hour, price in enumerate((50, 51, 0, 52, 53), 1)]
+    assert [*forecast(tmp_path, "ends_at (America/Chicago),price ($/MWh)", rows).values()] == [50, 51, 52, 53]

@@ -54,7 +54,7 @@ _UNIX_SECONDS = re.compile(r"\d{10}(\.\d+)?")
 def timestamps(table: CsvTable, name: str, *, are_ends: bool = False) -> list[float]:
     """Returns the column in Unix seconds. It has the starts of periods, or whole periods, unless `are_ends`.
 
-    Of a local time that comes twice, the second is the later one. One that the clocks skip is NaN.
+    A local time that comes twice follows the order of the file. One that the clocks skip is NaN.
     """
     column_zone = _zone(table.header.note(name))
     dated = [*map(_DATED_PERIOD.fullmatch, table.cells[name])]
@@ -66,7 +66,8 @@ def timestamps(table: CsvTable, name: str, *, are_ends: bool = False) -> list[fl
     parts = {row: _TIME.fullmatch(cells[row]) for row, moment in enumerate(exact) if moment is None}
     ends = {row: _TIME.fullmatch(found["end"]) for row in parts if (found := dated[row])}
     days = _days(table, name, _dates_of(parts), _dates_of(ends))
-    seen, seconds, zones = set[datetime](), [], []
+    moments: list[datetime] = []
+    zones = []
     for row, moment in enumerate(exact):
         zone, said = moment.tzinfo or column_zone if moment else None, ""
         if found := parts.get(row):
@@ -82,15 +83,36 @@ def timestamps(table: CsvTable, name: str, *, are_ends: bool = False) -> list[fl
                 + f": give its time zone, as in {_EXAMPLE}, or only in the column's title, as in "
                 f"{name} (Europe/Berlin)",
             )
-        first, second = (moment.replace(tzinfo=zone, fold=fold).timestamp() for fold in (0, 1))
-        is_skipped = second < first
-        seconds.append(math.nan if is_skipped else second if moment in seen else first)
-        seen.add(moment)
+        moments.append(moment.replace(tzinfo=zone))
         zones.append(zone)
     _check_offsets(table, name, zones)
     if not are_ends and cells == table.cells[name]:
-        _check_starts(table, name, sorted({moment.replace(tzinfo=None) for moment in seen}))
+        _check_starts(table, name, sorted({moment.replace(tzinfo=None) for moment in moments}))
+    step = -1 if moments and moments[0] > moments[-1] else 1
+    return _in_seconds(moments[::step], are_ends)[::step]
+
+
+def _in_seconds(oldest_first: list[datetime], are_ends: bool) -> list[float]:
+    """Gives each time the earliest of its meanings that no other has taken. A repeated row keeps its own.
+
+    An end may go by its period's clock, as in "hour ending 02:00" at the moment when clocks change.
+    """
+    taken: dict[float, datetime] = {}
+    seconds = []
+    for moment in oldest_first:
+        meanings = _meanings(moment)
+        if are_ends:
+            meanings |= {at + 1 for at in _meanings(moment - timedelta(seconds=1))}
+        own = [at for at in meanings if taken.get(at) == moment]
+        seconds.append(at := min(meanings - taken.keys(), default=max(own, default=math.nan)))
+        taken[at] = moment
     return seconds
+
+
+def _meanings(moment: datetime) -> set[float]:
+    """Returns it in Unix seconds: twice if the clocks repeat it, and never if they skip it."""
+    first, second = (moment.replace(fold=fold).timestamp() for fold in (0, 1))
+    return {first, second} if first <= second else set()
 
 
 def _check_starts(table: CsvTable, name: str, clocks: list[datetime]) -> None:
