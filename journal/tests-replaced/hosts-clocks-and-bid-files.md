@@ -10,3 +10,14 @@
 | The cases `has_a_history` of three tests | An earlier file changes nothing | Nothing of an earlier file is kept |
 | The xfail `test_a_flipped_digit_in_a_file_with_no_checks…` | As its name says | The same file, which is now refused |
 | The lane `cut_files`, for its file with no checks | A bid that is cut is left out | That host is `unchecked`, and its cut falls within a row. The file with checks is cut as before |
+
+## Review
+
+A model that wrote none of these changes compared the old tests with the new.
+
+| row | verdict |
+|---|---|
+| `log_in_doubt` | As strict. The answer's type has no head |
+| A generator's line | Stricter, but it missed that a line's rounding moved the setpoint. `test_the_rounding_of_its_line_does_not_move_it…` now guards that |
+| A cut at a row's end, and the lane `cut_files` | As strict by default. A gateway that ended its files with `end`, and takes `unchecked`, loses a protection that it had. The changelog says so |
+| The others | As strict |

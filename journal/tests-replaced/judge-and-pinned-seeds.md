@@ -11,3 +11,13 @@ All but the last two scripts are in `tests/protocol/timing/test_no_time_to_spare
 | The xfail of seed 94200003 with `--grid` | A pass that begins late leaves out no lossy home | The xfail `test_a_home_that_loses_messages_is_in_any_fresh_record_of_a_leader_that_comes_late` |
 | The xfail of seed 94100172 with `--cells` | The last home of a tiny cell costs no interval | The xfail in `test_tiny_cells.py`, which was there already |
 | The campaign's spoiler "acts on an old record" | No device goes back to an older record | `test_a_hosts_calls_never_go_back_or_change_their_mind`, since that rule is now the judge's own. The spoiler "gives up after the record" guards what is left of `in_order` |
+
+## Review
+
+A model that wrote none of these changes compared the old tests with the new.
+
+| row | verdict |
+|---|---|
+| Seed 301314 | As strict. It failed when `from_the_journal` was made to ignore saved setpoints |
+| The four expected failures | They state the same promises. Three check that their fault struck. The test of tiny cells was not read |
+| "acts on an old record" | As strict for the rule. Its test gives the calls to `Calls` directly, and not through a campaign's history |

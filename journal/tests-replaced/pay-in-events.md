@@ -7,3 +7,12 @@
 | `test_a_month_that_is_settled_anew_after_the_change_moves_the_next_ones_start` first settled with `--so-far` | Settling anew moves the next month's start | The same test. It first settles in full, since a look now binds nothing |
 | The xfail `test_a_home_that_is_paused_through_an_event_claims_no_credit` | A paused home is not paid | `test_a_pause_is_an_opt_out_in_an_event_and_at_no_other_time` |
 | `test_how_an_event_went_is_read_from_the_records_even_once_the_newest_has_dropped_it` compared the whole outcome | The outcome follows from the records | The same test, with the new fields too |
+
+## Review
+
+A model that wrote none of these changes compared the old tests with the new. It also paused homes and stopped the auditor through an event on real processes, and each credit was as the docs say.
+
+| row | verdict |
+|---|---|
+| A stale interval, two chains, a pause, and an event's outcome | Stricter |
+| Settling anew | As strict |

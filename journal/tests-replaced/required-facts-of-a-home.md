@@ -1,6 +1,6 @@
 # Tests replaced when a home's fuse and `includes` became required
 
-The successors are in `tests/devices/test_required_facts.py`, unless another file is named. Nobody else has checked these rows yet.
+The successors are in `tests/devices/test_required_facts.py`, unless another file is named.
 
 | old test, in `tests/devices/` | the promise that it guarded | the test that guards it now |
 |---|---|---|
@@ -11,3 +11,16 @@ The successors are in `tests/devices/test_required_facts.py`, unless another fil
 | `test_measured_bids.py`: `test_one_that_the_file_leaves_out_…` | A wrong `includes` is found out | None. The file is believed |
 | `test_measured_bids.py`: `test_in_a_busy_house_the_meter_is_known_…` | The meter is found out, and no device is blamed | The same house with `includes`, for the second half |
 | `test_choices.py`: two cases of "Charge now" | It keeps within the fuse | The same cases, which now expect all that the fuse leaves. They had pinned 60% of it |
+| `test_counted.py`: one line of `test_ocpp_with_a_car_on_one_phase_of_three_…` | A car behind a meter with no `includes` is found out | None. That test now gives `includes` |
+
+## Review
+
+A model that wrote none of these changes compared the old tests with the new.
+
+| row | verdict |
+|---|---|
+| A car with only a sum | As strict for the phase. A box's car that is due can now be late, and its page says so |
+| The heating | It was weaker: the successor has one bid, and no car that disobeys. That case is back as `test_a_fuse_in_kilowatts_leaves_the_heating_its_duty_…` |
+| Each device counts once | As strict for a file that gives `includes`. In a box whose file lacks it, the promise is withdrawn for a device that 0.3.1 had not placed |
+| A wrong `includes` | Withdrawn, as the row says. A box that 0.3.1 had corrected counts that device twice after it updates itself, and does not ask |
+| The others | As strict, or they tested a guess that is gone |

@@ -290,10 +290,16 @@ def test_a_backup_settles_nothing_until_a_node_has_shown_that_it_lacks_nothing(b
     assert paid(board, offline=True)[0] == {"A": 80}
 
 
-@pytest.mark.parametrize("is_plain", [False, True])
-def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board, is_plain):
-    if is_plain:
+HAS_NO_LIMIT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it looks like an authority whose nodes never ran"
+)
+
+
+@pytest.mark.parametrize("kind", ["backup", "plain copy", pytest.param("early copy", marks=HAS_NO_LIMIT)])
+def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board, kind):
+    if kind == "plain copy":
         board.enroll("currency USD")
+    if kind != "backup":
         board.backup = shutil.copytree(board.grid / "authority", board.grid.with_name("copy"))
     board.enroll("rules --min-share 0.5")
     board.copy("directory.signed")

@@ -69,6 +69,16 @@ def test_two_cars_whose_least_currents_do_not_both_fit_take_turns():
     assert [car.readings["needed_kwh"] for car in cars.values()] == [0, 0]
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_fuse_in_kilowatts_leaves_the_heating_its_duty_beside_a_car_that_does_not_obey(is_lost):
+    car, pump = wallbox(16, does=lambda _: 3.68), heat_pump(16)
+    home = SimulatedHome(1.5, 12, includes=[], car=car, pump=pump)
+    car.is_online = not is_lost
+    for _ in range(12):
+        home.run(CHEAP)
+        assert pump.power_kw == pytest.approx(3)
+
+
 @pytest.mark.parametrize(("pumps", "car_kw"), [(0, 7.36), (1, 5.9), (2, 2.9)])
 def test_charge_now_takes_all_that_the_fuse_leaves_beside_the_heating(pumps, car_kw):
     heating = {f"pump_{k}": heat_pump(16) for k in range(pumps)}
