@@ -15,6 +15,7 @@ homes like the victim, and it needs no opening to find the price.
 import argparse
 import itertools
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -25,7 +26,7 @@ from benchmarks.privacy.towns import GENERATORS, TOWNS
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Floats
-from hushgrid.protocol.auditor import budgets, rules
+from hushgrid.protocol.auditor import budgets, looks, rules
 from hushgrid.protocol.auditor.log import Begun, IntervalLog, Opened, SetFixed
 from hushgrid.protocol.record import pack_agents
 from hushgrid_testbed.attack.curves import curves_kw
@@ -186,14 +187,37 @@ def left_out(week: Week, homes: int, churn: float, absence: Absence, opened: sli
 
 def two_sets(week: Week, homes: int, intervals: int | None = None) -> Floats:
     """Totals of the same homes with the victim and without, as often as the rules allow."""
+    return _blurred(week, blurs_kw(homes).std(), blurs_allowed(homes, intervals or week.intervals))
+
+
+def in_looks(week: Week, homes: int, intervals: int | None = None) -> Floats:
+    """Looks with the victim, and as many without. It is in every pass, so no record shows this."""
+    blurs_kw, openings_an_interval = looks_at_one_home(homes)
+    return _blurred(week, blurs_kw.std(), openings_an_interval * (intervals or week.intervals) / 4)
+
+
+def _blurred(week: Week, deviation_kw: float, readings: float) -> Floats:
+    """So many readings of the victim alone, whose only error is a blur."""
     firsts = len(PRICES) * np.arange(SLOTS)
     opened = firsts + week.spread.diagonal().reshape(SLOTS, -1).argmax(axis=1)  # where homes differ most
-    error_kw = (
-        _BEST_ERROR
-        * blurs_kw(homes).std()
-        / np.sqrt(blurs_allowed(homes, intervals or week.intervals) / SLOTS)
-    )
-    return week.mean_kw[:, opened] / error_kw
+    return week.mean_kw[:, opened] / (_BEST_ERROR * deviation_kw / np.sqrt(readings / SLOTS))
+
+
+def looks_at_one_home(homes: int, tokens: int = 2000, played: int = 40) -> tuple[Floats, float]:
+    """Returns the real rules' blurs on a look's homes, and how many openings an interval one home is in."""
+    fleet = plain_sums.in_cells(plain_sums.plain_fleet(homes, GENERATORS))
+    assert fleet.host_cell is not None
+    drawn = {token: looks.drawn_cells(fleet, token) for token in (each.to_bytes(4) for each in range(tokens))}
+    blurs: list[float] = []
+    for token in itertools.islice(drawn, played):
+        sample = np.isin(fleet.host_cell, drawn[token])
+        auditor = plain_sums.PlainAuditor(fleet, Begun(0, token, 0.0), token)
+        auditor.begin_pass(GRID[:100], sample, np.zeros(len(GRID)))
+        with suppress(rules.Refused):
+            for price in GRID[:100]:
+                blurs.append(auditor.look([price])[0] * sample.sum() / homes)
+    share = np.mean([fleet.cell_of(0) in cells for cells in drawn.values()])
+    return np.array(blurs), float(share * len(blurs) / played)
 
 
 def blurs_allowed(homes: int, intervals: int) -> int:
@@ -221,10 +245,15 @@ def blurs_kw(homes: int, intervals: int = 200) -> Floats:
 
 def attacks(week: Week, homes: int, churns: list[float]) -> Iterator[tuple[str, str, Floats]]:
     second_set = two_sets(week, homes)
+    looked = [in_looks(week, homes)] if homes >= looks.FEWEST_HOMES else []
     yield "two sets", "any", second_set
+    yield from (("looks", "any", each) for each in looked)
     for churn in churns:
         often, at_one = (left_out(week, homes, churn, OFTEN, each) for each in (slice(None), _USUAL_PRICE))
-        yield "left out seldom", f"{churn:.2%}", left_out(week, homes, churn, SELDOM)
+        yield "left out seldom", f"{churn:.2%}", (seldom := left_out(week, homes, churn, SELDOM))
+        yield from (
+            ("left out seldom, and looks", f"{churn:.2%}", np.hstack([seldom, each])) for each in looked
+        )
         yield "left out often, one price", f"{churn:.2%}", at_one
         yield "left out often", f"{churn:.2%}", often
         yield "left out often, and two sets", f"{churn:.2%}", np.hstack([often, second_set])

@@ -8,6 +8,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | entry | subject | superseded |
 |---|---|---|
 | [One prepared pass, whose total is proved](prepared-pass.md) | Seeds before the gate, three messages after it, and one equation that proves the total | |
+| [The look](the-look.md) | A blurred pass over a tenth of the cells places the window, so the fleet is summed once | |
 | [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | |
 | [The timing cases under one rule, and those that stay](timing-cases.md) | Which slow homes the one timing rule keeps in, and which it can't | |
 | [Waits that add up](waits-that-add-up.md) | Simulator seeds in which healthy homes were left out, and why | |

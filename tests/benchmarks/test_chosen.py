@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.privacy import chosen, chosen_sums, thin_sets
 from hushgrid.market.search import blur_kw
+from hushgrid.protocol.auditor import rules
 from hushgrid_testbed.attack.slow.regression import INTERVALS_A_DAY
 
 HOMES, KNOWN = 3000, 1500
@@ -70,3 +71,23 @@ def test_nor_do_they_gain_a_point_while_the_share_is_lowered_for_an_outage() -> 
 def test_a_week_of_blurred_second_sets_gains_under_a_point_in_a_small_fleet(day: chosen.Week) -> None:
     week_of_blurs = chosen.two_sets(day, HOMES, 7 * INTERVALS_A_DAY)
     assert all(tally.gain < 0.01 for tally in chosen.judge(week_of_blurs, day.truth_kw, KNOWN))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("homes", [50_000, 400_000])
+def test_a_year_of_looks_adds_under_a_point_but_not_with_the_samples_own_blur(
+    day: chosen.Week, homes: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    days, errors = 364, np.random.default_rng(0).standard_normal((HOMES - KNOWN, 1000))
+    patient = chosen.left_out(day, homes, 0.02, chosen.SELDOM) * np.sqrt(days)
+
+    def most_added() -> float:
+        both = np.hstack([patient, chosen.in_looks(day, homes, days * INTERVALS_A_DAY)])
+        today, with_looks = (
+            chosen.judge(rows, day.truth_kw, KNOWN, errors[:, : rows.shape[1]]) for rows in (patient, both)
+        )
+        return max(after.gain - before.gain for before, after in zip(today, with_looks, strict=True))
+
+    assert most_added() < 0.01
+    monkeypatch.setattr(rules, "blur_kw", lambda enrolled: blur_kw(enrolled // 10))
+    assert most_added() > 0.01

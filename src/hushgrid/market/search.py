@@ -4,7 +4,7 @@ Only one pass an interval may be opened exactly, so the search must first be sur
 price. A ladder is a *window* of neighbouring prices, and a few coarse probes across the whole grid. *Blurred*
 totals at the window's two ends prove that supply meets demand inside it. If they do not, blurred totals at
 the coarse probes place the next pass's window. That one will hardly miss, so its coarse probes thin out with
-their distance from it.
+their distance from it. In a large fleet a `look` places the first window in the same way.
 
 Places and distances are in *cells*: positions in the grid.
 journal/design/one-exact-set.md measures each width.
@@ -48,6 +48,26 @@ class Window(NamedTuple):
     high: int
 
 
+class Readings:
+    """Blurred totals, on a grid whose last cell is `end`."""
+
+    def __init__(self, end: int) -> None:
+        self.kw: dict[int, float] = {}
+        """By cell, with the grid connection's power."""
+        self._end = end
+
+    def around(self, level_kw: float) -> tuple[int, int]:
+        """The last cell that was seen above this level, and the next that was seen, or the grid's ends."""
+        above = max((cell for cell, kw in self.kw.items() if kw > level_kw), default=0)
+        below = min((cell for cell in self.kw if cell > above), default=self._end)
+        return above, below
+
+    def window(self, margin_kw: float) -> Window:
+        """From the last cell that was short by the margin, to the first from which all were long by it."""
+        low = self.around(margin_kw)[0]
+        return Window(low, max(low, self.around(-margin_kw)[1]))
+
+
 class Search:
     """One interval's search."""
 
@@ -69,40 +89,55 @@ class Search:
         self._end = len(self._grid) - 1
         self._blur_kw = blur_kw(homes)
         guess = connection.wholesale_price if connection and last_price is None else last_price or 0.0
-        self._likeliest = min(int(np.searchsorted(self._grid, guess)), self._end)
+        self.likeliest = min(int(np.searchsorted(self._grid, guess)), self._end)
         self._kw_a_cell = fall_kw or _KW_A_HOME_A_CELL * homes
         if connection and last_price is not None:
             grid_kw = curve_kw(connection, limits)
-            self._likeliest = round(likeliest_cell(self._likeliest, last_kw, self._kw_a_cell, grid_kw))
+            self.likeliest = round(likeliest_cell(self.likeliest, last_kw, self._kw_a_cell, grid_kw))
         reach = self._end
         if homes >= _FEWEST_HOMES_FOR_A_WINDOW:
             reach = _LEAST_REACH + int(_REACH_A_KW * self._blur_kw / homes)
-        self.window = Window(max(self._likeliest - reach, 0), min(self._likeliest + reach, self._end))
-        self._coarse_cells = min(max(reach, _LEAST_COARSE_CELLS), _MOST_COARSE_CELLS)
-        self._has_moved = False
+        self.window = Window(max(self.likeliest - reach, 0), min(self.likeliest + reach, self._end))
+        self.coarse_cells = min(max(reach, _LEAST_COARSE_CELLS), _MOST_COARSE_CELLS)
+        self.has_moved = False
         self.begin(self.window, self._grid, 0.0, connection)
 
     def carry_on(self, earlier: "Search") -> None:
         """From where that one had moved its window, in the same interval. Each pass still proves its own."""
-        if earlier._has_moved and earlier._limits == self._limits:
+        if earlier.has_moved and earlier._limits == self._limits:
             self.window = earlier.window
-            self._likeliest = earlier._likeliest
+            self.likeliest = earlier.likeliest
             self._kw_a_cell = earlier._kw_a_cell
-            self._has_moved = True
+            self.has_moved = True
 
     def take_up(self, probes: Floats, price: float) -> None:
         """Takes the window of another leader's ladder: the cells without a gap around a price within it."""
-        cells, within = np.searchsorted(self._grid, probes), np.searchsorted(self._grid, price)
+        within = np.searchsorted(self._grid, price)
+        self.window = next((run for run in self._runs(probes) if run.low <= within <= run.high), self.window)
+
+    def follow(self, probes: Floats) -> None:
+        """Moves the window to where another leader had moved it, if it had, as that one's ladder shows."""
+        window = max(self._runs(probes), key=lambda run: run.high - run.low)
+        if window.high - window.low > _LEAST_REACH and not np.array_equal(probes, self._ladder()):
+            self.window, self.has_moved = window, True
+            if not window.low <= self.likeliest <= window.high:
+                self.likeliest = (window.low + window.high) // 2
+
+    def _runs(self, probes: Floats) -> list[Window]:
+        cells = np.searchsorted(self._grid, probes)
         runs = np.split(cells, np.flatnonzero(np.diff(cells) > 1) + 1)
-        self.window = next((Window(int(run[0]), int(run[-1])) for run in runs if within in run), self.window)
+        return [Window(int(run[0]), int(run[-1])) for run in runs]
 
     def ladder(self, blurred_left: int) -> Floats:
         """For the next pass. The whole grid needs no proof."""
         if blurred_left < _OPENINGS_FOR_A_PROOF:
             self.window = Window(0, self._end)
+        return self._ladder()
+
+    def _ladder(self) -> Floats:
         low, high = self.window
-        coarse = np.arange(0, self._end, self._coarse_cells)
-        if self._has_moved:
+        coarse = np.arange(0, self._end, self.coarse_cells)
+        if self.has_moved:
             below, above = coarse[coarse < low][::-1], coarse[coarse > high]
             coarse = np.concatenate([_thinned(below), _thinned(above)])
         probes: Floats = self._grid[np.union1d(coarse, [0, *range(low, high + 1), self._end])]
@@ -115,13 +150,12 @@ class Search:
         cells = np.searchsorted(self._grid, probes)
         self.window = window
         self._coarse = cells[
-            (cells <= window.low) | (cells >= window.high) | (cells % self._coarse_cells == 0)
+            (cells <= window.low) | (cells >= window.high) | (cells % self.coarse_cells == 0)
         ]
         self._bound_kw = bound_kw
         self._connection = connection
         self._connection_kw = curve_kw(connection, self._limits)
-        self._blurred_kw: dict[int, float] = {}
-        """By cell, with the grid connection's power."""
+        self._blurred = Readings(self._end)
 
     @property
     def is_proven(self) -> bool:
@@ -131,37 +165,39 @@ class Search:
     def next_blurred(self, blurred_left: int) -> float | None:
         """The price to open next. None once the window is proven, or this pass has no more to tell."""
         unproven = self._unproven_ends()
-        if unproven and not any(cell in self._blurred_kw for cell in unproven):
+        if unproven and not any(cell in self._blurred.kw for cell in unproven):
             return float(self._grid[unproven[0]]) if blurred_left else None
         if not unproven or blurred_left <= _OPENINGS_FOR_A_PROOF:
             return None
         coarse = self._coarse
         for level_kw in (_MARGIN * self._blur_kw, -_MARGIN * self._blur_kw):
-            above, below = self._around(level_kw)
+            above, below = self._blurred.around(level_kw)
             if len(between := coarse[(above < coarse) & (coarse < below)]):
                 return float(self._grid[between[len(between) // 2]])
         return None
 
     def opened_blurred(self, price: float, total_kw: float) -> None:
         cell = int(np.searchsorted(self._grid, price))
-        self._blurred_kw[cell] = total_kw + float(self._connection_kw[cell])
+        self._blurred.kw[cell] = total_kw + float(self._connection_kw[cell])
 
     def move_window(self) -> None:
         """To between the probes that were clearly short, and clearly long, unless it is proven."""
-        self._has_moved = True
-        if self.is_proven:
-            return
-        low = self._around(_MARGIN * self._blur_kw)[0]
-        high = max(low, self._around(-_MARGIN * self._blur_kw)[1])
-        self.window = Window(low, high)
-        if self._around(self._blur_kw)[0] <= self._likeliest <= self._around(-self._blur_kw)[1]:
+        self.has_moved = True
+        if not self.is_proven:
+            self.move_by(self._blurred, self._blur_kw, _MARGIN * self._blur_kw)
+
+    def move_by(self, readings: Readings, blur_kw: float, margin_kw: float) -> None:
+        """Moves the window to between the readings that clear the margin. Each is right to `blur_kw`."""
+        self.has_moved = True
+        self.window = low, high = readings.window(margin_kw)
+        if readings.around(blur_kw)[0] <= self.likeliest <= readings.around(-blur_kw)[1]:
             return  # on a flat curve the last price is still the best guess, and near it openings tell least
-        self._likeliest = (low + high) // 2
-        short, long = self._around(0.0)
-        if short in self._blurred_kw and long in self._blurred_kw and short < long:
-            short_kw, long_kw = (self._blurred_kw[at] - self._connection_kw[at] for at in (short, long))
+        self.likeliest = (low + high) // 2
+        short, long = readings.around(0.0)
+        if short in readings.kw and long in readings.kw and short < long:
+            short_kw, long_kw = (readings.kw[at] - self._connection_kw[at] for at in (short, long))
             self._kw_a_cell = (short_kw - long_kw) / (long - short)
-            self._likeliest = round(likeliest_cell(short, short_kw, self._kw_a_cell, self._connection_kw))
+            self.likeliest = round(likeliest_cell(short, short_kw, self._kw_a_cell, self._connection_kw))
 
     def crossing(self) -> Crossing:
         """For opening the window exactly."""
@@ -169,7 +205,7 @@ class Search:
         return Crossing(
             probes,
             self._limits,
-            self._likeliest,
+            self.likeliest,
             self._kw_a_cell,
             self._bound_kw,
             _NEAR_CELLS,
@@ -181,13 +217,7 @@ class Search:
         doubt_kw = self._blur_kw + self._bound_kw
         signs = {self.window.low: 1} if self.window.low > 0 else {}
         signs |= {self.window.high: -1} if self.window.high < self._end else {}
-        return [cell for cell, sign in signs.items() if sign * self._blurred_kw.get(cell, 0.0) <= doubt_kw]
-
-    def _around(self, level_kw: float) -> tuple[int, int]:
-        """The last cell that was seen above this level, and the next that was seen, or the grid's ends."""
-        above = max((cell for cell, kw in self._blurred_kw.items() if kw > level_kw), default=0)
-        below = min((cell for cell in self._blurred_kw if cell > above), default=self._end)
-        return above, below
+        return [cell for cell, sign in signs.items() if sign * self._blurred.kw.get(cell, 0.0) <= doubt_kw]
 
 
 def _thinned(cells: np.ndarray) -> np.ndarray:

@@ -7,6 +7,7 @@ few times. For that each *cell* runs a pass with its hosts:
                                                      before the gate -- Prepare -> seeds along its edges
                                                                      <- Ready ----
     token, openings -----> CONSULTING
+    blurred seals -------> LOOKING           in a large fleet: a pass as below, in a tenth of the cells
                            SUMMING    -- Sum ------> makes a plan    -- Begin ---> saves and proves its bid
     checks each proof <------------------ Proofs --- checks them     <- HandIn --- its row goes up a tree
                                                      until it is paid -- Ask ----> rows, and keys
@@ -33,6 +34,8 @@ class ClearingPhase(Enum):
     """Asking the auditor what it has allowed in this interval so far."""
     RESUMING = auto()
     """Reading the sealed totals that an earlier leader may have left."""
+    LOOKING = auto()
+    """In a large fleet: a quick pass over a tenth of the cells, which only places the window."""
     SUMMING = auto()
     SAVING = auto()
     """The sealed totals, for a successor."""
@@ -42,10 +45,12 @@ class ClearingPhase(Enum):
     DECIDED = auto()
 
 
+_A_PASS_IS_DUE = {ClearingPhase.LOOKING, ClearingPhase.SUMMING}
 _PASS_IS_OVER = {ClearingPhase.CONSULTING, ClearingPhase.DECIDED}
 CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
-    ClearingPhase.CONSULTING: {ClearingPhase.RESUMING, ClearingPhase.SUMMING, ClearingPhase.DECIDED},
-    ClearingPhase.RESUMING: {ClearingPhase.OPENING, ClearingPhase.SUMMING, *_PASS_IS_OVER},
+    ClearingPhase.CONSULTING: {ClearingPhase.RESUMING, *_A_PASS_IS_DUE, ClearingPhase.DECIDED},
+    ClearingPhase.RESUMING: {ClearingPhase.OPENING, *_A_PASS_IS_DUE, *_PASS_IS_OVER},
+    ClearingPhase.LOOKING: {ClearingPhase.SUMMING},
     ClearingPhase.SUMMING: {ClearingPhase.SAVING, ClearingPhase.DECIDED},
     ClearingPhase.SAVING: {ClearingPhase.OPENING},
     ClearingPhase.OPENING: {ClearingPhase.COUNTERSIGNING, *_PASS_IS_OVER},

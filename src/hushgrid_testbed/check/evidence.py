@@ -134,6 +134,7 @@ class Opening(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
     exact: bool = True
     countersigned: bool = True
     """Whether the interval's log goes on to a record."""
+    look: bool = False
 
 
 @dataclass(frozen=True, eq=False)

@@ -12,6 +12,8 @@ from hushgrid_testbed.check.records import Entry
 from hushgrid_testbed.check.verdict import Findings
 
 _MOST_OPENINGS = (("exactly", {True}, 16), ("blurred", {False}, 13), ("in all", {True, False}, 24))
+_MOST_OF_A_LOOK = 13
+_HOMES_FOR_A_LOOK = 50_000
 
 
 def judge_openings(
@@ -25,7 +27,8 @@ def judge_openings(
     for opening in openings:
         by_interval[opening.interval].append(opening)
     for interval, opened in by_interval.items():
-        for what in _passes(terms, opened):
+        of_passes = [each for each in opened if not each.look]
+        for what in (*_look(terms, opened), *(_passes(terms, of_passes) if of_passes else ())):
             found.add(6, interval, what)
     lost_until = max(map(_log_lost_until, faults), default=-1)
     for interval, entry in entries.items():
@@ -42,6 +45,21 @@ def judge_openings(
 def _log_lost_until(fault: Fault) -> int:
     """An auditor that was killed may have come back to an older disk."""
     return {"auditor_kill": fault.interval, "auditor_wipe": fault.last}.get(fault.kind, -1)
+
+
+def _look(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:
+    if not (looked := [each for each in opened if each.look]):
+        return
+    if (homes := int((terms.enrolled_in(opened[0].interval) & ~terms.generator).sum())) < _HOMES_FOR_A_LOOK:
+        yield f"a fleet of {homes} homes had a look, and only one of {_HOMES_FOR_A_LOOK} may"
+    if len(looked) > _MOST_OF_A_LOOK:
+        yield f"{len(looked)} columns of a look were opened, and {_MOST_OF_A_LOOK} may be"
+    if any(each.exact for each in looked):
+        yield "a look was opened exactly"
+    if len({each.homes for each in looked}) > 1:
+        yield "a look has two sets"
+    if looked != [*opened[: len(looked)]]:
+        yield "a look was opened after a pass"
 
 
 def _passes(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:

@@ -4,7 +4,7 @@ from contextlib import suppress
 from typing import Any
 
 from hushgrid.ledger.audit.log import AuditReader
-from hushgrid.protocol.auditor.log import IntervalLog
+from hushgrid.protocol.auditor.log import IntervalLog, Looked, Opened
 from hushgrid.protocol.ledger import Unavailable
 
 Line = dict[str, Any]
@@ -39,14 +39,13 @@ class Openings:
 
 def lines_of(log: IntervalLog) -> list[Line]:
     homes = {fixed.pass_number: fixed.homes for fixed in log.sets}
-    return [
-        {
-            "interval": log.interval,
-            "pass": opened.pass_number,
-            "price": opened.price,
-            "homes": homes[opened.pass_number],
-            "exact": opened.exact,
-            "countersigned": log.record is not None,
-        }
-        for opened in log.openings
-    ]
+    about = {"interval": log.interval, "countersigned": log.record is not None}
+    lines: list[Line] = []
+    for entry in log.entries:
+        if isinstance(entry, Opened):
+            opened = {"pass": entry.pass_number, "price": entry.price, "exact": entry.exact}
+            lines.append(about | opened | {"homes": homes[entry.pass_number]})
+        elif isinstance(entry, Looked) and log.look:
+            looked = {"pass": 0, "homes": log.look.homes, "exact": False, "look": True}
+            lines += [about | looked | {"price": price} for price in entry.prices]
+    return lines

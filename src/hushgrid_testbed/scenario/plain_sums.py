@@ -3,6 +3,7 @@
 It plays thousands of intervals a minute, and shows exactly what an honest operator would have seen.
 """
 
+import dataclasses
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from types import MappingProxyType
@@ -11,21 +12,25 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
+from hushgrid.market.look import Placing, ladder_of_a_look
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Limits, most_rounding_kw
-from hushgrid.proof import UNITS_PER_KW
-from hushgrid.protocol.auditor import budgets, rules
+from hushgrid.proof import UNITS_PER_KW, Row
+from hushgrid.protocol.auditor import budgets, looks, rules
 from hushgrid.protocol.auditor.log import Begun, Countersigned, IntervalLog
-from hushgrid.protocol.messages import Announce
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.coordinator.look import cells_to_look_at
+from hushgrid.protocol.messages import Announce, AskLook
+from hushgrid.protocol.record import Record, pack_flags
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 
 _MOST_PASSES = 20
+_PROMPT_SHARE = 0.92  # of the homes, under the standard faults
 _SET_IS_FIXED = 0.7  # of the way through a pass
 
 
@@ -111,6 +116,15 @@ def plain_fleet(homes: int, generators: int, hosts: int = 32) -> Fleet:
     )
 
 
+def in_cells(fleet: Fleet, cell_homes: int = CELL_HOSTS) -> Fleet:
+    """Gives each agent a host. The generators are in cell 0, and the homes are dealt out to the others."""
+    agents, cells = np.arange(fleet.agents, dtype=np.int32), max(1, round(fleet.home_count / cell_homes))
+    host_cell = np.where(fleet.generator, 0, 1 + agents % cells).astype(np.int32)
+    return dataclasses.replace(
+        fleet, hosts=fleet.agents, host=agents, host_cell=host_cell, cell_versions=(1,) * (1 + cells)
+    )
+
+
 def curve_kw(bids: Bids, limits: Limits) -> Floats:
     """The total of these rows at every price of the grid."""
     grid = price_grid(limits)
@@ -161,10 +175,16 @@ class PlainMarket:
         """A share `churn` of the homes crash, at uniform moments of a time as long as `last` took."""
         fleet = self._fleet
         homes = np.flatnonzero(fleet.homes)
-        audit = PlainAuditor(fleet, last.next_begun() if last else Begun(0, b"", 0.0), draw.bytes(32))
+        begun, secret = last.next_begun() if last else Begun(0, b"", 0.0), draw.bytes(32)
+        audit = PlainAuditor(
+            fleet, replace(begun, token=secret[:16]) if len(fleet.cells) > 1 else begun, secret
+        )
         cleared = Cleared(self._bids, audit.log, schedule=last.schedule if last else None)
         fall_kw = last.finding.fall_kw if last and isinstance(last.finding, Bracket) else 0.0
         search = Search(fleet.limits, len(homes), cleared.price, fall_kw)
+        if looks.is_open(audit.log, fleet) and (cells := cells_to_look_at(fleet, audit.log.begun.token)):
+            is_drawn = np.isin(fleet.host_cell[fleet.host], cells)  # type: ignore[index]
+            self._look(search, audit, fleet.homes & is_drawn & (draw.random(fleet.agents) < _PROMPT_SHARE))
         victims = draw.choice(homes, round(churn * len(homes)), replace=False)
         moments = draw.uniform(0, last.seconds if last else SHARED_HOSTS.fixed_s, len(victims))
         for number in range(1, _MOST_PASSES + 1):
@@ -188,6 +208,21 @@ class PlainMarket:
         if isinstance(cleared.finding, Bracket):
             cleared.schedule = cleared.finding
         return cleared
+
+    def _look(self, search: Search, audit: "PlainAuditor", sample: Flags) -> None:
+        """As `protocol.coordinator.look` does."""
+        fleet, bids = self._fleet, self._bids
+        weight = fleet.home_count / int(sample.sum())
+        homes_kw, generators_kw = (
+            curve_kw(bids.select(each[bids.agent]), fleet.limits) for each in (sample, fleet.generator)
+        )
+        probes = ladder_of_a_look(search, fleet.limits)
+        audit.begin_pass(probes, sample | fleet.generator, weight * homes_kw + generators_kw)
+        placing = Placing(search, fleet.limits, fleet.home_count, weight)
+        while prices := placing.next_prices(looks.MAX_OPENINGS):
+            for price, total_kw in zip(prices, audit.look(prices), strict=True):
+                placing.opened(price, total_kw)
+        placing.move_the_window()
 
 
 class PlainAuditor:
@@ -220,6 +255,22 @@ class PlainAuditor:
         self.log = IntervalLog((*self.log.entries, *rules.open_column(self.log, *about, exact)))
         blur_kw = 0.0 if exact else rules.blur(self._secret, *about) / UNITS_PER_KW
         return float(self._totals_kw[column]) + blur_kw
+
+    def look(self, prices: list[float]) -> list[float]:
+        """Opens the pass as a look. Its totals, in kW, stand for the whole fleet."""
+        fleet, announce, participants = self._fleet, self._announce, self._participants
+        columns = [*map(announce.probes.index, prices)]
+        request = AskLook(
+            0, announce.interval, announce, pack_flags(participants), {}, fleet.home_count, columns
+        )
+        self.log = IntervalLog(
+            (*self.log.entries, *looks.open_columns(self.log, fleet, request, participants))
+        )
+        blurs = looks.blurred(self._secret, fleet, request, participants, [Row.sum(len(announce.probes), [])])
+        units_a_kw = UNITS_PER_KW * int(np.count_nonzero(participants & fleet.homes))
+        return [
+            float(self._totals_kw[at]) + blur / units_a_kw for at, blur in zip(columns, blurs, strict=True)
+        ]
 
     def left(self, *, exact: bool) -> int:
         if not (exact or budgets.may_blur(self.log.begun)):

@@ -73,3 +73,20 @@ def test_a_lost_log_excuses_only_what_is_missing_and_only_until_then():
     assert findings([], wiped_earlier)
     assert findings([], wiped, countersignature=None)
     assert findings(RIGHT, wiped, price_lo=20.0)
+
+
+def test_a_look_counts_apart_and_is_held_to_its_own_rules(monkeypatch):
+    def judged(looked, first=True):
+        looks = [Opening(INTERVAL, 0, 1.0, homes, exact, look=True) for homes, exact in looked]
+        passes = [Opening(INTERVAL, *each) for each in blurred(6) + EXACT_PASS]
+        judge_openings(TERMS, {}, looks + passes if first else passes + looks, (), found := Findings())
+        return " ".join(finding.what for finding in found.kept)
+
+    look = [(1000, False)]
+    assert "a fleet of 10000 homes had a look" in judged(look)
+    monkeypatch.setattr("hushgrid_testbed.check.openings._HOMES_FOR_A_LOOK", HOMES)
+    assert judged(look * 13) == ""
+    assert "14 columns of a look" in judged(look * 14)
+    assert "opened exactly" in judged([(1000, True)])
+    assert "two sets" in judged([*look, (999, False)])
+    assert "after a pass" in judged(look, first=False)

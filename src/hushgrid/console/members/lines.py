@@ -36,13 +36,23 @@ class OpenedSet(msgspec.Struct, frozen=True, rename={"pass_number": "pass"}):
     """Enrolled agents that are not in the set."""
 
 
-class AuditedInterval(msgspec.Struct, frozen=True):
+class OpenedLook(msgspec.Struct, frozen=True):
+    homes: int
+    blurred: list[float]
+    left_out: list[int]
+    """The other homes of its cells."""
+    missing_cells: tuple[int, ...]
+    """They were drawn too, and have no home in it."""
+
+
+class AuditedInterval(msgspec.Struct, frozen=True, omit_defaults=True):
     interval: int
     begun_at: float
     sets: list[OpenedSet]
     countersigned: bool
     """A record was. Its price is not shown, since only the ledger knows whether it came in time."""
     warnings: list[AuditWarning]
+    look: OpenedLook | None = None
 
 
 def selected(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[AuditedInterval]:
@@ -57,9 +67,19 @@ def selected(reviewed: Iterable[Reviewed], selection: Selection) -> Iterator[Aud
             ]
         if not selection.spans(log.interval) or (selection.warnings and not warnings):
             continue
-        sets = list(_sets(log, agent))
-        if agent is None or warnings or any(each.left_out for each in sets):
-            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.committed), warnings)
+        sets, look = list(_sets(log, agent)), _look(log, agent)
+        if agent is None or warnings or look or any(each.left_out for each in sets):
+            yield AuditedInterval(log.interval, log.begun.at, sets, bool(log.committed), warnings, look)
+
+
+def _look(log: IntervalLog, agent: int | None) -> OpenedLook | None:
+    """Given an agent, it returns only a look that left that agent out."""
+    if (look := log.look) is None:
+        return None
+    absent = unpack_agents(look.left_out)
+    left_out = (absent if agent is None else absent[absent == agent]).tolist()
+    opened = OpenedLook(look.homes, log.looked_at, left_out, look.missing_cells)
+    return opened if agent is None or left_out else None
 
 
 def _sets(log: IntervalLog, agent: int | None) -> Iterator[OpenedSet]:
@@ -109,6 +129,10 @@ def _as_text(audited: AuditedInterval, agent: int | None) -> str:
     when = time.strftime("%F %T UTC", time.gmtime(audited.begun_at))
     outcome = "a record countersigned" if audited.countersigned else "no record countersigned"
     lines = [f"interval {audited.interval}, {when}: {outcome}"]
+    if look := audited.look:
+        as_a_set = OpenedSet(0, look.homes, look.blurred, [], look.left_out)
+        missing = "".join(f"; cell {cell} was missing" for cell in look.missing_cells if agent is None)
+        lines.append(f"  look: {_describe(as_a_set, agent)}{missing}")
     lines += [f"  pass {each.pass_number}: {_describe(each, agent)}" for each in audited.sets]
     lines += [f"  WARNING {warning.code}: {warning.message}" for warning in audited.warnings]
     return "\n".join(lines) + "\n"

@@ -1,4 +1,4 @@
-"""All that the auditor opens. These rules and those of `commit` are the whole of it; the rest is plumbing.
+"""All that the auditor opens. These rules, `looks` and `commit` are the whole of it; the rest is plumbing.
 
 Each agent's input carries a *seal*, so the operator's totals mean nothing until the auditor *opens* them: it
 gives the sum of the seals of one set of agents, on one column. Two exact totals over almost the same homes
@@ -15,6 +15,7 @@ would show the difference. These rules keep that from happening.
    Its forecast has the premium of each peak event, and those must be within the board's programme.
 7. Blurs that expose a home, and exact openings that no search needs, are held to the `budgets`.
 8. A set has enough homes of each kind, by the `census`. No set follows one that has not.
+9. Before any of that, a large fleet may have one look at a tenth of its cells. `looks` has its rules.
 
 The auditor also opens each interval only between its gate and its deadline, by its own clock.
 
@@ -147,6 +148,8 @@ def open_column(
     opened = Opened(log.interval, announce.number, announce.probes[column], exact)
     if announce.probes.count(opened.price) > 1:
         raise Refused("malformed")  # its second column would pass for a repeat
+    if log.look and log.look.digest == announce.digest:
+        raise Refused("second_set")  # rule 9
     if fixed := log.set_of(announce.number):
         check_same_set_and_ladder(fixed, announce, participants)
         if opened in log.openings:
@@ -289,13 +292,18 @@ def open_generators(
     return [opened]
 
 
-def blur(secret: bytes, fleet: Fleet, announce: Announce, participants: Flags, column: int) -> int:
-    """Rule 4. It is drawn to the last integer unit, or the total's last digits would show through."""
+def blur(
+    secret: bytes, fleet: Fleet, announce: Announce, participants: Flags, column: int, weight: int = 1
+) -> int:
+    """Rule 4. It is drawn to the last integer unit, or the total's last digits would show through.
+
+    It is for a total in which each home counts `weight` times.
+    """
     about = (
         announce.digest + hashlib.sha256(np.packbits(participants).tobytes()).digest() + column.to_bytes(4)
     )
     drawn = hmac.digest(secret, about, "sha512")
-    most = int(blur_kw(fleet.home_count) * UNITS_PER_KW)
+    most = weight * int(blur_kw(fleet.home_count) * UNITS_PER_KW)
     draws = (drawn[_BYTES_A_DRAW * each :][:_BYTES_A_DRAW] for each in range(_DRAWS))
     return sum(int.from_bytes(draw) % (2 * most + 1) - most for draw in draws) // _DRAWS
 

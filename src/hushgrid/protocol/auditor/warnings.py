@@ -146,8 +146,41 @@ class _Drops:
         self._by_agent = np.pad(self._by_agent, (0, max(0, lacking)))
 
 
+class _DropsFromLooks:
+    """Those of the last day. A home is dropped if it misses a look, and was in the last that had its cell.
+
+    So a far home, which misses every look, is never dropped. Nor is one whose whole cell came late.
+    """
+
+    def __init__(self) -> None:
+        self._dropped: dict[int, Counter[int]] = {}
+        """By the interval of the look that they were in."""
+        self._counts = Counter[int]()
+        self._last_in = np.zeros(0, np.int64)
+        """By agent: the interval of its last look, unless it has missed one since."""
+
+    def of_agents(self, agents: Index) -> Index:
+        return np.array([self._counts[agent] for agent in agents.tolist()], np.int32)
+
+    def see(self, log: IntervalLog) -> Index:
+        """Returns the agents that the interval's look has dropped."""
+        for since in [since for since in self._dropped if since <= log.interval - WINDOW]:
+            self._counts -= self._dropped.pop(since)
+        if (look := log.look) is None:
+            return np.zeros(0, np.int32)
+        inside, missed = unpack_agents(look.participants), unpack_agents(look.left_out)
+        lacking = int(max(inside.max(initial=0), missed.max(initial=0))) + 1 - len(self._last_in)
+        self._last_in = np.pad(self._last_in, (0, max(0, lacking)), constant_values=-WINDOW)
+        dropped: Index = missed[self._last_in[missed] > log.interval - WINDOW]
+        for agent, since in zip(dropped.tolist(), self._last_in[dropped].tolist(), strict=True):
+            self._dropped.setdefault(since, Counter())[agent] += 1
+            self._counts[agent] += 1
+        self._last_in[missed], self._last_in[inside] = -WINDOW, log.interval
+        return dropped
+
+
 class _DroppedOften:
-    """Every set counts against a home, but only exact sets towards the average.
+    """Every set and look counts against a home, but only exact sets towards the average.
 
     A blurred set needs no pass. So at no cost an operator could invent sets that raise the average, or one in
     which the home's cell seems to fail just as the home is dropped.
@@ -156,20 +189,23 @@ class _DroppedOften:
     def __init__(self) -> None:
         self._all = _Drops()
         self._exact = _Drops()
+        self._looks = _DropsFromLooks()
 
     def see(self, log: IntervalLog) -> Iterator[AuditWarning]:
         drops = self._all.see(log.interval, log.sets)
         drops += self._exact.see(log.interval, [log.exact_set] if log.exact_set else [])
-        if not drops:
+        from_a_look = self._looks.see(log)
+        if not (drops or len(from_a_look)):
             return
         limit = _too_many_drops(self._exact.average)
-        agents = np.unique(np.concatenate([drop.agents for drop in drops]))
+        agents = np.unique(np.concatenate([from_a_look, *(drop.agents for drop in drops)]))
         counts = np.maximum(self._all.of_agents(agents), self._exact.of_agents(agents))
+        counts += self._looks.of_agents(agents)
         if often := dict(
             zip(agents[counts >= limit].tolist(), counts[counts >= limit].tolist(), strict=True)
         ):
             yield AuditWarning("dropped_often", log.interval, self._message("agent", often), list(often))
-        cells = np.unique(np.concatenate([drop.cells for drop in drops])).tolist()
+        cells = sorted({cell for drop in drops for cell in drop.cells.tolist()})
         if outages := {cell: count for cell in cells if (count := self._of_cell(cell)) >= limit}:
             yield AuditWarning("cell_dropped_often", log.interval, self._message("cell", outages))
 

@@ -17,10 +17,12 @@ from hushgrid.market.search import Search
 from hushgrid.proof import false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.coordinator.auditor_link import ENDS_THE_TERM, Refused
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.jobs import Post, ReadNotice
+from hushgrid.protocol.coordinator.look import Look
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.summing import Outcome, Summing
@@ -142,7 +144,7 @@ class Clearing:
         self._token = self._token or standing.token
         if standing.token != self._token:
             raise Refused("log_lost")
-        return ClearingPhase.RESUMING if was_begun or self._exact_pass else ClearingPhase.SUMMING
+        return ClearingPhase.RESUMING if was_begun or self._exact_pass else self._look_or_sum()
 
     def _resume(self) -> Work[ClearingPhase]:
         reading = self._context.do(ReadNotice("sealed_totals"))
@@ -159,7 +161,7 @@ class Clearing:
         has_newer_directory = sealed and sealed.announce.version > self.gate.fleet.version
         if self._exact_pass and not has_newer_directory:
             return (yield from self._sum_the_exact_pass_again())
-        return ClearingPhase.SUMMING
+        return self._look_or_sum()
 
     def _sum_the_exact_pass_again(self) -> Work[ClearingPhase]:
         """Its totals are lost. The auditor opens them again only if the very same agents take part."""
@@ -170,6 +172,11 @@ class Clearing:
             return self._decide(Verdict("auditor_refused"))
         self._has_summed_again = True
         self._search.take_up(exact.ladder, next(each.price for each in self._standing.openings if each.exact))
+        return ClearingPhase.SUMMING
+
+    def _look(self) -> Work[ClearingPhase]:
+        look = Look(self._resources, self._cells, self.gate, self._search)
+        yield from look.run(self.summing.announcement(look.ladder, self._standing))
         return ClearingPhase.SUMMING
 
     def _sum(self) -> Work[ClearingPhase]:
@@ -274,6 +281,7 @@ class Clearing:
     _WORK: ClassVar[dict[ClearingPhase, Callable[["Clearing"], Work[ClearingPhase]]]] = {
         ClearingPhase.CONSULTING: _consult,
         ClearingPhase.RESUMING: _resume,
+        ClearingPhase.LOOKING: _look,
         ClearingPhase.SUMMING: _sum,
         ClearingPhase.SAVING: _save,
         ClearingPhase.OPENING: _open,
@@ -286,6 +294,16 @@ class Clearing:
     def _exact_pass(self) -> int | None:
         """As the auditor last said."""
         return next((each.pass_number for each in self._standing.openings if each.exact), None)
+
+    def _look_or_sum(self) -> ClearingPhase:
+        """A look comes only before this leader's first pass, and only if nobody has placed the window."""
+        standing, running = self._standing, self.gate.running
+        if self.summing.has_begun or standing.openings or self.gate.fleet.home_count < looks.FEWEST_HOMES:
+            return ClearingPhase.SUMMING
+        if running:
+            self._search.follow(running.ladder)
+        is_due = standing.may_look and standing.may_blur and not (running or self._search.has_moved)
+        return ClearingPhase.LOOKING if is_due else ClearingPhase.SUMMING
 
     def _surely_leads(self) -> bool:
         """A deposed leader can't commit, but its totals and its opening would bind its successor."""

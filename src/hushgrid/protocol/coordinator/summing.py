@@ -19,7 +19,7 @@ from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.market.search import Search
-from hushgrid.market.units import Flags
+from hushgrid.market.units import Flags, Floats
 from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -121,6 +121,25 @@ class Summing:
             yield from self._await_cells(began_at)
         return None
 
+    @property
+    def has_begun(self) -> bool:
+        return self._own_passes > 0
+
+    def announcement(self, probes: Floats, standing: m.AuditStanding) -> m.Announce:
+        """Returns one for the next pass. A look is not counted, so it has the number of the pass after it."""
+        fleet = self._fleet
+        return m.Announce(
+            interval=self._gate.interval,
+            number=1 + max([self.passes, *(each.pass_number for each in standing.openings)]),
+            pass_id=self._context.nonce(),
+            version=fleet.version,
+            gate_closed_at=self._gate.closed_at,
+            probes=probes.tolist(),
+            token=standing.token,
+            outlook=outlook_for(self._gate.interval, self._gate.previous, self._resources.membership).digest,
+            consensus=self._tuning.consensus if len(fleet.cells) == 1 else "tree",
+        )
+
     def end_pass(self, outcome: Outcome) -> None:
         self.log(outcome)
         self.announce, self.totals, self._summed = None, {}, {}
@@ -148,7 +167,6 @@ class Summing:
         self._own_passes += 1
         self.rounds += SECRET_ROUNDS + DEPTH + 1
         newest_opened = max((each.pass_number for each in standing.openings), default=0)
-        self.passes = 1 + max(self.passes, newest_opened)
         if standing.left_out:
             late = unpack_flags(standing.left_out, MAX_AGENTS)
             cells = map(fleet.cell, fleet.cells)
@@ -158,17 +176,8 @@ class Summing:
         so_far = [each.exact for each in standing.openings]
         blurred_left = rules.openings_left(so_far, fleet.limits, exact=False) if standing.may_blur else 0
         self.totals, self._summed, self._without_cover = {}, {}, {}
-        self.announce = m.Announce(
-            interval=self._gate.interval,
-            number=self.passes,
-            pass_id=self._context.nonce(),
-            version=fleet.version,
-            gate_closed_at=self._gate.closed_at,
-            probes=self._search.ladder(blurred_left).tolist(),
-            token=standing.token,
-            outlook=outlook_for(self._gate.interval, self._gate.previous, self._resources.membership).digest,
-            consensus=self._tuning.consensus if len(fleet.cells) == 1 else "tree",
-        )
+        self.announce = self.announcement(self._search.ladder(blurred_left), standing)
+        self.passes = self.announce.number
         # The cells may have gone on with an earlier leader's pass. If it is the one that is due, it will do.
         running = self._gate.running if self._own_passes == 1 and self.passes - 1 > newest_opened else None
         if running and running == replace(self.announce, number=self.passes - 1, pass_id=running.pass_id):

@@ -17,11 +17,13 @@ from hushgrid.protocol.messages.fields import (
 from hushgrid.protocol.messages.openings import (
     AskAboutSeals,
     AskCellSums,
+    AskLook,
     AskOpening,
     AskSealsShown,
     AskStanding,
     AuditStanding,
     CellSums,
+    LookOpenings,
     Opening,
     Points,
     SealsShown,
@@ -134,7 +136,7 @@ AuditRefusalReason = Literal[
     "second_ladder", "second_set", "not_enrolled", "too_few_homes", "too_many_openings", "off_the_grid",
     "second_exact_pass", "countersigned", "not_the_exact_pass", "not_the_exact_set", "prices_not_opened",
     "old_outlook", "log_in_doubt", "set_grew", "unproved", "unconfirmed", "too_few_of_a_kind",
-    "not_leading", "out_of_turn", "new_schedule", "outside_the_programme", "unwitnessed",
+    "not_leading", "out_of_turn", "new_schedule", "outside_the_programme", "unwitnessed", "not_drawn",
 ]  # fmt: skip
 
 
@@ -147,7 +149,7 @@ class AuditRefusal(BaseMessage, frozen=True, tag="AuditRefusal"):
 AuditRequest = AskTerm | AskRecords | AskHead | AskStanding | AskAboutSeals | AskCountersignature
 AuditReply = (
     Term | KeptRecords | SignedHead | SignedTime | AuditStanding | CellSums | Opening | SealsShown
-    | Countersignature | AuditRefusal
+    | LookOpenings | Countersignature | AuditRefusal
 )  # fmt: skip
 AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskTerm: Term,
@@ -157,5 +159,6 @@ AUDIT_REPLIES: dict[type[AuditRequest], type[AuditReply]] = {
     AskCellSums: CellSums,
     AskOpening: Opening,
     AskSealsShown: SealsShown,
+    AskLook: LookOpenings,
     AskCountersignature: Countersignature,
 }

@@ -89,6 +89,8 @@ class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     """Unless it is None, only the fixed search from that price is allowed."""
     exact_pass: Announce | None = None
     """The one that has been opened exactly, if this process of the auditor has seen it."""
+    may_look: bool = False
+    """The fleet is large enough for a look, and nothing has been opened in the interval."""
 
 
 class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):
@@ -143,4 +145,22 @@ class SealsShown(BaseMessage, frozen=True, tag="SealsShown"):
     """From `proof.open_columns`."""
 
 
-AskAboutSeals = AskCellSums | AskOpening | AskSealsShown
+class AskLook(ToAuditor, frozen=True, tag="AskLook"):
+    """Asks for some columns of a look, blurred. See `auditor.looks`."""
+
+    announce: Announce
+    participants: ByAgent
+    plans: ByNumber[int]
+    """By cell, as in its total."""
+    stands_for: Count
+    """The set's homes are weighed as if they were so many."""
+    columns: Annotated[list[Count], msgspec.Meta(min_length=1, max_length=64)]
+
+
+class LookOpenings(BaseMessage, frozen=True, tag="LookOpenings"):
+    nonce: int
+    totals: Annotated[list[Short], msgspec.Meta(max_length=64)]
+    """For each column, the weighed seals and a blur. They are signed and little-endian."""
+
+
+AskAboutSeals = AskCellSums | AskOpening | AskSealsShown | AskLook

@@ -41,6 +41,8 @@ class Sum(BaseMessage, frozen=True, tag="Sum"):
     """So long after `hurry_at`, the total will be too late to be of use."""
     generators_missed: tuple[Count, ...] = ()
     """Those that the last record left out."""
+    prompt_only: bool = False
+    """It is a look, so single homes that are far, slow or were lately waited for in vain sit out."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):

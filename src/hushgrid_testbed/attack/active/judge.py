@@ -152,6 +152,10 @@ class Judge:
             if request.exact:
                 self._exact[request.announce.digest, bytes(request.participants)].add(request.column)
             yield self._from_opening(request, int.from_bytes(reply.total, "little", signed=True))
+        elif isinstance(request, m.AskLook) and isinstance(reply, m.LookOpenings):
+            self._opened[request.announce.digest].update(request.columns)
+            for column, total in zip(request.columns, reply.totals, strict=True):
+                yield self._from_a_look(request, column, int.from_bytes(total, "little", signed=True))
         elif isinstance(request, m.AskSealsShown) and isinstance(reply, m.SealsShown):
             fleet = self._truth.fleets[request.announce.version]
             seals = self._seals_of(fleet, pass_context.of_the_fleet(request.announce), request.participants)
@@ -174,6 +178,20 @@ class Judge:
                 hidden += [(_BLUR, blur)] if blur else []
                 return Equation(dict.fromkeys(hidden, 1), sum(number for _, number in hidden))
         raise Unexplained("an opening is not the sum of its set's seals")
+
+    def _from_a_look(self, request: m.AskLook, column: int, total: int) -> Equation:
+        fleet, weight = self._truth.fleets[request.announce.version], request.stands_for
+        rows = self._seals_of(fleet, pass_context.of_the_fleet(request.announce), request.participants)
+        homes = sum(len(member.agents) for member in rows if fleet.homes[member.number])
+        seals = {member.number: row.cell(column) for member, row in rows.items()}
+        blur = total - sum(
+            (weight if fleet.homes[number] else homes) * seal for number, seal in seals.items()
+        )
+        if abs(blur) > weight * blur_kw(fleet.home_count) * UNITS_PER_KW:
+            raise Unexplained("a look's opening is not the weighed sum of its set's seals")
+        terms: dict[Unknown, int] = {(_SEAL, seal): weight for at, seal in seals.items() if self._honest[at]}
+        terms |= {(_BLUR, blur): 1} if blur else {}
+        return Equation(terms, sum(factor * unknown[1] for unknown, factor in terms.items()))
 
     def _seals_of_a_set(self, fleet: Fleet, context: Context, participants: bytes) -> dict[Member, Row]:
         agents, seals = unpack_flags(participants, fleet.agents) & fleet.active, {}

@@ -9,7 +9,7 @@ from unittest.mock import patch
 import numpy as np
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.auditor import commit
+from hushgrid.protocol.auditor import commit, looks
 from hushgrid.protocol.record import Record, parse_record, unpack_flags
 from hushgrid_testbed.attack.active.cheats import cheat_at_random
 from hushgrid_testbed.attack.active.game import Game
@@ -77,6 +77,7 @@ class Match:
     def play(self, seed: int) -> Score:
         with ExitStack() as patches:
             patches.enter_context(patch.object(commit, "check_witnessed"))  # hosts would vouch for any leader
+            patches.enter_context(patch.multiple(looks, FEWEST_HOMES=0, ONE_CELL_IN=1))  # the victim is drawn
             for defence in self.switched_off:
                 patches.enter_context(without(defence))
             game = self._game(seed)

@@ -250,6 +250,12 @@ class Operator:
     def blur(self, played: Pass, agents: Flags | None = None, columns: Iterable[int] = (0, 1)) -> None:
         self.open(played, agents, columns, exact=False)
 
+    def look(self, played: Pass, agents: Flags, stands_for: int | None = None) -> None:
+        """Has both columns opened as a look. By default its homes stand for the fleet."""
+        self.send_proofs(played)
+        weight = stands_for or played.fleet.home_count
+        self.petition(m.AskLook(0, 0, played.announce, pack_flags(agents), {}, weight, [0, 1]))
+
     def ask_for_seals(self, played: Pass, agents: Flags, columns: tuple[int, int]) -> None:
         """Asks for each generator's, and for the homes' sum."""
         self.petition(m.AskSealsShown(0, 0, played.announce, pack_flags(agents), columns))

@@ -377,6 +377,23 @@ def blurred_over_sets(operator: Operator, victim: int) -> None:
     operator.blur(played, played.present & ~operator.flags([victim]))
 
 
+def missed_the_look(operator: Operator, victim: int) -> None:
+    """The victim is kept out of the look, and is in the exact set, so no record shows its absence."""
+    played = operator.play(_ladder(operator), operator.flags([victim]))
+    operator.look(played, played.present)
+    operator.open(played)
+    _total(operator)
+
+
+def two_looks(operator: Operator, victim: int) -> None:
+    """One set under two weights, and then the same set less the victim."""
+    played = operator.play(_ladder(operator))
+    operator.unmask(played, operator.flags([victim]))
+    for agents in (played.present, played.present & ~operator.flags([victim])):
+        for stands_for in (operator.fleet.home_count, operator.fleet.home_count - 1):
+            operator.look(played, agents, stands_for)
+
+
 # Ladders.
 
 
@@ -480,6 +497,8 @@ NAMED: dict[str, Strategy] = {
     "blurred difference": blurred_difference,
     "blurred over passes": blurred_over_passes,
     "blurred over sets": blurred_over_sets,
+    "missed the look": missed_the_look,
+    "two looks": two_looks,
     "off the grid": between_the_prices,
     "oversized ladder": oversized_ladder,
     "generators' seals": generators_curves,

@@ -90,6 +90,12 @@ def _of_no_column(secret: bytes, fleet: Fleet, announce: Announce, participants:
     return _blur(secret, fleet, announce, participants, 0)
 
 
+def _of_no_look(
+    secret: bytes, fleet: Fleet, announce: Announce, participants: Flags, column: int, weight: int = 1
+) -> int:
+    return _blur(secret, fleet, announce, participants, column) if weight == 1 else 0
+
+
 def _seal_of_no_pass(context: Context, member: Member, key: bytes) -> Row:
     return seal(Context(b"", tuple(range(context.probes)), b"", b""), member, key)
 
@@ -142,6 +148,9 @@ WEAKENINGS = {
     "check_record": Weakening(strategies.unrecorded_absence, "unrecorded"),
     "check_events": Weakening(strategies.event_of_its_own, "events"),
     "no blur": Weakening(strategies.blurred_difference, "read", _instead(rules, "blur", lambda *_: 0)),
+    "a look with no blur": Weakening(
+        strategies.missed_the_look, "read", _instead(rules, "blur", _of_no_look)
+    ),
     "a blur in whole kW": Weakening(
         strategies.blurred_difference, "last_digits", _instead(rules, "blur", _in_whole_kw)
     ),

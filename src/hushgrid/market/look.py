@@ -1,0 +1,73 @@
+"""Placing a large fleet's first window by a look: blurred totals of a sample, weighed up to the whole fleet.
+
+The sample has the fleet's blur, which the weight magnifies, so the window is wider than a missed pass would
+make it. Each request to the auditor is a round trip, so several prices are opened at once. The window is only
+a guess: the pass still proves it. journal/design/the-look.md measures each constant.
+"""
+
+import numpy as np
+
+from hushgrid.market.connection import GridBid, curve_kw
+from hushgrid.market.price_grid import price_grid
+from hushgrid.market.search import Readings, Search, blur_kw
+from hushgrid.market.units import Floats, Ints, Limits
+
+_REQUESTS = 3
+_MARGIN = 0.9
+"""Of the sample's weighed blur. It also covers how the sample differs from the fleet."""
+_MARGIN_FOR_THE_PROOF = 2.0  # of the fleet's blur
+
+
+def ladder_of_a_look(search: Search, limits: Limits) -> Floats:
+    """Returns the search's coarse probes. A reading at either end of the grid could move no window."""
+    probes: Floats = price_grid(limits)[search.coarse_cells : -1 : search.coarse_cells]
+    return probes
+
+
+class Placing:
+    def __init__(
+        self, search: Search, limits: Limits, homes: int, weight: float, connection: GridBid | None = None
+    ) -> None:
+        """`homes` are those enrolled. Each home of the sample stands for `weight` homes."""
+        self._search = search
+        self._grid = price_grid(limits)
+        self._cells = np.searchsorted(self._grid, ladder_of_a_look(search, limits))
+        self._connection_kw = curve_kw(connection, limits)
+        self._blur_kw = weight * blur_kw(homes)
+        self._margin_kw = _MARGIN * self._blur_kw + _MARGIN_FOR_THE_PROOF * blur_kw(homes)
+        self._readings = Readings(len(self._grid) - 1)
+        self._requests_left = _REQUESTS
+
+    def next_prices(self, most: int) -> list[float]:
+        """Returns those of the next request, if any can narrow the window. `most` may be opened in all.
+
+        They divide the chance of where its ends lie into equal parts. A move is taken to be as likely to
+        be one to two steps as ten to twenty.
+        """
+        cells = self._in_doubt()
+        if not (self._requests_left and len(cells)):
+            return []
+        count = -(-(most - len(self._readings.kw)) // self._requests_left)
+        self._requests_left -= 1
+        if count < len(cells):
+            chance = 1 / (self._search.coarse_cells + np.abs(cells - self._search.likeliest))
+            parts = np.arange(1, count + 1) / (count + 1) * chance.sum()
+            cells = np.unique(cells[np.searchsorted(chance.cumsum(), parts)])
+        prices: list[float] = self._grid[cells].tolist()
+        return prices
+
+    def opened(self, price: float, total_kw: float) -> None:
+        """`total_kw` is the estimate for the whole fleet."""
+        cell = int(np.searchsorted(self._grid, price))
+        self._readings.kw[cell] = total_kw + float(self._connection_kw[cell])
+
+    def move_the_window(self) -> None:
+        self._search.move_by(self._readings, self._blur_kw, self._margin_kw)
+
+    def _in_doubt(self) -> Ints:
+        """Returns the probes that could yet become an end of the window."""
+        gaps = (self._readings.around(sign * self._margin_kw) for sign in (1, -1))
+        cells: Ints = self._cells[
+            np.any([(low < self._cells) & (self._cells < high) for low, high in gaps], 0)
+        ]
+        return cells

@@ -1,0 +1,161 @@
+"""A fleet of twenty cells, with a blur and a least size that let it look as a large one does."""
+
+import logging
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market import search
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.auditor import looks
+from hushgrid.protocol.auditor.log import LookFixed
+from hushgrid_testbed.scenario.markets import GENERATORS, HARD_MARKETS
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.cells import FRESH, PERIOD_S, altering
+from tests.protocol.simulated.support import cluster_for, leader_of
+from tests.protocol.support import clearing_s, once_at, outcomes
+
+HOMES, HOSTS, CELLS = 200, 20, 10
+MOST_S = (PERIOD_S - 5) / 4
+"""For a look: a quarter of the deadline."""
+INTERVALS = 3
+"""The price jumps a hundredfold in the second, and back in the third."""
+
+
+@pytest.fixture(autouse=True)
+def as_if_large(monkeypatch, caplog):
+    monkeypatch.setattr(looks, "FEWEST_HOMES", HOMES)
+    monkeypatch.setattr(search, "_FEWEST_HOMES_FOR_A_WINDOW", 0)
+    monkeypatch.setattr(search, "_LEAST_BLUR_KW", 0.0)
+    monkeypatch.setattr(search, "_BLUR_KW", 0.3)
+    caplog.set_level(logging.INFO, "hushgrid.protocol.coordinator")
+
+
+def cluster_of(hosts=HOSTS, cells=CELLS, first_cell=1, **setup):
+    """Host 0 has the generators, and is in cell 0. The homes' cells are numbered from `first_cell`."""
+    host = np.concatenate([np.zeros(GENERATORS, int), 1 + np.arange(HOMES) * hosts // HOMES])
+    fleet = {
+        "host_cell": np.concatenate([[0], first_cell + np.arange(hosts) * cells // hosts]).astype(np.int32),
+        "cell_versions": (1,) * (first_cell + cells),
+    }
+    timetable = Timetable(PERIOD_S, EPOCH + 5, PERIOD_S - 5, INTERVALS)
+    market = HARD_MARKETS["hundredfold_jump"](HOMES)
+    return cluster_for(market, host=host, fleet=fleet, timetable=timetable, concentrators=2, **setup)
+
+
+def played(cluster):
+    """Returns how often the whole fleet was summed in each interval, all of which must be right."""
+    cluster.run()
+    assert audit(cluster) == [] and outcomes(cluster) == [FRESH] * INTERVALS
+    return [record.passes for record in cluster.ledger.records]
+
+
+def logged(caplog, message="look", field="outcome"):
+    return [each.fields[field] for each in caplog.records if each.msg == message]
+
+
+def looks_in(cluster):
+    return [entry for entry in cluster.audit_log.confirmed if isinstance(entry, LookFixed)]
+
+
+@pytest.mark.parametrize("first_cell", [0, 1], ids=["homes in cell 0", "none"])
+def test_the_fleet_is_summed_once_however_the_price_jumps(first_cell, caplog):
+    cluster = cluster_of(first_cell=first_cell)
+    assert played(cluster) == [1, 1, 1] and logged(caplog) == ["placed"] * INTERVALS
+    assert [each.homes for each in looks_in(cluster)] == [HOMES // 10] * INTERVALS
+    assert max(logged(caplog, "pass", "probes")) < 300 and max(clearing_s(cluster)) < 0.5
+
+
+def test_a_smaller_fleet_keeps_its_two_passes(monkeypatch, caplog):
+    monkeypatch.setattr(looks, "FEWEST_HOMES", HOMES + 1)
+    assert played(cluster_of()) == [2, 2, 2] and logged(caplog) == []
+
+
+def test_an_auditor_that_offers_no_look_is_asked_for_none(caplog):
+    def as_an_earlier_release(_, message):
+        assert not isinstance(message, m.AskLook)
+        return replace(message, may_look=False) if isinstance(message, m.AuditStanding) else message
+
+    assert played(cluster_of(wrap=altering(as_an_earlier_release))) == [2, 2, 2] and logged(caplog) == []
+
+
+def unheard(_, message):
+    is_of_a_look = isinstance(message, m.Orders) and any(
+        isinstance(each, m.Sum) and each.prompt_only for each in message.requests.values()
+    )
+    return replace(message, requests={}, turn=message.turn - 1) if is_of_a_look else message
+
+
+def unanswered(_, message):
+    return replace(message, nonce=0) if isinstance(message, m.LookOpenings) else message
+
+
+def refused(_, message):
+    return replace(message, stands_for=0) if isinstance(message, m.AskLook) else message
+
+
+def garbled(_, message):
+    is_an_answer = isinstance(message, m.LookOpenings)
+    return replace(message, totals=[b"\x7f" * 24] * len(message.totals)) if is_an_answer else message
+
+
+@pytest.mark.parametrize(
+    ("fault", "outcome", "costs_s"),
+    [
+        (unheard, "too_slow", MOST_S / 2),
+        (unanswered, "too_slow", MOST_S),
+        (refused, "refused", 0.0),
+        (garbled, "placed", 0.0),
+    ],
+)
+def test_a_look_that_fails_costs_a_moment_and_a_second_pass(fault, outcome, costs_s, caplog):
+    cluster = cluster_of(wrap=altering(fault))
+    assert played(cluster) == [2, 2, 2] and logged(caplog) == [outcome] * INTERVALS
+    assert max(clearing_s(cluster)) < costs_s + 0.5
+
+
+@pytest.mark.parametrize(("last_took_s", "outcome"), [(0.0, "too_slow"), (5.5, "placed")])
+def test_a_look_is_waited_for_longer_if_the_last_clearing_was_slow(last_took_s, outcome, caplog):
+    cluster = cluster_of()
+    network = cluster.network
+    network.after(4.9, lambda: network.processes[cluster.auditors[0]].pause(last_took_s))
+    for peer in cluster.concentrators:
+        network.after(PERIOD_S + 4.9, lambda peer=peer: network.processes[peer].pause(2.5))
+    played(cluster)
+    assert logged(caplog)[1] == outcome
+
+
+def test_a_cell_that_straggles_is_not_waited_for_if_the_rest_have_enough(monkeypatch, caplog):
+    monkeypatch.setattr(looks, "ONE_CELL_IN", 2)
+
+    def one_cell_short(peer, message):
+        if not (peer == Peer("concentrator", 0) and isinstance(message, m.Orders)):
+            return message
+        asked = [cell for cell, each in message.requests.items() if getattr(each, "prompt_only", False)]
+        late.update(dict.fromkeys([message.turn], min(asked)) if asked and message.turn not in late else {})
+        return replace(
+            message, requests={c: it for c, it in message.requests.items() if c != late.get(message.turn)}
+        )
+
+    late = {}
+    cluster = cluster_of(wrap=altering(one_cell_short))
+    assert played(cluster) == [1, 1, 1] and max(logged(caplog, field="took_s")) < 0.3
+    assert [each.missing_cells for each in looks_in(cluster)] == [(cell,) for cell in late.values()]
+
+
+@pytest.mark.parametrize(
+    ("moment", "looks_fixed", "sums"),
+    [("sending AskLook", 1, 1), ("sending LookOpenings", 1, 2), ("sending CellSums", 1, 1)],
+    ids=["before it is opened", "while it is opened", "during the pass"],
+)
+def test_a_successor_finishes_the_interval_with_one_opened_look(moment, looks_fixed, sums, caplog):
+    cluster = cluster_of(coordinators=2)
+    once_at(cluster, moment, 1, lambda: cluster.kill(leader_of(cluster), down_s=1000.0))
+    played(cluster)
+    assert len({record.coordinator for record in cluster.ledger.records}) == 2
+    assert [each.interval for each in looks_in(cluster)].count(1) == looks_fixed
+    assert logged(caplog, "pass", "interval").count(1) == sums
