@@ -89,9 +89,11 @@ def test_a_record_that_was_signed_long_ago_moves_no_device_though_its_leader_los
 
 KINDS = [*get_args(m.AuditRequest), *m.AUDIT_REPLIES.values(), m.Proofs, m.AskSeals, m.Seals]
 AFTER_A_LOSS = m.AskRecords, m.KeptRecords, m.AskHead, m.SignedHead
+IN_A_LARGE_FLEET = m.AskLook, m.LookOpenings
+"""`test_look` loses these."""
 
 
-@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LOSS])
+@pytest.mark.parametrize("kind", [kind for kind in KINDS if kind not in AFTER_A_LOSS + IN_A_LARGE_FLEET])
 def test_a_lost_message_to_or_from_the_auditor_is_made_good(kind):
     lost = []
 

@@ -12,6 +12,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.auditor.log import LookFixed
+from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.scenario.markets import GENERATORS, HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -81,6 +82,21 @@ def test_an_auditor_that_offers_no_look_is_asked_for_none(caplog):
         return replace(message, may_look=False) if isinstance(message, m.AuditStanding) else message
 
     assert played(cluster_of(wrap=altering(as_an_earlier_release))) == [2, 2, 2] and logged(caplog) == []
+
+
+@pytest.mark.parametrize("kind", [m.AskLook, m.LookOpenings])
+def test_a_lost_message_to_or_from_the_auditor_is_made_good(kind):
+    lost = []
+
+    class Lossy(Relay):
+        def send(self, peers, message):
+            if isinstance(message, kind) and len(lost) < 3:
+                lost.append(message)
+            else:
+                self.world.send(peers, message)
+
+    assert played(cluster_of(wrap=lambda _, world, build: build(Lossy(world)))) == [1, 1, 1]
+    assert len(lost) == 3
 
 
 def unheard(_, message):
