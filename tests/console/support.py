@@ -40,15 +40,19 @@ from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig, open_ledger
+from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.signer import Signer
+from hushgrid.ledger.times import StoredTimes
 from hushgrid.market.connection import GridBid, Terms
 from hushgrid.market.controls import AtGate, Posted
 from hushgrid.market.events import Programme
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import CellHealth, Health
 from hushgrid.protocol.messages import HostHealth
+from hushgrid.protocol.messages.times import CellTimes, Waited
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import sign_record
+from hushgrid.protocol.times import CellsOfAPass, IntervalTimes, TimedCell, TimedStep
 from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig, GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
@@ -291,3 +295,24 @@ def write_certificate(folder: Path) -> None:
     pem, plain = serialization.Encoding.PEM, serialization.NoEncryption()
     (folder / "tls.crt").write_bytes(certificate.public_bytes(pem))
     (folder / "tls.key").write_bytes(key.private_bytes(pem, serialization.PrivateFormat.PKCS8, plain))
+
+
+def stored_times(site: Site) -> StoredTimes:
+    return StoredTimes(open_notices(site.config.ledger), Signer.from_files(site.config))
+
+
+def a_stall(interval: int, stall_s: float) -> IntervalTimes:
+    """Returns the times of an interval in which host 77 of cell 3 stalled for so long."""
+    wait = Waited(77, "bid", "paid", 0.1, 0.1 + stall_s, stall_s)
+    slow = CellTimes(
+        0.05, 0.25 + stall_s, 0.1, 0.15, 0.1 + stall_s, 0.15 + stall_s, 0.2 + stall_s, 1, waits=(wait,)
+    )
+    usual = CellTimes(0.05, 0.25, 0.1, 0.15, 0.17, 0.2, 0.22, 1)
+    cells = CellsOfAPass(9, 0, [], TimedCell(3, 1, slow), TimedCell(5, 0, usual))
+    steps = [
+        TimedStep("consulting", 0.05, 1),
+        TimedStep("summing", 0.2 + stall_s, 1, cells),
+        TimedStep("opening", 0.2, 5),
+        TimedStep("delivering", 0.35, last_cell=4),
+    ]
+    return IntervalTimes(interval, 1, steps, round(0.8 + stall_s, 3))

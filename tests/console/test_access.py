@@ -6,7 +6,7 @@ import pytest
 
 from hushgrid.console import access
 from hushgrid.protocol.messages import HostHealth, PriceChecks
-from tests.console.support import HOMES, Site, bearer
+from tests.console.support import HOMES, Site, a_stall, bearer, stored_times
 
 PEOPLE = {"operator", "viewer"}
 ALLOWED = {
@@ -17,6 +17,7 @@ ALLOWED = {
     "/api/schedule": PEOPLE,
     "/api/schedule/{interval}": PEOPLE,
     "/api/history": PEOPLE,
+    "/api/times/{interval}": PEOPLE,
     "/api/health": PEOPLE,
     "/api/stream": PEOPLE,
     "/api/forecast": PEOPLE,
@@ -43,7 +44,7 @@ CHANGES = {
 
 
 def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
-    site.commit()
+    stored_times(site).add(a_stall(site.commit().interval, 0.2))
     client = site.client(site.board(), role=None)
     described = client.get("/openapi.json", headers=bearer(site.secrets["viewer"])).json()["paths"]
     assert set(described) - {*ALLOWED, *CHANGES} == {

@@ -56,6 +56,7 @@ def test_no_response_holds_a_homes_bid_or_setpoint(tmp_path: Path) -> None:
             client.get(launcher.prepared.console_links[0])
             eventually(lambda: client.get("/api/health").json()["finished"])
             eventually(lambda: client.get("/api/schedule/1").json()["clearing_s"])
+            eventually(lambda: client.get(f"/api/times/{INTERVALS - 1}").is_success)
             health, history = client.get("/api/health").json(), client.get("/api/history").json()["intervals"]
             served = everything_served(client)
         launcher.collect()

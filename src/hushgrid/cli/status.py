@@ -8,14 +8,19 @@ import os
 import ssl
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import closing, suppress
 from datetime import datetime
 from pathlib import Path
+from typing import TypeVar
 
 import httpx
 
 from hushgrid.console.board import Board
 from hushgrid.console.health_views import ClusterHealth, CoordinatorState
-from hushgrid.console.views import Refusal, Summary, power_text
+from hushgrid.console.times import none_are_kept
+from hushgrid.console.views import Refusal, Summary, View, power_text
+from hushgrid.console.waterfall import Waterfall
+from hushgrid.protocol.ledger import Unavailable
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import load_config
@@ -24,61 +29,116 @@ _TOKEN_VARIABLE = "HUSHGRID_TOKEN"
 _TIMEOUT_S = 10.0
 _MOST_NAMED = 12
 _LOOK_FOR_DAMAGE_S = 3.0
+_RECENT = "newest", "slowest"
+
+Answer = TypeVar("Answer", bound=View)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("source", metavar="CONFIG|URL", help="a coordinator's TOML file, or its console")
     parser.add_argument("--token", help=f"for a URL; default ${_TOKEN_VARIABLE}, which others can't see")
     parser.add_argument("--ca-file", help="the PEM certificate to trust for an https URL")
+    parser.add_argument(
+        "--times",
+        metavar="INTERVAL",
+        type=_interval,
+        help="show instead where an interval's time went: its number, `newest`, or `slowest` of the last 288",
+    )
     # Only the form of the output, so no gain to measure. Off for people, on for programs. See
     # journal/design/console.md.
-    parser.add_argument("--json", action="store_true", help="print it as /api/health does")
+    parser.add_argument("--json", action="store_true", help="print it as the API does")
+
+
+def _interval(text: str) -> int | str:
+    if not (text in _RECENT or text.isdecimal()):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an interval's number, `newest` or `slowest`")
+    return text if text in _RECENT else int(text)
 
 
 def main(arguments: argparse.Namespace) -> int:
+    source: _Console | _Files
     if arguments.source.startswith(("http://", "https://")):
-        health = _ask(arguments.source, arguments.token or os.environ.get(_TOKEN_VARIABLE), arguments.ca_file)
+        source = _Console(
+            arguments.source, arguments.token or os.environ.get(_TOKEN_VARIABLE), arguments.ca_file
+        )
     else:
-        health = _read(Path(arguments.source))
-    print(health.model_dump_json() if arguments.json else "\n".join(_lines(health)))
+        source = _Files(Path(arguments.source))
+    with closing(source):
+        if arguments.times is not None:
+            times = source.times(arguments.times)
+            print(times.model_dump_json() if arguments.json else "\n".join(times.lines()))
+            return 0
+        health = source.health()
+        print(health.model_dump_json() if arguments.json else "\n".join(_lines(health, source)))
     return int(any(problem.severity == "critical" for problem in health.problems))
 
 
-def _read(path: Path) -> ClusterHealth:
-    board = Board(load_config(path, CoordinatorConfig))
-    board.records.poll()
-    if board.records.recent.error is None:
-        board.poll_notices()
-    board.damage.look(_LOOK_FOR_DAMAGE_S)
-    board.poll_health()
-    board.close()
-    return board.health
+class _Files:
+    def __init__(self, path: Path) -> None:
+        self._board = board = Board(load_config(path, CoordinatorConfig))
+        self.close = board.close
+        board.records.poll()
+        if board.records.recent.error is None:
+            board.poll_notices()
+
+    def health(self) -> ClusterHealth:
+        self._board.damage.look(_LOOK_FOR_DAMAGE_S)
+        self._board.poll_health()
+        return self._board.health
+
+    def times(self, interval: int | str) -> Waterfall:
+        if problem := self._board.records.recent.error:
+            raise BadInput(f"the ledger can't be read: {problem}")
+        try:
+            times = self._board.times.find(interval)
+        except Unavailable as error:
+            raise BadInput(f"the ledger can't be read: {error}") from error
+        if times is None:
+            raise BadInput(none_are_kept(interval))
+        return Waterfall.of(times, {})
 
 
-def _ask(url: str, token: str | None, ca_file: str | None) -> ClusterHealth:
-    if not token or not token.isascii():
-        raise BadInput(f"a URL needs a token: set ${_TOKEN_VARIABLE}, or make one with `hushgrid token`")
-    try:
-        trust = ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise BadInput(f"{ca_file}: is not a PEM certificate: {error}") from error
-    headers = {"Authorization": f"Bearer {token.strip()}"}
-    try:
-        address = httpx.URL(url).join("api/health")
-        response = httpx.get(address, headers=headers, verify=trust, timeout=_TIMEOUT_S)
-        if response.is_success:
-            return ClusterHealth.model_validate_json(response.content)
-        raise BadInput(f"{address} refused: {Refusal.model_validate_json(response.content).detail}")
-    except (httpx.HTTPError, httpx.InvalidURL) as error:
-        raise BadInput(f"the console does not answer ({error}); is its coordinator running?") from error
-    except ValueError as error:
-        raise BadInput("what answers at that URL is not a hushgrid console") from error
+class _Console:
+    def __init__(self, url: str, token: str | None, ca_file: str | None) -> None:
+        if not token or not token.isascii():
+            raise BadInput(f"a URL needs a token: set ${_TOKEN_VARIABLE}, or make one with `hushgrid token`")
+        try:
+            self._trust = ssl.create_default_context(cafile=ca_file)
+        except OSError as error:
+            raise BadInput(f"{ca_file}: is not a PEM certificate: {error}") from error
+        self._url = url
+        self._headers = {"Authorization": f"Bearer {token.strip()}"}
+
+    def close(self) -> None:
+        """It holds nothing open."""
+
+    def health(self) -> ClusterHealth:
+        return self._ask("api/health", ClusterHealth)
+
+    def times(self, interval: int | str) -> Waterfall:
+        return self._ask(f"api/times/{interval}", Waterfall)
+
+    def _ask(self, path: str, kind: type[Answer]) -> Answer:
+        try:
+            address = httpx.URL(self._url).join(path)
+            response = httpx.get(address, headers=self._headers, verify=self._trust, timeout=_TIMEOUT_S)
+            if response.is_success:
+                return kind.model_validate_json(response.content)
+            raise BadInput(f"{address} refused: {Refusal.model_validate_json(response.content).detail}")
+        except (httpx.HTTPError, httpx.InvalidURL) as error:
+            raise BadInput(f"the console does not answer ({error}); is its coordinator running?") from error
+        except ValueError as error:
+            raise BadInput("what answers at that URL is not a hushgrid console") from error
 
 
-def _lines(health: ClusterHealth) -> Iterator[str]:
+def _lines(health: ClusterHealth, source: _Console | _Files) -> Iterator[str]:
     rows = list(_interval_rows(health.newest, health.deadline_s)) if health.newest else []
     if health.newest and (now := health.standing) and now.state != health.newest.status:
         rows.append(("now", f"interval {now.interval} is {now.state.upper()}"))
+    for which in _RECENT:
+        with suppress(BadInput):  # the rest of the status must show without them
+            times = source.times(which)
+            rows.append((f"{which} time", f"interval {times.interval}: {times.why}"))
     rows += _coordinator_rows(health.coordinator) if health.coordinator else []
     for problem in health.problems:
         rows += [(problem.severity.upper(), problem.message), ("", f"{problem.cost} {problem.action}")]

@@ -31,6 +31,7 @@ _PEOPLE: tuple[Role, ...] = ("operator", "viewer")
 _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/schedule": _PEOPLE,
     "/api/history": _PEOPLE,
+    "/api/times/": _PEOPLE,
     "/api/stream": _PEOPLE,
     "/api/health": _PEOPLE,
     "/api/forecast": _PEOPLE,

@@ -23,7 +23,7 @@ def routes(board: Board) -> APIRouter:
 
     @router.get("/alarms")
     async def ended_alarms(request: Request) -> list[EndedProblem]:
-        """The last 100 problems that this console has seen end, newest first. /api/health has the rest."""
+        """The last 100 problems that this console has seen end, newest first. They outlast a restart."""
         ended = board.alarms.ended
         return ended if request.state.token.role == "operator" else list(map(without_names_of_homes, ended))
 

@@ -10,6 +10,7 @@ from hushgrid.console.problems.problem import Acknowledgement, EndedProblem, Pro
 from hushgrid.market.controls import checked, with_checksum
 
 _ENDED_KEPT = 100
+_ABOUT_KEPT = 100
 _AT_EVERY_START = ("ledger_unreachable", "coordinator_silent")
 _START_S = 5.0
 
@@ -43,21 +44,34 @@ class Alarms:
         """Every console's, as last read from beside the ledger."""
         self.own: dict[str, Acknowledged] = {}
         """This console's, which count even while the ledger is away."""
-        self.ended: list[EndedProblem] = []
-        """The newest first."""
+        self.earlier: list[EndedProblem] = []
+        """Those from before this console started."""
+        self._ended: list[EndedProblem] = []
         self._present: dict[str, Problem] = {}
+        self._at_worst: dict[str, Problem] = {}
+
+    @property
+    def ended(self) -> list[EndedProblem]:
+        """Returns the newest first."""
+        return [*self._ended, *self.earlier][:_ENDED_KEPT]
+
+    def if_it_stopped(self, now: float) -> list[EndedProblem]:
+        """Returns the present problems as the next console is to remember them."""
+        return [EndedProblem(**dict(each), until=now, unwatched=True) for each in self._worth_keeping(now)]
 
     def follow(self, problems: list[Problem], now: float) -> list[Problem]:
         """Returns the same problems, with their times and their acknowledgements."""
         present: dict[str, Problem] = {problem.code: self._dated(problem, now) for problem in problems}
-        over = [problem for code, problem in self._present.items() if code not in present]
-        if now < self._started_at + _START_S:
-            over = [problem for problem in over if problem.code not in _AT_EVERY_START]
-        if over:
+        if over := [problem for problem in self._worth_keeping(now) if problem.code not in present]:
             ended = [EndedProblem(**dict(problem), until=now) for problem in over]
-            self.ended = [*ended, *self.ended][:_ENDED_KEPT]
+            self._ended = [*ended, *self._ended][:_ENDED_KEPT]
         self._present = present
+        self._at_worst = {code: _at_worst(it, self._at_worst.get(code, it)) for code, it in present.items()}
         return list(present.values())
+
+    def _worth_keeping(self, now: float) -> list[Problem]:
+        usual = _AT_EVERY_START if now < self._started_at + _START_S else ()
+        return [problem for problem in self._at_worst.values() if problem.code not in usual]
 
     def _dated(self, problem: Problem, now: float) -> Problem:
         before = self._present.get(problem.code, problem)
@@ -71,6 +85,14 @@ class Alarms:
             elif each.at >= since:
                 dated["acknowledged_earlier"] = Acknowledgement(by=each.by, at=each.at)
         return problem.model_copy(update=dated)
+
+
+def _at_worst(problem: Problem, before: Problem) -> Problem:
+    """Returns the problem in the words of its worst moment, and about all that it has concerned."""
+    worst = max(problem, before, key=lambda each: (each.severity == "critical", each.extent))
+    about = [*dict.fromkeys([*before.about, *problem.about])][:_ABOUT_KEPT]
+    worded = {name: getattr(worst, name) for name in ("severity", "message", "cost", "action", "extent")}
+    return problem.model_copy(update=worded | {"about": about})
 
 
 def _is_worse(problem: Problem, before: Problem | Acknowledged) -> bool:

@@ -2,9 +2,12 @@
 
 import asyncio
 import math
-from typing import Annotated
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Annotated, Literal, TypeVar
 
 from fastapi import APIRouter, HTTPException, Path, Query, Request, Response
+from pydantic import Field
 
 from hushgrid.console.board import Board
 from hushgrid.console.health_views import ClusterHealth, MissingHost
@@ -14,6 +17,7 @@ from hushgrid.console.records import RECENT_RECORDS, Recent
 from hushgrid.console.reissue import Reissue
 from hushgrid.console.replies import Answers, Slots, refusals
 from hushgrid.console.standing import DOUBTS
+from hushgrid.console.times import clearing_times, none_are_kept
 from hushgrid.console.views import (
     ForecastHour,
     HistoryPage,
@@ -21,9 +25,12 @@ from hushgrid.console.views import (
     Summary,
     forecast_of,
 )
+from hushgrid.console.waterfall import Waterfall
 from hushgrid.ledger.genuine import has_signatures
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import Record
+
+T = TypeVar("T")
 
 
 class Archive:
@@ -60,8 +67,20 @@ class Archive:
     async def span(self, recent: Recent, first: int, end: int) -> list[Record]:
         if first >= recent.first:
             return self._records.span(recent, first, end)
+        return await self.read(lambda: self._records.span(recent, first, end))
+
+    async def read(self, blocking: Callable[[], T]) -> T:
         with self._slots.take():
-            return await asyncio.to_thread(self._records.span, recent, first, end)
+            return await asyncio.to_thread(blocking)
+
+    async def clearing_s(self, records: list[Record]) -> dict[int, float]:
+        """Returns those that are known. An answer about records does not fail for want of them."""
+        known = self._board.clearing_s
+        if records and records[0].interval < self._records.recent.first:
+            with suppress(Unavailable):
+                first, end = records[0].interval, records[-1].interval + 1
+                return clearing_times(await self.read(lambda: self._board.times.between(first, end))) | known
+        return known
 
     async def one(self, interval: int) -> Record:
         records = await self.span(self.recent(interval + 1), interval, interval + 1)
@@ -97,22 +116,31 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     @router.get("/schedule/{interval}", responses=refusals(404, 424, 429))
     async def past_schedule(interval: Annotated[int, Path(ge=0)], request: Request) -> Schedule:
         record = await archive.one(interval)
-        return Schedule.in_full(record, board.clearing_s.get(interval), [], _is_operator(request))
+        clearing_s = await archive.clearing_s([record])
+        return Schedule.in_full(record, clearing_s.get(interval), [], _is_operator(request))
+
+    @router.get("/times/{interval}", responses=refusals(404, 424, 429))
+    async def interval_times(
+        interval: Annotated[int, Field(ge=0)] | Literal["newest", "slowest"], request: Request
+    ) -> Waterfall:
+        """Where its time went. The slowest is that of the newest 288. A viewer is told of no host."""
+        if (times := await archive.read(lambda: board.times.find(interval))) is None:
+            raise HTTPException(404, none_are_kept(interval))
+        return Waterfall.of(times, board.names if _is_operator(request) else None)
 
     @router.get("/history", response_model=HistoryPage, responses=refusals(424, 429))
     async def history(
         first: Annotated[int | None, Query(ge=0, description="Without it, the newest intervals.")] = None,
         limit: Annotated[int, Query(ge=1, le=RECENT_RECORDS)] = RECENT_RECORDS,
     ) -> Response:
-        recent, clearing_s = (
-            archive.recent(math.inf if first is None else first + limit + 1),
-            board.clearing_s,
-        )
+        recent = archive.recent(math.inf if first is None else first + limit + 1)
         start = max(0, recent.end - limit) if first is None else first
         records = await archive.span(recent, start, start + limit)
+        known = board.clearing_s
+        clearing_s = await archive.clearing_s(records)
         return of_records.get(
-            (recent, clearing_s),
-            (start, limit),
+            (recent, known),
+            (start, limit, len(clearing_s)),
             lambda: HistoryPage(
                 intervals=[Summary.of(record, clearing_s.get(record.interval)) for record in records],
                 next=start + limit if start + limit < recent.end else None,

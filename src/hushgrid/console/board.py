@@ -1,7 +1,8 @@
-"""All that the console knows, kept current by five threads, so that a request only reads memory.
+"""All that the console knows, kept current by six threads, so that a request only reads memory.
 
-They follow the ledger, what is posted beside it, the auditor and the coordinator's report, and scrub the
-ledger, because each can stall alone. Each replaces its attributes whole, so readers need no lock.
+They follow the ledger, what is posted beside it, the auditor and the coordinator's report, scrub the ledger
+and store the alarms, because each can stall alone. Each replaces its attributes whole, so readers need no
+lock.
 """
 
 import logging
@@ -12,6 +13,7 @@ from contextlib import suppress
 
 import msgspec
 
+from hushgrid.console.alarm_history import AlarmHistory
 from hushgrid.console.alarms import Alarms, acknowledgements
 from hushgrid.console.catching_up import CatchingUp
 from hushgrid.console.damage import Damage
@@ -26,6 +28,7 @@ from hushgrid.console.records import RECENT_RECORDS, Recent, Records
 from hushgrid.console.reissue import Reissue, reissue
 from hushgrid.console.report import Report, if_live
 from hushgrid.console.standing import slow_for_s, standing_of
+from hushgrid.console.times import Times, clearing_times
 from hushgrid.fleet.ledger_access import is_shared_key
 from hushgrid.ledger.genuine import GenuineReader
 from hushgrid.ledger.location import open_reader
@@ -33,6 +36,7 @@ from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.posts import Posts
 from hushgrid.ledger.signed_notices import SignedNotices
 from hushgrid.ledger.signer import Signer
+from hushgrid.ledger.times import StoredTimes
 from hushgrid.market.controls import Posted
 from hushgrid.market.event_rules import EventRules
 from hushgrid.protocol.ledger import Unavailable
@@ -68,13 +72,15 @@ class Board:
         self._read_at: float | None = None
         """When its thread last finished a look at the ledger, by the monotonic clock."""
         self.damage = Damage(self.reader)
+        self.times = Times(StoredTimes(self._store, signer))
         self.clearing_s: dict[int, float] = {}
-        """For the recent intervals that this coordinator led."""
+        """For the recent intervals."""
         self._report_file = config.data_dir / HEALTH_FILE
         self._report: Report | None = None
         self._shares_a_key = config.ledger.cert_file is not None and is_shared_key(config.ledger.cert_file)
         self._started_at = time.time()
         self.alarms = Alarms(self._started_at)
+        self._history = AlarmHistory(self.alarms, self.notices, config.number)
         self._health = self._diagnose(self._started_at)
 
     @property
@@ -127,7 +133,13 @@ class Board:
     def start(self) -> None:
         with suppress(BadInput):  # read once here, or every thread would read it at the same time
             self.directory()
-        for poll in (self._poll_records, self.poll_notices, self._scrub, self._poll_and_log):
+        for poll in (
+            self._poll_records,
+            self.poll_notices,
+            self._scrub,
+            self._poll_and_log,
+            self.keep_alarms,
+        ):
             threading.Thread(target=_repeat, args=(poll,), daemon=True).start()
         threading.Thread(target=_repeat, args=(self.poll_auditor, AWAITS_THE_AUDITOR_S), daemon=True).start()
 
@@ -142,6 +154,11 @@ class Board:
             if (recent := self.records.recent).error is None:
                 self.orders.follow(posted, recent.records)
             self.alarms.shared = acknowledgements(self.notices.notice("acknowledged"))
+            self.times.poll(recent.records)
+
+    def keep_alarms(self) -> None:
+        with suppress(Unavailable, BadInput):  # it tries again
+            self._history.keep(time.time())
 
     def poll_auditor(self) -> None:
         """Learns its time, and which posts it holds."""
@@ -159,11 +176,12 @@ class Board:
             self._report = msgspec.json.decode(self._report_file.read_bytes(), type=Report)
         live = if_live(self._report, now)
         self.records.clock.reported_error_s = live.clock_error_s if live else None
-        if self._report is not None:
-            merged = self.clearing_s | self._report.health.clearing_s
-            clearing_s = dict(sorted(merged.items())[-RECENT_RECORDS:])
-            if clearing_s != self.clearing_s:
-                self.clearing_s = clearing_s
+        reported = (
+            self._report.health.clearing_s if self._report else {}
+        )  # the store may have yet to take these
+        merged = self.clearing_s | clearing_times(self.times.recent) | reported
+        if (clearing_s := dict(sorted(merged.items())[-RECENT_RECORDS:])) != self.clearing_s:
+            self.clearing_s = clearing_s
         with suppress(BadInput):  # the coordinator reports a directory that it can't use
             self.layout = layout_of(self.directory())
         health = self._diagnose(now)
@@ -174,6 +192,9 @@ class Board:
         health = diagnose(
             recent, self.damage, report, self.timetable, self.layout, self.names, now, self._started_at
         )
+        if newest := health.newest:
+            timed = newest.model_copy(update={"clearing_s": self.clearing_s.get(newest.interval)})
+            health = health.model_copy(update={"newest": timed})
         health.problems.extend(control_problems(recent.head, self.posted, self.orders.lost))
         health.problems.extend(ven_problems(self.ven_failures))
         if self._shares_a_key:

@@ -28,7 +28,6 @@ def diagnose(
     watching_since: float,
 ) -> ClusterHealth:
     head = recent.head
-    clearing_s = report.health.clearing_s.get(head.interval) if report and head else None
     live = if_live(report, now)
     state = state_of(live) if live else None
     late_s = ledger.seconds_late(recent, timetable, now, watching_since)
@@ -63,7 +62,7 @@ def diagnose(
     return ClusterHealth(
         at=now,
         problems=problems,
-        newest=Summary.of(head, clearing_s) if head else None,
+        newest=Summary.of(head, None) if head else None,
         coordinator=state,
         period_s=timetable.period_s,
         deadline_s=timetable.deadline_s,

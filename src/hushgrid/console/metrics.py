@@ -5,7 +5,7 @@ records, so that they are the same on every coordinator and survive a restart.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from typing import get_args
 
@@ -18,6 +18,8 @@ from hushgrid.console.board import Board
 from hushgrid.console.health_views import CoordinatorState
 from hushgrid.console.problems.advice import ProblemCode
 from hushgrid.console.views import Summary
+from hushgrid.console.waterfall import STAGES
+from hushgrid.protocol.times import IntervalTimes
 
 _QUANTILES = (0.5, 0.99, 1.0)
 
@@ -49,10 +51,44 @@ class ClusterMetrics(Collector):
         fresh = [record for record in records if record.status == "fresh"]
         commit_s = _quantiles([record.committed_at - record.gate_closed_at for record in fresh])
         yield _gauges("recent_commit_seconds", "Gate closure to commit, when fresh.", "rank", commit_s)
-        led = self._board.clearing_s
-        clearing_s = _quantiles([led[record.interval] for record in fresh if record.interval in led])
-        about = "Clearing time of the fresh intervals that this coordinator led."
-        yield _gauges("recent_clearing_seconds", about, "rank", clearing_s)
+        known = self._board.clearing_s
+        clearing_s = _quantiles([known[record.interval] for record in fresh if record.interval in known])
+        yield _gauges("recent_clearing_seconds", "Clearing time of the fresh intervals.", "rank", clearing_s)
+        longest: dict[str, float] = {}
+        for times in self._board.times.recent.values():
+            longest |= {name: max(it, longest.get(name, 0.0)) for name, it in _by_step(times).items()}
+        yield _gauges(
+            "recent_longest_step_seconds", "The most that one interval spent on it.", "step", longest
+        )
+        if newest := self._board.times.newest():
+            yield from _times(newest)
+
+
+def _by_step(times: IntervalTimes) -> dict[str, float]:
+    took_s: defaultdict[str, float] = defaultdict(float)
+    for step in times.steps:
+        took_s[step.name] += step.took_s
+    return took_s
+
+
+def _times(times: IntervalTimes) -> Iterator[Metric]:
+    """No host is named, and the cell is a value, so that the number of series is fixed."""
+    yield from _gauge("timed_interval", "The newest interval that has been delivered.", times.interval)
+    yield _gauges("step_seconds", "What that interval spent on each step.", "step", _by_step(times))
+    openings = sum(step.auditor_requests for step in times.steps if step.name == "opening")
+    yield from _gauge("openings", "How often it asked the auditor to open a total.", openings)
+    passes = [step for step in times.steps if step.cells and step.name == "summing"]
+    cells = max(passes, key=lambda step: step.took_s).cells if passes else None
+    if cells and (slowest := cells.slowest):
+        yield from _gauge("slowest_cell", "The cell that answered last, in its longest pass.", slowest.cell)
+        for which, cell in (("slowest", slowest), ("median", cells.median or slowest)):
+            reached = ((stage.removesuffix("_s"), getattr(cell.times, stage)) for stage in STAGES)
+            stages = {stage: at_s for stage, at_s in reached if at_s is not None}
+            yield _gauges(
+                f"{which}_cell_seconds", "From the gate to each stage of that pass.", "stage", stages
+            )
+        waited_s = max((wait.until_s - wait.from_s for wait in slowest.times.waits), default=0.0)
+        yield from _gauge("slowest_cell_wait_seconds", "Its longest wait for one host.", waited_s)
 
 
 def _newest(newest: Summary) -> Iterator[Metric]:
@@ -78,7 +114,7 @@ def _newest(newest: Summary) -> Iterator[Metric]:
         "passes": ("Passes that the interval took.", newest.passes),
         "rounds": ("Rounds of all its passes.", newest.rounds),
         "commit_seconds": ("From gate closure to commit.", newest.commit_s),
-        "clearing_seconds": ("From gate closure until the last host acted. Leader only.", newest.clearing_s),
+        "clearing_seconds": ("From gate closure until the last host acted.", newest.clearing_s),
     }
     for name, (about, value) in values.items():
         yield from _gauge(name, about, value)

@@ -49,7 +49,11 @@ class Problem(View):
 
 
 class EndedProblem(Problem):
+    """It has the wording of its worst moment, and `about` has all that it ever concerned."""
+
     until: float
+    unwatched: bool = False
+    """This console stopped at about `until`, so the problem may have gone on."""
 
 
 _AnyProblem = TypeVar("_AnyProblem", bound=Problem)

@@ -19,8 +19,9 @@ function acknowledger({ code, title, since, until, worsened_at, acknowledged }) 
   return button("Acknowledge", () => send(path).catch((error) => showFailure(`Not acknowledged: ${title}.`, error)));
 }
 
-function times({ since, until, acknowledged, acknowledged_earlier: earlier }) {
+function times({ since, until, acknowledged, acknowledged_earlier: earlier, unwatched }) {
   const parts = since ? [until ? `${dated(since)} to ${dated(until)}.` : `Since ${dated(since)}.`] : [];
+  if (unwatched) parts.push("The console stopped then, so it may have gone on.");
   if (acknowledged) parts.push(`Acknowledged by ${acknowledged.by}, ${dated(acknowledged.at)}.`);
   else if (earlier) parts.push(`It got worse after ${earlier.by} acknowledged it, ${dated(earlier.at)}.`);
   return element("small", "", parts.join(" "));
@@ -28,6 +29,7 @@ function times({ since, until, acknowledged, acknowledged_earlier: earlier }) {
 
 function alarm(problem, className) {
   const advice = problem.until ? [] : [labelled("Effect:", problem.cost), labelled("What to do:", problem.action)];
+  if (problem.until && problem.about.length > 1) advice.push(labelled("In all, it concerned:", problem.about.join(", ")));
   const words = element("div", "", element("p", "", problem.message), ...advice, times(problem));
   return element("article", className, element("h3", "", problem.until ? `Ended: ${problem.title}` : problem.title), acknowledger(problem), words);
 }

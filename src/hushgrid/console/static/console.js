@@ -10,6 +10,7 @@ import { showHistory } from "./history.js";
 import { showHosts } from "./hosts.js";
 import { showServices } from "./services.js";
 import { byId, clock, dated, number, power, seconds, showFailure } from "./text.js";
+import { showTimes } from "./times.js";
 
 const POLL_MS = 1000;
 let latest, schedule, forecast, charted, heardAt;
@@ -70,7 +71,6 @@ function showCoordinator(state) {
   const concentrators = up.length + gone.length ? ` · concentrators ${up.length} of ${up.length + gone.length} up` : "";
   const summary = state && `${nameOf("coordinator", state.number)} · ${doing} · ${auditor}${concentrators}`;
   byId("coordinator").textContent = summary ?? "coordinator silent";
-  byId("clearing-note").textContent = state?.leading ? "from gate closure" : "only the leader knows when all acted";
   showChecks(state?.device_checks, state?.leading);
 }
 
@@ -139,7 +139,7 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
-  const parts = [showCharts, showAlarmList, showEvents, () => showControls(schedule, health)];
+  const parts = [showCharts, showTimes, showAlarmList, showEvents, () => showControls(schedule, health)];
   const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
   const failure = outcomes.find((outcome) => outcome.reason)?.reason;

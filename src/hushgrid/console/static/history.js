@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { drawHistory } from "./charts.js";
 import { downloadRows } from "./downloads.js";
 import { byId, dated, element, fill, localTime, number, offsetS, offsetText, row } from "./text.js";
+import { noteIntervalsInView } from "./times.js";
 
 const PAGE = 288;
 const USUAL_PERIOD_S = 300; // the buttons are named for it
@@ -72,6 +73,7 @@ async function redraw() {
   rows = found;
   drawHistory(rows, health, byId("whole-range").checked, zoom);
   showStale();
+  noteIntervalsInView(rows);
   showView();
   drawn = key;
 }
