@@ -193,8 +193,8 @@ class Board:
             recent, self.damage, report, self.timetable, self.layout, self.names, now, self._started_at
         )
         if newest := health.newest:
-            timed = newest.model_copy(update={"clearing_s": self.clearing_s.get(newest.interval)})
-            health = health.model_copy(update={"newest": timed})
+            newest = newest.model_copy(update={"clearing_s": self.clearing_s.get(newest.interval)})
+            health = health.model_copy(update={"newest": newest})
         health.problems.extend(control_problems(recent.head, self.posted, self.orders.lost))
         health.problems.extend(ven_problems(self.ven_failures))
         if self._shares_a_key:
@@ -203,7 +203,8 @@ class Board:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
         health.problems.sort(key=lambda problem: problem.severity != "critical")
         standing = self._standing(health, health.problems, recent)
-        return health.model_copy(update={"standing": standing})
+        timed = self.times.newest()
+        return health.model_copy(update={"standing": standing, "timed_interval": timed and timed.interval})
 
     def _standing(self, health: ClusterHealth, problems: list[Problem], recent: Recent) -> Standing:
         reissued, live = self.reissue(recent), self.live_report

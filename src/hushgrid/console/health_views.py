@@ -142,6 +142,8 @@ class ClusterHealth(View):
     currency: str | None = None
     """Of all prices, if the board has named one."""
     standing: Standing | None = None
+    timed_interval: int | None = None
+    """The newest that has all of its times, in /api/times."""
 
     def for_a_viewer(self) -> Self:
         """With counts, but nothing that tells which home is away."""

@@ -6,7 +6,8 @@ import { byId, element, fill, number, seconds } from "./text.js";
 const SHORTEST_SHOWN_S = 0.005;
 let chosen = null; // an interval. With none, it follows the newest
 let inView = [];
-let shownFor, newest;
+let newest = null;
+let shownFor;
 
 function line(step, totalS) {
   const bar = element("i", step.cells ? "of-cells" : "");
@@ -25,21 +26,24 @@ function draw(times) {
   fill(byId("steps"), times, () => steps.map((step) => line(step, totalS || 1)));
 }
 
-function drawNone(error) {
+function drawNone(why) {
+  shownFor = null;
   byId("times-note").textContent = "";
-  byId("why").textContent = error.message;
+  byId("why").textContent = why;
   fill(byId("steps"), null, () => []);
 }
 
-// It asks again until the answer is final, since a leader stores the times a moment after the record.
+// A chosen interval may have yet to get all of its times, so it is asked for again whenever another gets them.
 async function redraw() {
-  const wanted = chosen ?? newest;
-  if (wanted === undefined || wanted === shownFor) return;
-  const found = await get(`times/${chosen ?? "newest"}`).catch((error) => error);
-  if (wanted !== (chosen ?? newest)) return;
-  if (found instanceof Error) drawNone(found);
-  else draw(found);
-  shownFor = found.interval === wanted && found.clearing_s !== null ? wanted : undefined;
+  const key = () => `${chosen} ${newest}`;
+  const [asked, interval] = [key(), chosen ?? newest];
+  if (asked === shownFor) return;
+  if (interval === null) return drawNone("No recent interval has its times yet.");
+  const found = await get(`times/${interval}`).catch((error) => error);
+  if (asked !== key()) return;
+  if (found instanceof Error) return drawNone(found.message);
+  draw(found);
+  shownFor = asked;
 }
 
 function chooseTimes(interval) {
@@ -54,7 +58,7 @@ export function noteIntervalsInView(rows) {
 }
 
 export function showTimes(health) {
-  newest = health.newest?.interval;
+  newest = health.timed_interval;
   return redraw();
 }
 
