@@ -173,6 +173,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 |---|---|---|
 | [What the three pages say, and from where](pages.md) | The operator's, the home's and the members' page | |
 | [A model's review of the three pages](pages-review.md) | What a newcomer saw in them | |
+| [Every interval keeps its times](interval-times.md) | Where they are stored, what they cost, and which host to blame | |
 | [A console that can't slow clearing, or mislead](console.md) | The console as a process of its own | in part, by [pages.md](pages.md) |
 | [The home's page, and its owner's controls](home-page.md) | Controls, and who may use them | in part, by [pages.md](pages.md) and [limits-and-measured-bids.md](limits-and-measured-bids.md) |
 
