@@ -9,8 +9,9 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 |---|---|---|
 | [One prepared pass, whose total is proved](prepared-pass.md) | Seeds before the gate, three messages after it, and one equation that proves the total | |
 | [The look](the-look.md) | A blurred pass over a tenth of the cells places the window, so the fleet is summed once | |
-| [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | |
-| [The timing cases under one rule, and those that stay](timing-cases.md) | Which slow homes the one timing rule keeps in, and which it can't | |
+| [Counted rounds](counted-rounds.md) | One rule for when a host is absent, and trees of one level | |
+| [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | in part, by [counted-rounds.md](counted-rounds.md) |
+| [The timing cases under one rule, and those that stay](timing-cases.md) | Which slow homes the one timing rule keeps in, and which it can't | by [counted-rounds.md](counted-rounds.md) |
 | [Waits that add up](waits-that-add-up.md) | Simulator seeds in which healthy homes were left out, and why | |
 | [The prepared pass on real processes](prepared-pass-on-processes.md) | A kill at every step of the pass | |
 | [The prepared pass on an overloaded machine](prepared-pass-in-the-field.md) | Why overload cost homes their place, and the cure | |

@@ -1,5 +1,7 @@
 # The finer rules of timing, cells and clocks
 
+Its rules for silence, stalls, queues and last calls are superseded by [counted rounds](counted-rounds.md).
+
 [The protocol's page](../../docs/protocol.md) gives the rules that a user can notice. These are the ones behind them, each with its
 reason, as they stood at commit ead538d1. They matter to whoever changes that code. [The timing cases](timing-cases.md),
 [waits that add up](waits-that-add-up.md), [cells](cells.md) and [clocks](clocks.md) tell how each was found.

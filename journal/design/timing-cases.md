@@ -1,5 +1,7 @@
 # The timing cases under one rule, and those that stay
 
+Its rule is superseded by [counted rounds](counted-rounds.md).
+
 **The problem.** Far homes, slow disks, thin lines and lossy links each had an allowance of their own, and most needed a host's history. Eight cases were known to fail.
 [The prepared pass](prepared-pass.md) has one rule and no history. We played every old case against it, in `tests/protocol/timing/` and `tests/protocol/lies/`. All times are virtual.
 

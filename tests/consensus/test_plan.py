@@ -36,7 +36,7 @@ def test_the_homes_of_a_plan_have_two_agreed_edges_to_homes_and_form_one_group(s
 @pytest.mark.parametrize("homes", [20, 300, 3000])
 def test_trees_follow_edges_carry_most_hosts_and_leave_the_slow_alone(homes):
     plan = plan_of(fleet_of(homes), slow=[3])
-    trees = {root: plan.tree_of(root) for root, role in plan.roles.items() if role.parent is None}
+    trees = {root: [root, *role.children] for root, role in plan.roles.items() if role.parent is None}
     assert sorted(host for tree in trees.values() for host in tree) == [*range(homes)]
     assert all(plan.root_of(host) == root for root, tree in trees.items() for host in tree)
     assert all(role.parent in (None, *role.out) for role in plan.roles.values())

@@ -31,7 +31,7 @@ A_HOME = 7
 ALL_IN = ("fresh", set())
 
 in_every_form = pytest.mark.parametrize("form", ["tree", "gossip", "cells"])
-at_every_place = pytest.mark.parametrize("place", ["root", "relay", "leaf"])
+at_every_place = pytest.mark.parametrize("place", ["root", "leaf"])
 
 
 class Outcome(NamedTuple):
@@ -237,7 +237,7 @@ class Place(NamedTuple):
 
 @cache
 def home_at(place: str, form: str = "tree") -> Place:
-    """Returns a home that is a root, a relay or a leaf when all are prompt. It lists only homes."""
+    """Returns a home that is a root or a leaf when all are prompt. It lists only homes."""
     street, found = Street("cells" if form == "cells" else "tree").play(), []
     for host, begin in street.begun.items():
         role = begin.role
@@ -247,7 +247,6 @@ def home_at(place: str, form: str = "tree") -> Place:
         )
         is_there = {
             "root": role.parent is None and others[0],
-            "relay": parent and others[0],
             "leaf": parent and not role.children,
         }
         if is_there[place] and host >= GENERATORS:

@@ -1,8 +1,8 @@
 """A cell's plan for a pass: whose rows count, which edges count, and the trees that carry the rows.
 
 A home sits out if it has too little `cover`, or if it is in an island, whose sum the masks would not hide.
-Trees are the cell's to choose. That gives it nothing, since a masked row is safe to show to anyone. They are
-two deep: a deeper one waits longer for the dead, and loses more with each.
+Trees are the cell's to choose. That gives it nothing, since a masked row is safe to show to anyone. They have
+one level: a deeper one waits longer for the dead, and loses more with each.
 """
 
 from collections import defaultdict
@@ -17,8 +17,6 @@ from hushgrid.consensus.masks import edge_number
 from hushgrid.fleet.graph import Edges
 from hushgrid.market.units import Flags, Ints
 
-DEPTH = 2
-
 _Host = Annotated[int, msgspec.Meta(ge=0, lt=1 << 24)]
 _Hosts = Annotated[list[_Host], msgspec.Meta(max_length=1 << 16)]
 
@@ -31,7 +29,7 @@ class Role(msgspec.Struct, array_like=True):
     """The neighbours at the ends of its counted edges, in order of layer."""
     parent: _Host | None = None
     children: Annotated[dict[_Host, _Hosts], msgspec.Meta(max_length=1 << 12)] = {}
-    """Each with its own children."""
+    """Each with its own children. This release plans none of those."""
 
     def edges_with(self, host: int, neighbour: int) -> list[int]:
         """Returns the counted edges, either way, between this role's host and a neighbour."""
@@ -49,17 +47,12 @@ class Plan:
     needs_cover: Flags
     """By host."""
 
-    def tree_of(self, root: int) -> list[int]:
-        children = self.roles[root].children
-        return [root, *children, *(host for below in children.values() for host in below)]
-
     def neighbours_of(self, host: int) -> list[int]:
         return [*role.out, *role.into] if (role := self.roles.get(host)) else []
 
     def root_of(self, host: int) -> int:
-        while (parent := self.roles[host].parent) is not None:
-            host = parent
-        return host
+        parent = self.roles[host].parent
+        return host if parent is None else parent
 
 
 def make_plan(edges: Edges, present: Flags, homes: Ints, is_prompt: Flags, cover: Cover) -> Plan:
@@ -135,32 +128,25 @@ def _grow_trees(roles: dict[int, Role], free: set[int]) -> None:
                 by_children[children].append(root)
                 continue
             free.remove(root)
-            _grow_a_tree(roles, root, free)
+            _adopt(roles, root, free)
     for host in sorted(free):
         if host in free and (leaf := _cut_a_leaf(roles, roles[host].out)) is not None:
-            _grow_a_tree(roles, leaf, free)
-
-
-def _grow_a_tree(roles: dict[int, Role], root: int, free: set[int]) -> None:
-    for child in _adopt(roles, root, free):
-        roles[root].children[child] = _adopt(roles, child, free)
+            _adopt(roles, leaf, free)
 
 
 def _cut_a_leaf(roles: dict[int, Role], hosts: list[int]) -> int | None:
-    """Takes the first of these hosts that is at the full depth out of its tree, and returns it."""
+    """Takes the first of these hosts whose root has another child out of its tree, and returns it."""
     for host in hosts:
-        if (parent := roles[host].parent) is not None and (root := roles[parent].parent) is not None:
+        if (root := roles[host].parent) is not None and len(roles[root].children) > 1:
             roles[host].parent = None
-            del roles[parent].children[host]
-            roles[root].children[parent].remove(host)
+            del roles[root].children[host]
             return host
     return None
 
 
-def _adopt(roles: dict[int, Role], parent: int, free: set[int]) -> list[int]:
-    children = [host for host in roles[parent].into if host in free]
-    free.difference_update(children)
-    for child in children:
-        roles[child].parent = parent
-        roles[parent].children[child] = []
-    return children
+def _adopt(roles: dict[int, Role], root: int, free: set[int]) -> None:
+    for child in roles[root].into:
+        if child in free:
+            free.remove(child)
+            roles[child].parent = root
+            roles[root].children[child] = []

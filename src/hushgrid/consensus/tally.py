@@ -2,11 +2,10 @@
 
     total = roots' branches - branches of the absent + rows handed in alone ± masks of edges to the absent
 
-An absent host costs its branch, and not its tree: its parent shows what it was given, and those below it hand
-in their own rows. Its neighbours show the keys of the edges that they shared with it.
+An absent child costs only its own row, which its root shows. The children of an absent root hand in their own
+rows. The neighbours of either show the keys of the edges that they shared with it.
 """
 
-from collections import defaultdict
 from collections.abc import Collection
 
 from hushgrid.consensus.masks import ends_of, mask_from_key
@@ -34,32 +33,28 @@ class Tally:
         self._context = context
         self._carried: dict[int, list[int]] = {}
         self._cuts: dict[int, list[int]] = {}
-        """Both are by root: the hosts that its branch brings, and the highest absent ones in it."""
+        """Both are by root: the hosts that its branch brings, and the absent children in it."""
 
     @property
     def owing_cuts(self) -> dict[int, list[int]]:
-        """By parent: the absent children whose branches it has yet to show."""
-        owing = defaultdict(list)
-        for child in (child for cuts in self._cuts.values() for child in cuts if child not in self.branches):
-            parent = self.plan.roles[child].parent
-            assert parent is not None
-            owing[parent].append(child)
-        return owing
+        """By root: the absent children whose branches it has yet to show."""
+        owed = (
+            (root, [child for child in cuts if child not in self.branches])
+            for root, cuts in self._cuts.items()
+        )
+        return {root: children for root, children in owed if children}
 
     @property
     def by_tree(self) -> int:
         return sum(len(hosts) for hosts in self._carried.values() if len(hosts) > 1)
 
     def take_row(self, host: int, row: Row) -> None:
-        """A parent that gives its row when it owes a child's branch has none, so its tree is not used.
-
-        Only the root's word says that it has one.
-        """
+        """A root that gives its row when it owes a child's branch has none, so its tree is not used."""
         self.rows.setdefault(host, row)
         self.owing_row.discard(host)
-        if (root := self.plan.root_of(host)) in self._cuts and host in self.owing_cuts:
-            del self._cuts[root]
-            self.owing_row |= {*self._carried.pop(root)} - self.rows.keys()
+        if host in self._cuts and host in self.owing_cuts:
+            del self._cuts[host]
+            self.owing_row |= {*self._carried.pop(host)} - self.rows.keys()
 
     def take_branch(self, top: int, hosts: Collection[int], row: Row) -> None:
         if top in self.branches:
@@ -156,14 +151,10 @@ class Tally:
         self.owing_branch.discard(root)
         self._carried.pop(root, None)
         self._cuts.pop(root, None)
-        carried = [root] if root in self.inside else []
-        for host in carried:
-            for child in self.branches[root][0].intersection(self.plan.roles[host].children):
-                if child in self.inside:
-                    carried.append(child)
-                else:
-                    self._cuts.setdefault(root, []).append(child)
-        if carried:
-            self._carried[root] = carried
-        missing = self.inside.intersection(self.plan.tree_of(root)).difference(carried)
-        self.owing_row |= {host for host in missing if host not in self.rows}
+        children = self.plan.roles[root].children.keys()
+        brought = children & self.branches[root][0] if root in self.inside else set()
+        if root in self.inside:
+            self._carried[root] = [root, *(brought & self.inside)]
+        if absent := brought - self.inside:
+            self._cuts[root] = sorted(absent)
+        self.owing_row |= {host for host in (children - brought) & self.inside if host not in self.rows}

@@ -6,6 +6,7 @@ while the machine goes on, and each comes back as a `Done` event. So a message t
 never in the same step as that save: it is in the step that learns of its success.
 """
 
+import math
 from collections.abc import Iterable
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -103,6 +104,7 @@ class Context:
         self.wall = senses.wall
         self.entropy = senses.entropy
         self.step = Step()
+        self._wake_at = math.inf
 
     def nonce(self) -> int:
         return int.from_bytes(self.entropy(8)) >> 1
@@ -117,6 +119,14 @@ class Context:
     def do(self, job: AnyJob) -> AnyJob:
         self.step.do.append(job)
         return job
+
+    def wake_by(self, at: float) -> None:
+        """Asks for a `Tick` at that time, if the machine would sleep for longer."""
+        self._wake_at = min(self._wake_at, at) if self._wake_at > self.now() else at
+
+    def wake_in_s(self, at_most_s: float) -> float:
+        left_s = self._wake_at - self.now()
+        return min(at_most_s, left_s) if left_s > 0 else at_most_s
 
     def end_step(self) -> Step:
         step, self.step = self.step, Step()

@@ -80,7 +80,7 @@ class RouteCheck:
 
     def route(self) -> Route:
         """While somebody asks, it probes as often as a cell asks its hosts."""
-        self._probe(timeouts.ASK_EVERY_S)
+        self._probe(timeouts.PROBE_LAG_S / 2)
         return self._returns.route(time.monotonic())
 
     def tick(self) -> None:

@@ -261,9 +261,10 @@ def test_the_standard_faults_get_nobody_blamed_for_a_liars_row(form, caplog):
     assert errors == {f"host {A_HOME} gave a false row, sum or key"}
 
 
+@at_every_place
 @pytest.mark.parametrize("misdeed", MISDEEDS)
-def test_no_misdeed_of_the_testbed_costs_another_home_its_place(misdeed):
-    bad = home_at("relay").host
+def test_no_misdeed_of_the_testbed_costs_another_home_its_place(misdeed, place):
+    bad = home_at(place).host
     left_out, named = Street(wrap=misbehaving(Peer("host", bad), misdeed)).outcome(bad)
     assert {*left_out, *named} <= {bad}
 

@@ -10,7 +10,6 @@ from tests.protocol.lies.support import alter_its_branch, flipped, with_more
 from tests.protocol.street import GENERATORS, HOMES, Street, at_every_place, home_at
 
 in_both_layouts = pytest.mark.parametrize("form", ["tree", "cells"])
-with_children = pytest.mark.parametrize("place", ["root", "relay"])
 
 
 def more(branch):
@@ -25,30 +24,27 @@ def test_one_that_adds_to_its_branch_is_named_though_its_own_row_is_true(place, 
     assert street.outcome(liar) == ({liar}, {liar: "spoiled_the_total"})
 
 
-@with_children
-def test_so_is_one_that_names_a_child_whose_row_it_has_dropped(place):
-    home, street, given = home_at(place), Street(), []
+def test_so_is_one_that_names_a_child_whose_row_it_has_dropped():
+    home, street, given = home_at("root"), Street(), []
     street.alter(home.children[0], m.Branch, lambda branch: given.append(branch) or branch)
     alter_its_branch(street, home.host, lambda own: replace(own, row=(Row(own.row) - Row(given[0].row)).data))
     assert street.outcome(home.host) == ({home.host}, {home.host: "spoiled_the_total"})
 
 
-@with_children
-def test_so_is_one_that_hides_its_childrens_names_so_that_they_count_twice(place):
-    liar, street = home_at(place).host, Street()
+def test_so_is_one_that_hides_its_childrens_names_so_that_they_count_twice():
+    liar, street = home_at("root").host, Street()
     alter_its_branch(street, liar, lambda branch: replace(branch, hosts=branch.hosts[:1]))
     assert street.outcome(liar) == ({liar}, {liar: "spoiled_the_total"})
 
 
-@with_children
-def test_it_cannot_put_its_lie_in_a_childs_mouth(place):
+def test_it_cannot_put_its_lie_in_a_childs_mouth():
     def frame(said):
         if not said.evidence:
             return said
         first, *others = said.evidence.given
         return replace(said, evidence=replace(said.evidence, given=[more(first), *others]))
 
-    liar, street = home_at(place).host, Street()
+    liar, street = home_at("root").host, Street()
     alter_its_branch(street, liar, more)
     street.alter(liar, m.HandIn, frame)
     assert street.outcome(liar) == ({liar}, {liar: "nonsense"})
@@ -110,27 +106,30 @@ def test_a_false_branch_under_a_lapsed_certificate_names_nobody_and_changes_no_t
 
 
 @in_both_layouts
-def test_a_root_that_lists_a_dead_grandchild_does_not_cost_the_relay_between_them_its_place(form):
-    relay, street = home_at("relay", form), Street(form)
-    dead = relay.children[0]
-    in_its_cell = street.fleet.cell(street.fleet.cell_of(dead)).own_host[dead]
-    street.silence_at_the_gate(dead)
-    alter_its_branch(street, relay.parent, lambda own: replace(own, hosts=[*own.hosts, in_its_cell]))
-    assert street.outcome(dead) == ({dead}, {dead: "silent"})
+def test_a_root_that_lists_a_dead_host_of_another_tree_does_not_cost_that_hosts_root_its_place(form):
+    leaf, street = home_at("leaf", form), Street(form)
+    cell = street.fleet.cell(street.fleet.cell_of(leaf.host))
+    street.silence_at_the_gate(leaf.host)
+    for other in {*cell.host_numbers} - {leaf.parent, leaf.host}:
+        alter_its_branch(
+            street,
+            other,
+            lambda own: own if own.signed else replace(own, hosts=[*own.hosts, cell.own_host[leaf.host]]),
+        )
+    assert street.outcome(leaf.host) == ({leaf.host}, {leaf.host: "silent"})
 
 
-@pytest.mark.parametrize("place", ["relay", "leaf"])
 @pytest.mark.parametrize("change", [more, lambda _: None], ids=["not as signed", "withheld"])
-def test_a_branch_that_its_parent_cannot_use_costs_nobody_a_place(change, place):
+def test_a_branch_that_its_parent_cannot_use_costs_nobody_a_place(change):
     street = Street()
-    street.alter(home_at(place).host, m.Branch, change)
+    street.alter(home_at("leaf").host, m.Branch, change)
     assert street.outcome() == (set(), {})
     assert street.struck and street.record.consensus == "tree"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cell sees what passes between neighbours")
 def test_a_home_that_holds_up_only_its_neighbours_is_named():
-    street, host = Street(), home_at("relay").host
+    street, host = Street(), home_at("leaf").host
     street.alter(host, m.Branch, lambda _: None)
     assert [*street.named] == [host]
 

@@ -70,14 +70,14 @@ def test_only_the_liar_is_named_when_homes_crash_on_both_sides_of_it(misdeed, co
 
 
 def test_a_home_whose_parent_hears_nothing_is_asked_directly_and_keeps_its_place():
-    rows = []
+    rows, child = [], Peer("host", LIAR.number + 1)
 
     def send(world, peer, message):
         rows.extend([message.row] if isinstance(message, m.HandIn) and message.row else [])
         if not isinstance(message, m.Branch):
             world.send([peer], message)
 
-    cluster = cluster_for(steady(30, 1), 33, wrap=sending_through(LIAR, send))
+    cluster = cluster_for(steady(30, 1), 33, wrap=sending_through(child, send))
     cluster.run()
     (record,) = cluster.ledger.records
     assert (outcomes(cluster), audit(cluster)) == ([("fresh", set())], [])

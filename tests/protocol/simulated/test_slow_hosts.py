@@ -8,7 +8,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import CloseGate, NotePass
-from hushgrid.protocol.timeouts import MOST_FOR_TRIPS_S, REDIAL_S, SILENCE_S
+from hushgrid.protocol.timeouts import REDIAL_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -59,7 +59,7 @@ def test_a_host_whose_reply_comes_too_late_is_never_waited_for():
 @pytest.mark.slow
 @pytest.mark.parametrize("delay_s", [1.4, 2.0, 2.9, 5.0])
 def test_one_home_costs_a_bounded_time_however_slow_its_line(delay_s):
-    assert max(clearing_s(on_a_slow_line(1, delay_s))) < SILENCE_S + MOST_FOR_TRIPS_S
+    assert max(clearing_s(on_a_slow_line(1, delay_s))) < 3.4
 
 
 @pytest.mark.slow

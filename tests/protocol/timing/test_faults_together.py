@@ -112,7 +112,7 @@ def test_so_does_one_that_is_saving_the_records_of_a_long_outage():
 
 
 def test_a_tree_waits_for_a_branch_that_is_a_little_late():
-    street, relay = Street(), home_at("relay")
+    street, relay = Street(), home_at("root")
     street.delay(relay.children[0], 0.22, m.Branch)
     street.alter(LEADER, m.Ask, lambda ask: None if ask.row else ask)
     assert street.outcome() == (set(), {})

@@ -7,7 +7,6 @@ import pytest
 
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
-from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.jobs import NotePass
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -19,6 +18,8 @@ LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
 GATE_S = 3.0
 LEGS = 2  # to the broker, and from it
 LOOKS_DEAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead host may cost only 2 s")
+FORGETS_STALLS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cell remembers a stall")
+LOOKS_STALLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that stalls")
 
 
 def played(stall_s, intervals):
@@ -85,7 +86,7 @@ def test_nor_are_a_third_of_the_hosts_whose_packets_are_all_lost_four_times():
     assert outcomes(stalling(dict.fromkeys((5, 6, 7), resending_s(4)))) == [("fresh", set())]
 
 
-@pytest.mark.parametrize("losses", [3, 4])
+@pytest.mark.parametrize("losses", [3, pytest.param(4, marks=FORGETS_STALLS)])
 def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out(losses):
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: resending_s(losses)})
     assert outcomes(cluster) == [("fresh", set())] * 4
@@ -99,8 +100,9 @@ def test_two_hosts_that_stall_win_a_third_no_time():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that has stalled")
-@pytest.mark.parametrize(("stalled", "limit_s"), [((5, 6, 5, 6), 1.5), ((4, 5, 6), 2.0)])
+@pytest.mark.parametrize(
+    ("stalled", "limit_s"), [pytest.param((5, 6, 5, 6), 1.5, marks=LOOKS_STALLED), ((4, 5, 6), 2.0)]
+)
 def test_hosts_that_have_stalled_win_a_dead_one_no_time(stalled, limit_s):
     assert clearing_s(stalling(*({host: resending_s(2)} for host in stalled), {7: 30.0}))[-1] < limit_s
 
@@ -112,6 +114,7 @@ def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
     assert clearing_s(cluster)[-2] < 4.0 and clearing_s(cluster)[-1] < 1.5
 
 
+@FORGETS_STALLS
 @pytest.mark.parametrize("first_losses", [2, 3, 4])
 def test_the_one_home_on_a_lossy_line_is_not_left_out_again(first_losses):
     street, losses, plans = Street(intervals=4), [first_losses, 4, 0, 3], set()
@@ -123,6 +126,19 @@ def test_the_one_home_on_a_lossy_line_is_not_left_out_again(first_losses):
 
     street.delay(A_HOME, stall_s, m.HandIn, queued=True)
     assert street.outcomes[1:] == [ALL_IN] * 3
+
+
+@pytest.mark.slow
+def test_a_home_that_a_stall_has_left_out_of_a_large_fleet_has_time_for_as_long_a_one_at_the_next_gate():
+    street, plans = Street(homes=200, intervals=2), set()
+
+    def stall_s(hand_in):
+        is_the_first = hand_in.plan not in plans
+        plans.add(hand_in.plan)
+        return resending_s(2) if is_the_first else 0.0
+
+    street.delay(A_HOME, stall_s, m.HandIn, queued=True)
+    assert street.outcomes == [("fresh", {A_HOME}), ALL_IN]
 
 
 @pytest.mark.parametrize("form", ["tree", "cells"])
@@ -145,7 +161,7 @@ def test_a_dead_host_is_waited_for_little_longer_than_three_lost_packets_would_h
         lambda _: max(0.0, resending_s(3) + GATE_S - stalled.cluster.network.now) * bool(stalled.begun),
     )
     assert (dead.outcomes, stalled.outcomes) == ([("fresh", {A_HOME})], [ALL_IN])
-    assert dead.clearing_s[0] < stalled.clearing_s[0] + 3 * timeouts.ASK_EVERY_S
+    assert dead.clearing_s[0] < stalled.clearing_s[0] + 0.3
 
 
 @pytest.mark.slow

@@ -59,7 +59,7 @@ def test_a_directory_in_mid_clearing_costs_no_interval_that_one_pass_would_clear
     def played(changes_the_directory: bool) -> Street:
         authority = Authority(Street(homes=HOMES).fleet)
         street = Street(homes=HOMES, deadline_s=15.0, membership=authority.membership)
-        street.delay("host", 1.6)
+        street.delay("host", 2.0)
         if changes_the_directory:
             once_at(street.cluster, "sending HandIn", 0, lambda: publish(authority))
         return street.play()
@@ -72,7 +72,6 @@ def test_a_directory_in_mid_clearing_costs_no_interval_that_one_pass_would_clear
     assert played(True).outcomes == [ALL_IN]
 
 
-@still_open("a pass that begins just before the deadline hurries lossy hosts")
 def test_a_home_that_loses_messages_is_in_any_fresh_record_of_a_leader_that_comes_late():
     def played(away_s: float) -> Street:
         street, lost_until = Street(homes=HOMES, deadline_s=15.0, first_gate_s=20.0), []

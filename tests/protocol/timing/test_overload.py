@@ -1,7 +1,6 @@
 """A cell whose homes queue for something that they share takes longer, and loses neither homes nor trees."""
 
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.cell.debtors import Debt, Patience, is_absent
 from hushgrid.protocol.device.jobs import NotePass, ProveBids
 from tests.protocol.street import A_HOME, GENERATORS, HOMES, LEADER, Street, home_at
 
@@ -65,14 +64,6 @@ def test_a_disk_is_too_slow_for_a_tree_only_if_it_stands_out():
     assert A_HOME not in in_trees(street)
 
 
-def test_a_home_whose_asks_were_held_back_still_has_time_to_answer_them():
-    debt, patience = Debt(0.0, 0.0, 0.0, asks=1), Patience(silence_s=0.6, work_s=3.0)
-    for now in (2.0, 2.1):
-        debt.note_an_ask(now, usual_pause_s=0.1)
-    assert not is_absent(debt, patience, clock=2.3, queue_ends_at=0.0)
-    assert is_absent(debt, patience, clock=2.5, queue_ends_at=0.0)
-
-
 def test_where_every_line_is_suddenly_late_one_may_be_twice_as_late():
     street = Street()
     street.delay("host", 1.5, m.HandIn | m.Branch)
@@ -82,8 +73,9 @@ def test_where_every_line_is_suddenly_late_one_may_be_twice_as_late():
 
 
 def test_a_last_call_that_is_lost_costs_nobody_their_place():
-    street, leaf = Street(), home_at("relay").children[0]
+    street, leaf = Street(), home_at("root").children[0]
     street.silence_at_the_gate(leaf)
-    street.alter(LEADER, m.Ask, lambda ask: None if ask == m.Ask(ask.plan, 0, last_call=True) else ask)
+    to_lose = [None] * 3
+    street.alter(LEADER, m.Ask, lambda ask: to_lose.pop() if ask.branches and to_lose else ask)
     assert street.outcome(leaf).left_out == {leaf}
-    assert street.clearing_s[0] < 2
+    assert street.clearing_s[0] < 2 and not to_lose

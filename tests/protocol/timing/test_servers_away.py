@@ -111,7 +111,7 @@ def test_a_dead_generator_costs_no_interval_and_is_waited_for_once(fault, deadli
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that is on its way back")
 def test_a_generator_that_dies_holds_up_its_clearing_for_only_its_patience():
     street = struck_at("Begin", lambda cluster: cluster.kill(GENERATOR, 1e6), "tree", **SPARE_SUPPLY)
-    assert street.clearing_s[0] < timeouts.A_GENERATORS_SILENCE * timeouts.SILENCE_S + 1
+    assert street.clearing_s[0] < 6.0
 
 
 @pytest.mark.parametrize("away_s", [25.0, 57.0, 80.0, 122.0])

@@ -126,7 +126,7 @@ def test_a_cell_that_never_gives_its_total_does_not_use_up_a_short_deadline():
 
 @pytest.mark.slow
 def test_gossip_converges_though_homes_die_more_often_than_it_takes_to_converge():
-    """Its rounds take 30 ms, and a home dies every 2 s until the record. So does the first host."""
+    """Its rounds take 30 ms, and a home dies every second until the record. So does the first host."""
     street, dead = Street("gossip", homes=100, deadline_s=240.0, faults=Faults(delay_ms=30)), []
     cluster = street.cluster
 
@@ -136,6 +136,6 @@ def test_gossip_converges_though_homes_die_more_often_than_it_takes_to_converge(
             cluster.kill(Peer("host", host), 99.0, power_loss=True)
 
     for at, host in enumerate(range(0, 100, 3)):
-        cluster.network.after(4.0 + 2 * at, partial(kill, host))
+        cluster.network.after(4.0 + at, partial(kill, host))
     assert street.record.consensus == "gossip" and len(dead) > 5
     assert street.that_tell_the_price() >= {*range(GENERATORS + 100)} - {*dead}

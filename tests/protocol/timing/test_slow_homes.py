@@ -16,6 +16,7 @@ from tests.protocol.street import (
     HOMES,
     USUAL_LIMITS,
     Street,
+    at_every_place,
     home_at,
     in_every_form,
     sharing_a_host,
@@ -24,7 +25,6 @@ from tests.protocol.street import (
 ROUND_TRIP_S = 0.6
 AHEAD = {"first_gate_s": 20.0}
 """There is time to prepare, as before any later gate."""
-WAITS_ADD_UP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its proof may be on its way")
 
 
 def sending_s(kbit_s: float):
@@ -43,7 +43,7 @@ def test_a_far_home_takes_part_and_every_device_works_out_the_price(delay_s, for
 @pytest.mark.parametrize("round_trips", [2, 3, 4])
 def test_so_does_one_whose_long_replies_take_several_round_trips(round_trips):
     """A neighbour dies and another lies, so it has keys and evidence to give too."""
-    far = home_at("relay")
+    far = home_at("root")
     dead, liar = far.out[0], far.into[0]
     street = Street(prover=only({liar}, adding()), **AHEAD)
     street.silence_at_the_gate(dead)
@@ -53,7 +53,7 @@ def test_so_does_one_whose_long_replies_take_several_round_trips(round_trips):
 
 @pytest.mark.parametrize("delay_s", [0.0, ROUND_TRIP_S], ids=["near", "far"])
 def test_a_home_with_a_slow_disk_takes_part(delay_s):
-    street, slow = Street(intervals=2, **AHEAD), home_at("relay").host
+    street, slow = Street(intervals=2, **AHEAD), home_at("root").host
     street.slow_job(slow, FreezeBids | NotePass, 1.5)
     street.delay(slow, delay_s)
     assert street.outcomes == [ALL_IN] * 2 and street.struck
@@ -61,9 +61,7 @@ def test_a_home_with_a_slow_disk_takes_part(delay_s):
 
 
 @pytest.mark.parametrize("loss", [0.0, 0.01])
-@pytest.mark.parametrize(
-    ("kbit_s", "place"), [(500, "root"), (310, "relay"), (285, "root"), (285, "relay"), (285, "leaf")]
-)
+@pytest.mark.parametrize(("kbit_s", "place"), [(500, "root"), (310, "root"), (285, "root"), (285, "leaf")])
 def test_a_home_on_a_thin_line_takes_part_though_its_row_has_the_whole_grid(kbit_s, place, loss):
     """A line of 500 kbit/s carries less than that, since packets have headers and some are sent twice."""
     street = Street(limits=USUAL_LIMITS, faults=Faults(loss=loss, control_loss=loss), **AHEAD)
@@ -86,9 +84,10 @@ def test_so_does_one_whose_branch_gets_the_line_before_a_proof_of_twice_the_leng
     assert street.outcome() == (set(), {}) and street.begun[home].role.parent is not None
 
 
-def test_a_home_that_is_slow_only_towards_its_neighbours_costs_under_a_second():
+@at_every_place
+def test_a_home_that_is_slow_only_towards_its_neighbours_costs_under_a_second(place):
     street = Street()
-    street.delay(home_at("relay").host, 1.5, m.Seed | m.Branch | m.Ratio, queued=True)
+    street.delay(home_at(place).host, 1.5, m.Seed | m.Branch | m.Ratio, queued=True)
     assert street.outcome() == (set(), {})
     assert street.clearing_s[0] < 1
 
@@ -122,7 +121,7 @@ def test_gossip_that_far_homes_have_held_up_is_tried_again_in_the_next_interval(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("dies", [False, pytest.param(True, marks=WAITS_ADD_UP)])
+@pytest.mark.parametrize("dies", [False, True])
 def test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_longest_ladder(dies):
     street = Street(homes=8, limits=(-1e6, 1e6), fleet={"rating_kw": np.full(GENERATORS + 8, 200.0)}, **AHEAD)
     street.delay(A_HOME, sending_s(500), queued=True)

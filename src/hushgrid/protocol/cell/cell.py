@@ -214,7 +214,9 @@ class Cell:
 
     def health(self) -> m.HostsHealth:
         cell, delivery = self._fleets[-1], self.delivery
-        in_doubt = (self._carrying - self._attendance.connected).union(self._complaints, delivery.in_doubt())
+        in_doubt = (self._carrying - self._attendance.connected).union(
+            self._complaints, delivery.in_doubt(), filter(self._is_stuck, self._stuck_at)
+        )
         named = in_doubt & self._carrying if self._number else self._carrying
         hosts = [self._host_health(host, cell.size_of(host)) for host in sorted(named)]
         troubled = [host for host in hosts if host.state != "up" or host.complaint or host.damaged]
@@ -266,8 +268,6 @@ class Cell:
             self._summing.current.book.note_link(replica)
 
     def receive(self, host: int, message: HostMessage) -> None:
-        if isinstance(message, m.HandIn):
-            self._attendance.history.note_hand_in(host, message.plan, self._context.now())
         if isinstance(message, m.Hello):
             self._is_stirred = True
             if self._trace:
@@ -323,7 +323,6 @@ class Cell:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
-            self._attendance.history.note_act(host)
             self._attendance.history.note_directory_held(host, acted.version, self._context.now())
             self._keep_its_copy(host, acted)
         elif not self._attendance.awaits(host):
@@ -346,9 +345,7 @@ class Cell:
             and self.delivery.time() >= orders.prepare_at
             and not self.is_clearing
         ):
-            planner = self._summing_of(orders.next_interval, self._fleets[-1]).planner
-            if self.delivery.time() >= orders.prepare_at + timeouts.WATCH_AFTER_S:
-                planner.watch_the_far()
+            self._summing_of(orders.next_interval, self._fleets[-1])
         if period_s and not orders.time_is_agreed and self._work is None:
             every_s = max(timeouts.SUMMON_EVERY_S, timeouts.WRONG_CLOCK_SHARE * period_s)
             if self._context.now() - self._attendance.summoned_all_at > every_s:
@@ -387,7 +384,7 @@ class Cell:
             complaint = "keeps_restarting"
         if host not in self._attendance.connected:
             return m.HostHealth(host, agents, "gone", complaint)
-        if complaint is None and self.delivery.is_silent(host):
+        if complaint is None and (self.delivery.is_silent(host) or self._is_stuck(host)):
             complaint = "silent"
         damaged = standing.said.damaged if (standing := self.delivery.hosts.get(host)) else 0
         return m.HostHealth(host, agents, "slow" if complaint in m.TOO_SLOW else "up", complaint, damaged)
@@ -461,7 +458,8 @@ class Cell:
 
     def _is_stuck(self, host: int) -> bool:
         """Nobody waits for such a host again, until it has taken that record."""
-        return host in self._stuck_at and self._stuck_at[host] == self.delivery.hosts[host].acted
+        standing = self.delivery.hosts.get(host)
+        return standing is not None and self._stuck_at.get(host) == standing.acted
 
     def _summing_of(self, interval: int, cell: Fleet) -> CellSumming:
         """Returns that of an interval under a directory. A new one begins to prepare."""
@@ -470,10 +468,21 @@ class Cell:
             number = cell.host_numbers[host]
             return self.delivery.is_up_to_date(number, interval, cell.version) and not self._is_stuck(number)
 
+        def is_saving(host: int) -> bool:
+            standing = self.delivery.hosts.get(cell.host_numbers[host])
+            return standing is not None and standing.acted < standing.told
+
         if self._summing and self._summing.interval == interval and self._summing.fleet is cell:
             return self._summing
         self._summing = CellSumming(
-            self._context, self._membership, cell, interval, self._settings, self._attendance, is_up_to_date
+            self._context,
+            self._membership,
+            cell,
+            interval,
+            self._settings,
+            self._attendance,
+            is_up_to_date,
+            is_saving,
         )
         return self._summing
 
@@ -509,9 +518,11 @@ class Cell:
         if summing and (played := summing.current):
             self._masses.choose(played.setting.announce.pass_id, self._numbers(summing.fleet, played.present))
             for host in (
-                self._numbers(summing.fleet, played.behind & played.lost) & self.delivery.hosts.keys()
+                self._numbers(summing.fleet, played.overdue | (played.behind & played.lost))
+                & self.delivery.hosts.keys()
             ):
-                if (acted := self.delivery.hosts[host].acted) < summing.interval:
+                acted = self.delivery.hosts[host].acted
+                if acted < summing.interval or summing.fleet.own_host[host] not in played.behind:
                     self._stuck_at[host] = acted
         self._send_directory()  # it may name the key that has signed
         audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request)}

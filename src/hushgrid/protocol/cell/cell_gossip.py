@@ -21,7 +21,9 @@ from hushgrid.proof import UNITS_PER_KW, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import CellPass
-from hushgrid.protocol.cell.debtors import Debtors, is_a_crowd
+from hushgrid.protocol.cell.closing import Patience
+from hushgrid.protocol.cell.debtors import Debtors
+from hushgrid.protocol.cell.patience import USUAL, is_a_crowd
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 
@@ -42,13 +44,7 @@ class CellGossip:
         self._request = request
         self._total = Mass.sum(Mass.of(Row(row), request.columns, 0) for row in total.rows)
         self._hosts = set(played.tally.inside)
-        self._debtors = Debtors(
-            context,
-            fleet,
-            played.setting.pace,
-            lambda host: played.patience(host)._replace(work_s=_ROUNDS_AT_ONCE * timeouts.GOSSIP_ROUND_S),
-            timeouts.ASK_IN_GOSSIP_EVERY_S,
-        )
+        self._debtors = Debtors(context, fleet, played.setting.pace.spare_s, self._patience)
         self._number = self._until_round = self._hosts_at_first = self._version = 0
         self._needs: dict[int, int] = {}
         """By host: the last version that changed its edges, or its extra mass."""
@@ -82,7 +78,7 @@ class CellGossip:
 
     def hear(self, host: int, message: m.Estimate | m.Echo) -> None:
         if isinstance(message, m.Echo):
-            self._debtors.clock.hear(host, message)
+            self._debtors.hear_an_echo(host, message)
         elif message.gossip == self._number and host in self._hosts:
             error = Mass.sum([Mass.read(message.total)], [self._total])
             if message.version < self._needs.get(host, 0):
@@ -93,6 +89,12 @@ class CellGossip:
             if message.round >= self._until_round:
                 self._errors_kw[host] = max(abs(error.low), abs(error.high)) / UNITS_PER_KW
                 self._late[host] = {*self._played.setting.plan.roles[host].into}.intersection(message.late)
+
+    def _patience(self, host: int) -> Patience:
+        """No place in the total is at stake."""
+        setting = self._played.setting
+        usual = setting.pace.patience(self._fleet, host, USUAL, setting.extra_trips_s[host])
+        return usual._replace(work_s=usual.silence_s + _ROUNDS_AT_ONCE * timeouts.GOSSIP_ROUND_S)
 
     def _laggards(self) -> set[int]:
         """Returns the hosts that most of their out-neighbours find late, if it helps to drop them."""
@@ -147,18 +149,18 @@ class CellGossip:
         self._errors_kw, self._late = {}, {}
         self._until_round += _ROUNDS_AT_ONCE
         self.rounds += _ROUNDS_AT_ONCE
-        self._debtors.review(set(), self._hosts)
+        self._debtors.review(set(), self._hosts, 0)
         while (owing := self._hosts - self._errors_kw.keys() | self._untold) or self._lacks_mass:
             if self._context.now() >= give_up_at:
                 return False
-            to_ask, absent = self._debtors.review(owing, self._hosts)
+            to_ask, absent = self._debtors.review(owing, self._hosts, queued=0)
             self._lose({*absent})
             self._ask([host for host in to_ask if host in self._hosts])
             if self._lacks_mass and not self._untold:
                 if not self._hand_out_the_rest():
                     return False
                 self._tell({*self._extra})
-            yield from sleep(self._context, timeouts.REVIEW_EVERY_S, self._have_all_answered)
+            yield from sleep(self._context, timeouts.TICK_S, self._have_all_answered)
         return bool(self._hosts)
 
     def _have_all_answered(self) -> bool:

@@ -6,7 +6,7 @@ one equation checks the total. It sees masked rows, proofs, and the keys of edge
 
 import logging
 import math
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import cache
@@ -22,12 +22,10 @@ from hushgrid.market.units import Ints
 from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, is_a_crowd, share_of_supply
-from hushgrid.protocol.cell.echo_clock import FEW_HOSTS
-from hushgrid.protocol.cell.far_watch import FarWatch
+from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience, Turnout, Verdict, turnout
+from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.grace import Grace
-from hushgrid.protocol.cell.history import History
-from hushgrid.protocol.cell.last_calls import LastCalls
+from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, Pace, is_a_crowd
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.signing import is_signed_branch, was_signed_branch
@@ -59,15 +57,12 @@ class Setting:
     plan: Plan
     seed_hashes: dict[int, bytes]
     extra_trips_s: dict[int, float]
-    far_watch: FarWatch
     pace: Pace
     homes: Ints
     """By host: those that may take part."""
     homes_needed: int
-    catching_up_s: float
-    """For how long a slow disk may still be saving the last record."""
-    were_silent: frozenset[int]
-    """Those that an earlier plan has waited for in vain."""
+    were_left_out: set[int]
+    """The last plan that they were in has waited for them in vain."""
 
 
 class CellPass:
@@ -78,13 +73,15 @@ class CellPass:
         roster: Roster,
         setting: Setting,
         grace: Grace,
-        history: History,
+        is_saving: Callable[[int], bool],
     ) -> None:
         self.setting = setting
         self.present = set(setting.hosts)
         self.lost: set[int] = set()
         self.back: set[int] = set()
         """Those of the lost that have been heard since."""
+        self.overdue: set[int] = set()
+        """Those of the lost that answered, and did not pay."""
         self.bare: set[int] = set()
         """The hosts whose homes are out because their last cover was lost."""
         self.book = ProofBook(context, membership, roster.fleet, setting.announce)
@@ -94,12 +91,15 @@ class CellPass:
         self._membership = membership
         self._roster = roster
         self._grace = grace
-        self._history = history
+        self._is_saving = is_saving
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
-        self._debtors = Debtors(context, self._fleet, setting.pace, self.patience)
-        self._last_calls = LastCalls(setting.plan, self._debtors.clock)
+        self._debtors = Debtors(
+            context, self._fleet, setting.pace.spare_s, self.patience, setting.plan.neighbours_of
+        )
+        self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
+        self._branches_are_due = False
         self._examination: Examination | None = None
         self._due_at = math.inf
         self._not_begun: set[int] = set()
@@ -119,8 +119,7 @@ class CellPass:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
         self._due_at = due_at
         self._debtors.have_been_asked(self.present)
-        slow = sorted(filter(self._is_slow, self.present))  # first, and twice, since a loss costs them most
-        self._begin([*slow, *slow, *sorted(self.present.difference(slow))])
+        self._begin(self._in_order_of_beginning())
         self._not_begun = set(self.present)
         return (yield from self.add_up(hurry_at))
 
@@ -149,57 +148,44 @@ class CellPass:
             if has_all_bids or self._context.now() >= checked_at + timeouts.CHECK_PROOFS_EVERY_S:
                 checked_at = self._context.now()
                 self._check_proofs()
-            self._call_parents()
             if not ((owing := self._owing()) or self.tally.owing_branch):
                 return True
-            has_time = self._context.now() < hurry_at
-            hold_up_the_rest = len(owing) < len(self.present) or owing <= self.setting.were_silent
-            due_in_s = self._due_at - self._context.now() if hold_up_the_rest else math.inf
-            to_ask, silent = self._debtors.review(owing, self.present, has_time, due_in_s)
-            silent = self._without_lone_stalls(silent, owing)
-            silent += owing & self.setting.far_watch.dead(self.book.context.probes)
-            silent = self._without_grace(silent)
-            if silent and has_time and self._are_too_many(self.lost - self.back | {*silent}, hurry_at):
-                silent = []
-            self._remember(silent)
-            self._ask(to_ask)
-            self._debtors.sound_out_neighbours(self.setting.plan.neighbours_of, len(self.present))
+            left_s = self._due_at - self._context.now()
+            self._debtors.spare_s = min(self.setting.pace.spare_s, timeouts.SPARE_SHARE * left_s)
+            queued = len(owing - self.tally.owing_branch)
+            to_ask, absent = self._debtors.review(owing, self.present, queued, self._near)
+            silent = self._not_worth_a_wait(absent, hurry_at)
+            self.overdue.update(host for host in silent if absent[host] == "overdue")
             lost = sorted({*silent} | (owing & self._gone.keys()))
             for host in lost:
                 self._lose(host, self._gone.get(host, "silent"))
+            self._ask([host for host in to_ask if host in self.present])
             self._awaited = owing | self.tally.owing_branch
-            review_at = self._context.now() + timeouts.REVIEW_EVERY_S
-            while self._awaited and not lost and self._context.now() < review_at:
+            while self._awaited and not lost and self._context.now() < self._debtors.next_step_at:
                 yield
                 if self.book.has_a_batch:
                     self._check_proofs()
         return False
 
-    def _without_grace(self, absent: list[int]) -> list[int]:
-        silent_since = {host: self._debtors.silent_since(host, self._context.now()) for host in absent}
-        covered = self._grace.covers(silent_since)
-        self._is_away = {host: True for host in covered if silent_since[host] is not None} | self._is_away
-        return [host for host in absent if host not in covered]
+    def _not_worth_a_wait(self, absent: dict[int, Verdict], hurry_at: float) -> list[int]:
+        """Returns those of the absent that are left out now.
 
-    def _without_lone_stalls(self, absent: list[int], owing: set[int]) -> list[int]:
-        """A home's patience is short so that the many dead of a large cell cost little.
-
-        While only a few are missing, a plan gives them the time for two lost packets. If it waits for nobody
-        else, it has the time for three.
+        It waits for a crowd at work. Until `hurry_at` it also waits for a silent crowd, and for more hosts at
+        work than it can spare.
         """
-        silences = timeouts.A_LONE_SILENCE if owing.difference(absent) else timeouts.A_LARGE_HOSTS_SILENCE
-        is_young = self._debtors.clock.shows <= silences * self.setting.pace.silence_s
-        if is_young and len(self.lost.union(absent)) <= FEW_HOSTS:
-            return [host for host in absent if not self._grace.is_left_for(host)]
-        return absent
-
-    def _remember(self, absent: list[int]) -> None:
-        numbers, trips_s = self._fleet.host_numbers, self.setting.extra_trips_s
-        near = (host for host in self._debtors.stalling() if trips_s[host] <= timeouts.PROMPT_S)
-        self._history.note_silence((numbers[host] for host in near), self.book.plan, self._context.now())
-        for host in absent:
-            if host not in self.book.members and self._debtors.has_overrun(host):
-                self._history.note_overrun(numbers[host], was_at_work=host not in self.behind)
+        now = self._context.now()
+        at_work = {host for host, why in absent.items() if why == "overdue"}
+        are_too_many = len(at_work) > max(FEW_HOSTS, MAY_BE_LEFT_OUT / 2 * len(self.present))
+        if (are_too_many and now < hurry_at) or is_a_crowd(len(at_work), len(self.present)):
+            absent = {host: why for host, why in absent.items() if why != "overdue"}
+        since = {h: None if h in at_work else now - self._debtors.silent_s(h) for h in absent}
+        covered = self._grace.covers(since)
+        self._is_away = dict.fromkeys(covered - at_work, True) | self._is_away
+        silent = sorted(absent.keys() - covered)
+        is_too_soon = (
+            now < hurry_at and silent and self._are_too_many(self.lost - self.back | {*silent}, hurry_at)
+        )
+        return [] if is_too_soon else silent
 
     def _are_too_many(self, lost: set[int], hurry_at: float) -> bool:
         """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
@@ -223,20 +209,22 @@ class CellPass:
     # What is owed.
 
     def _owing(self) -> set[int]:
-        """A root owes its branch only once it has had the last call."""
+        """A root waits for its children until it is asked for its branch.
+
+        It owes that only once nearly all bids are in, since a child sends its row just after its bid.
+        """
         tally, examination = self.tally, self._examination
         owing = self.present - self.book.members.keys()
+        if not self._branches_are_due and turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL:
+            self._branches_are_due = True
+            self._debtors.expect(tally.owing_branch - owing)
         owing.update(
-            tally.owing_branch - self._last_calls.uncalled,
+            tally.owing_branch if self._branches_are_due else (),
             tally.owing_row,
             tally.owing_keys,
             tally.owing_cuts,
         )
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
-
-    def _call_parents(self) -> None:
-        if due := self._last_calls.due(self.present - self.book.members.keys()):
-            self._context.send(peers(self._fleet, sorted(due)), m.Ask(self.book.plan, 0, last_call=True))
 
     def _ask(self, hosts: list[int]) -> None:
         self._begin(sorted(self._not_begun.intersection(hosts)))
@@ -252,7 +240,7 @@ class CellPass:
                 keys=[sum(ends_of(edge)) - host for edge in tally.owing_keys.get(host, ())],
                 evidence=host in evidence,
                 seeds=seeds.get(host, []),
-                last_call=host not in self._last_calls.uncalled,
+                last_call=self._branches_are_due,
             )
             self._context.send(peers(self._fleet, [host]), ask)
 
@@ -260,58 +248,45 @@ class CellPass:
         setting = self.setting
         self._not_begun.difference_update(hosts)
         for host in hosts:
-            own = setting.plan.roles.get(host), self._withouts.get(host, b""), self._wait_s(host)
+            own = setting.plan.roles.get(host), self._withouts.get(host, b""), 0.0
             begin = m.Begin(self.book.plan, setting.announce, setting.ready[host].exchange, *own)
             self._context.send(peers(self._fleet, [host]), begin)
 
-    def _is_slow(self, host: int) -> bool:
-        role = self.setting.plan.roles.get(host)
-        is_in_a_tree = role is not None and (role.parent is not None or bool(role.children))
-        return (
-            not is_in_a_tree
-            and max(self.setting.extra_trips_s[host], self.setting.ready[host].saving_s or 0.0)
-            > timeouts.PROMPT_S
-        )
+    def _in_order_of_beginning(self) -> list[int]:
+        """Far hosts are first, and twice, since a loss costs them most. Each tree's hosts are together."""
+        roles, far = self.setting.plan.roles, sorted(filter(self._is_far, self.present))
 
-    def _wait_s(self, host: int) -> float:
-        """A host waits for its children for half a home's patience, and for as long as they may wait."""
-        role, pace, probes = self.setting.plan.roles.get(host), self.setting.pace, self.book.context.probes
-        if role is None or not role.children:
-            return 0.0
-        own_s = pace.patience(1, 0, probes, 0.0).silence_s / 2
-        return max(own_s, timeouts.LEAST_FOR_CHILDREN * pace.silence_s) + max(
-            map(self._wait_s, role.children)
-        )
+        def root_of(host: int) -> int:
+            return host if (role := roles.get(host)) is None or role.parent is None else role.parent
+
+        return [*far, *far, *sorted(self._near, key=root_of)]
+
+    def _is_far(self, host: int) -> bool:
+        return self.setting.extra_trips_s[host] > timeouts.PROMPT_S
 
     def patience(self, host: int) -> Patience:
-        return self._patiences(host, host not in self.book.members and host not in self.behind)
+        tally = self.tally
+        is_bidding = host not in self.book.members
+        owes_a_row = host in tally.owing_row or host in tally.owing_branch or self._examination is not None
+        return self._patiences(host, is_bidding, is_bidding or owes_a_row, host in self.behind)
 
-    def _patience(self, host: int, is_bidding: bool) -> Patience:
-        usual = self._usual_patience(host, is_bidding)
-        return self._history.patience(usual, self._fleet, host, self.setting.pace)
-
-    def _usual_patience(self, host: int, is_bidding: bool) -> Patience:
-        """A host has time for its disk only while it bids. It gets that once, however late the cell is."""
-        agents, homes = self._fleet.host_sizes.item(host), self._fleet.host_homes.item(host)
-        extra_trip_s = self.setting.extra_trips_s[host]
-        role = self.setting.plan.roles.get(host)
-        rows = 1 + len(role.children) // 2 if role and self._examination else 1  # evidence has their branches
-        own = self.setting.pace.patience(
-            agents,
-            agents - homes,
-            rows * self.book.context.probes,
-            extra_trip_s,
-            share_of_supply(self._fleet, host),
+    def _patience(self, host: int, is_bidding: bool, is_sending: bool, is_behind: bool) -> Patience:
+        """A host has time for work only while it bids or is examined."""
+        setting, probes = self.setting, self.book.context.probes
+        role = setting.plan.roles.get(host)
+        if self._fleet.host_sizes.item(host) > 1:
+            rows = 1
+        else:  # on a thin line, its branch may get ahead of its proof, and of its row
+            rows = 2 + (self.book.will_be_long(host) if is_bidding else 1)
+        rows += len(role.children) if role and self._examination else 0
+        weight = setting.pace.weight(self._fleet, host, host in setting.were_left_out)
+        usual = setting.pace.patience(
+            self._fleet, host, weight, setting.extra_trips_s[host], probes, rows * is_sending
         )
-        if not is_bidding:
-            work_s = own.work_s if self._examination else self.setting.pace.silence_s
-            return own._replace(work_s=work_s + self._wait_s(host))
-        saving_s = self.setting.ready[host].saving_s
-        catching_up_s = self.setting.catching_up_s * (saving_s is None or saving_s > timeouts.PROMPT_S)
-        for_its_disk_s = (timeouts.A_HOMES_WORK_S + catching_up_s) * (host not in self.setting.were_silent)
-        is_long = agents == 1 and self.book.will_be_long(host)
-        sending_s = timeouts.LONG_PROOF_S_A_PROBE * self.book.context.probes * is_long
-        return Patience(own.silence_s + sending_s, own.work_s + catching_up_s, own.least_s + for_its_disk_s)
+        if is_bidding and not is_behind:
+            return usual._replace(work_s=usual.work_s + 2 * timeouts.A_HOMES_WORK_S * self._is_saving(host))
+        work_s = min(usual.work_s, setting.pace.spare_s) if self._examination else 0.0
+        return usual._replace(work_s=max(usual.silence_s, work_s))
 
     # What it hears.
 
@@ -325,7 +300,7 @@ class CellPass:
             self._is_away[host] = False
             self._debtors.start_again(host)
         if isinstance(message, m.Echo):
-            self._debtors.clock.hear(host, message)
+            self._debtors.hear_an_echo(host, message)
         elif host in self.lost:
             self.back.add(host)
         elif message.plan != self.book.plan or host not in self.present or host in self._gone:
@@ -393,7 +368,6 @@ class CellPass:
         ):
             raise Rejected("impossible_bid")
         self.book.take(host, bid)
-        self._history.note_bid(self._fleet.host_numbers[host], self._debtors.owed_for_s(host))
         homes = self.book.members[host].homes
         if bid.lacks_cover or (homes and len(homes.agents) == 1):
             self._note_its_last_home(host, bid.lacks_cover)

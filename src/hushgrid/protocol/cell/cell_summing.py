@@ -13,13 +13,14 @@ import numpy as np
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
+from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_gossip import CellGossip
 from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
-from hushgrid.protocol.cell.debtors import VITAL_SUPPLY, Pace, is_a_crowd, share_of_supply
 from hushgrid.protocol.cell.grace import Grace
+from hushgrid.protocol.cell.patience import Pace, is_a_crowd
 from hushgrid.protocol.cell.planner import Planner
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.resend import Resend
@@ -29,6 +30,7 @@ from hushgrid.protocol.world import Membership
 
 _RUNS = 3
 """Of a pass, for one request."""
+_SMALL_SUPPLY = 1 / 8
 
 
 class CellSumming:
@@ -41,6 +43,7 @@ class CellSumming:
         settings: m.CellSettings,
         attendance: Attendance,
         is_up_to_date: Callable[[int], bool],
+        is_saving: Callable[[int], bool],
     ) -> None:
         self.fleet = fleet
         self.interval = interval
@@ -53,8 +56,10 @@ class CellSumming:
         self._history = attendance.history
         self._history.begin(interval)
         self._grace = Grace(context, fleet, attendance)
-        pace = Pace(settings.silence_s, max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s))
+        spare_s = max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
+        pace = Pace(settings.silence_s, spare_s, membership.fleet.home_count)
         self.planner = Planner(context, self.roster, pace, is_up_to_date)
+        self._is_saving = is_saving
         self.planner.take_over(self._own(self._history.lost), self._own(self._history.still_silent))
         self._gossip: CellGossip | None = None
         self._announce: m.Announce | None = None
@@ -68,8 +73,6 @@ class CellSumming:
         return self._grace.is_being_given or (self.current is not None and self.current.book.is_auditor_away)
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
-        if watch := self.planner.far_watch:
-            watch.hear(host, message)
         if isinstance(message, m.Ready | m.Echo):
             self.planner.preparation.hear(host, message)
         if isinstance(message, m.Ready) and host in self.planner.preparation.ready:
@@ -93,9 +96,11 @@ class CellSumming:
         """`offset_s` is that of the market's time, in which the request is dated."""
         began_at, hurry_at = self._context.now(), request.hurry_at - offset_s
         self.roster.obey(request)
+        self.planner.tick(at_once=True)
         if not self.planner.ready():
             self._attendance.expect_an_answer()
-        yield from self.planner.prepare()
+        if self.planner.preparation.awaited:
+            yield from self.planner.prepare()
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
             self.current = self._result = self._best = None
@@ -154,10 +159,10 @@ class CellSumming:
         hurry_s = hurry_at - self._context.now()
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
-            setting = yield from self.planner.plan(request)
+            setting = yield from self.planner.plan(request, self._own(self._history.given_up))
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(
-                self._context, self._membership, self.roster, setting, self._grace, self._history
+                self._context, self._membership, self.roster, setting, self._grace, self._is_saving
             )
             self._attendance.expect_an_answer()
             self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
@@ -172,7 +177,6 @@ class CellSumming:
                 if self.roster.complaints[host] != "silent":
                     self.planner.preparation.forget(host)
                     continue
-                self.planner.were_silent.add(host)
                 if host not in played.back:
                     self.planner.preparation.doubt(host)
             self._do_without_small_generators(played)
@@ -193,18 +197,14 @@ class CellSumming:
         roster = self.roster
         missing = roster.hosts_with_generators() - played.present
         stalled = [host for host in missing if roster.complaints.get(host) == "silent"]
-        if (
-            isinstance(self._result, m.CellTotal)
-            and sum(share_of_supply(self.fleet, host) for host in stalled) < VITAL_SUPPLY / 2
-        ):
+        if isinstance(self._result, m.CellTotal) and _share_of_supply(self.fleet, stalled) < _SMALL_SUPPLY:
             roster.exclude_generators_on(stalled)
 
     def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
-        generator_is_back = bool(self.roster.hosts_with_generators() & self.planner.ready() - played.present)
-        could_have_enough = self._homes_on(self.planner.expected) >= request.homes_needed
-        return could_have_enough and (
-            isinstance(self._result, NoTotal) or bool(played.bare) or generator_is_back
-        )
+        lost_generators = self.roster.hosts_with_generators() - played.present
+        generator_is_back = lost_generators and lost_generators & self.planner.ready()
+        is_flawed = isinstance(self._result, NoTotal) or played.bare or generator_is_back
+        return bool(is_flawed) and self._homes_on(self.planner.expected) >= request.homes_needed
 
     def _await_a_crowd(self, hurry_at: float) -> Work[None]:
         """If a crowd has gone, a broker or a line has probably failed, and they are dialling another."""
@@ -222,7 +222,7 @@ class CellSumming:
                 most, quiet_at = back, now + self._settings.takeover_s
             if now >= hurry_at or (back >= enough and now >= quiet_at):
                 return
-            yield from sleep(self._context, timeouts.REVIEW_EVERY_S)
+            yield from sleep(self._context, timeouts.TICK_S)
 
     def _homes_on(self, hosts: set[int]) -> int:
         return int(self.roster.homes()[[*hosts]].sum())
@@ -252,3 +252,12 @@ class CellSumming:
             took_s=round(took_s, 3),
             liars={self.fleet.host_numbers[h]: why for h, why in complaints.items() if why in m.PROVEN},
         )
+
+
+def _share_of_supply(cell: Fleet, hosts: list[int]) -> float:
+    """Returns how much of the cell's generators these hosts have, by their ratings."""
+    if not hosts:
+        return 0.0
+    generators = np.flatnonzero(cell.generator & cell.active)
+    ratings_kw = np.clip(cell.rating_of(cell.agent_numbers[generators]), 1.0, MAX_AGENT_KW)
+    return float(ratings_kw[np.isin(cell.host[generators], hosts)].sum() / ratings_kw.sum())

@@ -295,7 +295,7 @@ class ConcentratorMachine:
                     self._tick()
         except (Rejected, m.Malformed) as rejection:
             self._context.step.rejected = rejection
-        self._context.step.wake_in_s = timeouts.LEADER_TICK_S
+        self._context.step.wake_in_s = self._context.wake_in_s(timeouts.LEADER_TICK_S)
         return self._context.end_step()
 
     def _obey(self, leader: Peer, orders: m.Orders) -> None:

@@ -71,7 +71,7 @@ class Grace:
             since |= {host: max(since[host], attendance.began_at) for host in missing - missed}
             if not self.covers(since):
                 break
-            yield from sleep(self._context, timeouts.REVIEW_EVERY_S)
+            yield from sleep(self._context, timeouts.TICK_S)
         if not self._is_cut_off:
             given_up.update(numbers[host] for host in missing)
 

@@ -16,8 +16,7 @@ from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import Setting
-from hushgrid.protocol.cell.debtors import Pace
-from hushgrid.protocol.cell.far_watch import FarWatch
+from hushgrid.protocol.cell.patience import Pace
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.step import Context
@@ -41,35 +40,27 @@ class Planner:
         """Those that have been lost or cut off since the gate. The fleet does not wait for their cover."""
         self.is_unreliable = np.zeros(roster.fleet.hosts, np.bool_)
         """By host: whether its loss has left a home without cover. It gets no edge in a later plan."""
-        self.far_watch: FarWatch | None = None
-        self.were_silent: set[int] = set()
         self._context = context
         self._roster = roster
         self._fleet = roster.fleet
         self._pace = pace
         self._is_up_to_date = is_up_to_date
         self._ticked_at = -math.inf
-        self._caught_up_at = context.now() + timeouts.CATCHING_UP_S
+        self._up_to_date: dict[int, bool] = {}
+        """By host, since the last tick."""
 
     def tick(self, at_once: bool = False) -> None:
-        if at_once or self._context.now() >= self._ticked_at + timeouts.REVIEW_EVERY_S:
-            self._ticked_at = self._context.now()
+        if at_once or self._context.now() >= self._ticked_at + timeouts.TICK_S:
+            self._ticked_at, self._up_to_date = self._context.now(), {}
             newcomers = {*filter(self._is_up_to_date, self._fleet.carrying - self.preparation.invited)}
             self.expected |= newcomers
             self.preparation.invite(newcomers)
             self.preparation.tick()
-            if self.far_watch:
-                self.far_watch.tick()
-
-    def watch_the_far(self) -> FarWatch:
-        if self.far_watch is None:
-            self.far_watch = FarWatch(
-                self._context, self._fleet, self._pace, self.preparation.extra_trips_s()
-            )
-        return self.far_watch
 
     def ready(self) -> set[int]:
-        return {*filter(self._is_up_to_date, self.preparation.ready.keys() & self._roster.hosts())}
+        hosts, known = self.preparation.ready.keys() & self._roster.hosts(), self._up_to_date
+        known |= {host: self._is_up_to_date(host) for host in hosts - known.keys()}
+        return {*filter(known.get, hosts)}
 
     def take_over(self, faltered: set[int], silent: set[int]) -> None:
         """Keeps what the interval had shown before it began again, so as not to wait twice for anyone."""
@@ -92,7 +83,7 @@ class Planner:
         self.is_unreliable[[*back]] = False
         return bool(back)
 
-    def plan(self, request: m.Sum) -> Work[Setting]:
+    def plan(self, request: m.Sum, were_left_out: set[int]) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster
         is_cut_off = self.is_unreliable.copy()
         for preparations_left in reversed(range(_PREPARATIONS)):
@@ -122,13 +113,10 @@ class Planner:
             plan=plan,
             seed_hashes=seed_hashes,
             extra_trips_s=extra_trips_s,
-            far_watch=self.watch_the_far(),
             pace=self._pace,
             homes=roster.homes(),
             homes_needed=request.homes_needed,
-            catching_up_s=max(0.0, self._caught_up_at - self._context.now())
-            * bool(request.announce.interval),
-            were_silent=frozenset(self.were_silent),
+            were_left_out=were_left_out,
         )
 
     def _await_the_seeds(self) -> Work[tuple[Flags, Edges, dict[int, bytes], Flags]]:
@@ -147,7 +135,7 @@ class Planner:
             is_bare = present & ~with_cover(edges, present, self._roster.homes(), cover_in(self._fleet))
             if not (is_bare.any() and lacks_a_seed) or self._context.now() >= due_at:
                 return present, edges, seed_hashes, is_bare
-            yield from sleep(self._context, timeouts.ASK_EVERY_S)
+            yield from sleep(self._context, timeouts.TICK_S)
 
     def _prepare_again(self, stepped_over: list[int]) -> Work[None]:
         were_ready = self.ready()

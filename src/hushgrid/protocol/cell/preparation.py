@@ -17,7 +17,9 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import Edges
 from hushgrid.fleet.wiring import host_edges, peers
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.cell.debtors import Debtors, Pace, Patience, share_of_supply
+from hushgrid.protocol.cell.closing import Patience
+from hushgrid.protocol.cell.debtors import Debtors
+from hushgrid.protocol.cell.patience import MUCH_AT_STAKE, Pace
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
@@ -40,7 +42,7 @@ class Preparation:
         self._context = context
         self._fleet = fleet
         self._pace = pace
-        self._debtors = Debtors(context, fleet, pace, self._patience)
+        self._debtors = Debtors(context, fleet, pace.spare_s, self._patience)
         self._absent: set[int] = set()
         self._absent_asked_at = -math.inf
         self._trips_s: dict[int, float] = {}
@@ -58,10 +60,11 @@ class Preparation:
         """The hosts that lack a seed, and when their neighbours are next told."""
 
     def invite(self, hosts: Iterable[int]) -> None:
-        for host in hosts:
-            self.awaited.add(host)
-            self._debtors.hear(host)
-        self.invited |= self.awaited
+        if hosts := sorted(hosts):
+            self._ask(hosts, [])
+            self._debtors.expect(hosts)
+            self.awaited.update(hosts)
+            self.invited.update(hosts)
 
     def forget(self, host: int) -> None:
         """It has gone or restarted, so it must be invited again."""
@@ -78,9 +81,8 @@ class Preparation:
         self._absent |= self.invited & {host}
 
     def tick(self) -> None:
-        to_ask, absent = self._debtors.review(
-            self.awaited, self.invited - self._absent if self.awaited else ()
-        )
+        present = self.invited - self._absent if self.awaited else set()
+        to_ask, absent = self._debtors.review(self.awaited, present, queued=0)
         for host in absent:
             self.doubt(host)
         if self._context.now() >= self._absent_asked_at + self._pace.silence_s:
@@ -92,7 +94,7 @@ class Preparation:
 
     def hear(self, host: int, message: m.Ready | m.Echo) -> None:
         if isinstance(message, m.Echo):
-            return self._debtors.clock.hear(host, message)
+            return self._debtors.hear_an_echo(host, message)
         if message.preparation != self.number or host not in self.invited:
             return
         now = self._context.now()
@@ -105,6 +107,7 @@ class Preparation:
         self.ready[host] = message
         self.has_seen_a_restart |= self._exchanges.setdefault(host, message.exchange) != message.exchange
         self._review_edges(host)
+        self._debtors.hear(host, has_paid=True)
         self.awaited.discard(host)
         self._absent.discard(host)
         if self._senders[host] <= message.heard.keys():
@@ -136,9 +139,8 @@ class Preparation:
 
     def _patience(self, host: int) -> Patience:
         """Until a host has answered, it may be a far one."""
-        agents = int(self._fleet.host_sizes[host])
-        generators, supply = agents - int(self._fleet.host_homes[host]), share_of_supply(self._fleet, host)
-        return self._pace.patience(max(2, agents), generators, 0, 0.0, supply)
+        weight = max(MUCH_AT_STAKE, self._pace.weight(self._fleet, host, was_left_out=False))
+        return self._pace.patience(self._fleet, host, weight)
 
     def _have_seeds_sent_again(self) -> None:
         now, lacking = self._context.now(), defaultdict(list)

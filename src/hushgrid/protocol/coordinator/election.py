@@ -171,7 +171,8 @@ class Election:
             return f"coordinator {rival.coordinator} reaches {rival.agents} agents, and this one {agents}"
         is_old = self._context.now() > self._noticed_at + timeouts.OFFER_STANDS_S
         margin = _margin(is_old and self._route() == DIRECT)
-        if notice is None or max(agents, notice.agents) > margin * min(agents, notice.agents):
+        # An offer that it has no cause to take is struck out, or it would stand at the next moment of doubt.
+        if rival or notice is None or max(agents, notice.agents) > margin * min(agents, notice.agents):
             self._post(offer=False)
         return None
 

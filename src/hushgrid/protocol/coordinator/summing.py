@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.members import generators_among
-from hushgrid.consensus.plan import DEPTH
 from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
@@ -165,7 +164,7 @@ class Summing:
     def _begin_a_pass(self, standing: m.AuditStanding) -> m.Announce:
         fleet = self._fleet
         self._own_passes += 1
-        self.rounds += SECRET_ROUNDS + DEPTH + 1
+        self.rounds += SECRET_ROUNDS + 2  # a row goes to its root, and then to the cell
         newest_opened = max((each.pass_number for each in standing.openings), default=0)
         if standing.left_out:
             late = unpack_flags(standing.left_out, MAX_AGENTS)

@@ -88,7 +88,7 @@ class Ready(InPass, frozen=True, tag="Ready"):
 
 
 class Echo(InPass, frozen=True, tag="Echo"):
-    """A host sends it back at once. See `cell.echo_clock`."""
+    """A host sends it back at once. See `cell.closing`."""
 
     number: int
 

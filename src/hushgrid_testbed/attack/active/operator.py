@@ -123,9 +123,8 @@ class Operator:
             roles = make_plan(edges.take(agreed), present, homes, present, cover_in(cell)).roles
             for host in np.flatnonzero(present).tolist():
                 without, role = to_bitmap(~playing[fleet.agents_of(numbers[host])]), roles.get(host)
-                wait_s = _WAIT_S * (1 + bool(role and role.parent is None))
                 played.begins[numbers[host]] = m.Begin(
-                    played.plan, announce, self._heard[numbers[host]].exchange, role, without, wait_s
+                    played.plan, announce, self._heard[numbers[host]].exchange, role, without, _WAIT_S
                 )
         return played
 

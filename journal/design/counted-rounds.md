@@ -1,0 +1,83 @@
+# Counted rounds: one rule for when a host is absent
+
+## The problem
+
+At e8a9c231 the slowest interval took 14.5 s at 10,000 homes and 34 s at 50,000. With the CPU's queues taken away, by slowing
+every process's clock fourfold, one pass still took 4.45 s. These were its waits, as means along the slowest cell:
+
+| wait | seconds | cause |
+|---|---|---|
+| stalling homes, alive | 1.33 | A home that had once stalled got 3.4 s for a day, so the cell sat out every 2 s stall |
+| stalling homes, dead | 1.06 | The same rule |
+| other dead homes | 0.51 | A far home had four round trips, or 2.6 s |
+| rows that a tree had lost | 0.22 | Trees were two deep, and a parent waited 0.33 s for each level |
+
+The waits hid each other, so mending any one gained under 1 s, which is why tuning had failed three times. Whether to wait for
+a host was decided by eleven rules in six files.
+
+## The options
+
+These come from a model of each message, with 160 cells of 2,500 homes, a look, and the standard faults. Each entry is the median
+and the slowest interval in seconds, and then the share of healthy homes that were left out.
+
+| | a shorter patience on the old clock | a fixed floor of 3 s | a floor of 1 s | bare quiet time | counted rounds |
+|---|---|---|---|---|---|
+| standard faults | 3.9, 4.7; 0 | 14.0, 22.6; 0 | 6.3, 8.0; 0 | 3.9, 4.8; 0 | 3.9, 4.8; 0 |
+| and 1% TCP loss | 5.6, 7.1; 0.08% | 14.8, 22.5; 0.001% | 6.6, 7.8; 0.11% | 5.1, 6.5; 0.21% | 5.3, 6.3; 0.19% |
+| a server overloaded threefold | 7.7, 9.5; 0 | 16.6, 19.7; 1.0% | 17.1, 20.0; 5.3% | 6.2, 6.8; 0 | 6.2, 7.0; 0 |
+| a broker frozen for 12 s | 25.7, 26.3; 3.4% | 20.9, 24.1; 0.7% | 19.0, 20.9; 1.2% | 16.8, 18.4; 20% | 18.3, 19.0; 0.01% |
+| a quarter of the homes pause for 1.2 s | 6.2, 7.0; 0.09% | 8.2, 14.0; 0 | 6.4, 8.5; 0.8% | 3.8, 5.4; 16% | 4.9, 5.8; 0.002% |
+
+A floor loses because repair is not one round. A neighbour that owes a key may be dead too, so the slowest of 160 cells needs three
+to six rounds, and each pays the floor. Bare quiet time can't tell a pause from death.
+
+For trees, the same model gave a mean of 4.33 s with two levels, 3.90 with one, 3.85 with one and a timer at the root, and 3.81
+with no trees. The brief has neighbours carry the total, so trees stay. Acknowledging a child's branch gained nothing.
+
+## What was built
+
+`protocol/cell/closing.py` has the rule, as pure functions. It differs from the model's in these ways.
+
+- **A debt counts from the first round that was sent after its ask.** In the model, rounds that were already under way counted.
+- **The bids are a round too.** While over an eighth of the hosts owe theirs, time stands. Without that, the first round of echoes
+  comes back before most bids do, and 2,500 hosts are asked again for nothing.
+- **A root has no timer.** The ask for its branch is its last call, and it comes once nearly all bids are in. A timer of 0.1 s would
+  cut the trees of any cell whose homes are in a queue. It also needs no change at a host, so an upgrade is simple.
+- **A fleet of under 200 homes has a patience of 1.5 s,** since one home is more than promise 5 can spare.
+- **The probes of brokers stay.** A pair's hosts are spread over both brokers, so with one frozen about half of each round comes
+  back. The rule would count that as a crowd that is down, after 2 s.
+- **The neighbours of the silent are sounded out,** which the model had kept in reserve.
+
+## What each part gains
+
+One cell of 2,500 homes in the simulator, in virtual time, with 60 ms round trips, 2% far homes, 1% thin lines, 2% churn, and 1%
+each of loss, duplicates and reordering. It has no stalling homes and no slow disks. The time is from `Begin` to the cell's total,
+over ten intervals of one seed.
+
+| | mean | slowest | echoes for each home |
+|---|---|---|---|
+| the old rules, two intervals only | 2.41 s | 2.45 s | 0.58 |
+| counted rounds | 1.68 s | 2.29 s | 0.40 |
+| and a host that misses a round's echo is timed from then | 1.64 s | 2.29 s | 0.41 |
+| and so are the neighbours of the silent | 1.48 s | 1.69 s | 0.64 |
+
+The third row gains nothing here. It stays for small cells, where every host is in every round. Trees carried 93 to 95% of the rows.
+What is left is one patience, and then a far neighbour's key, which takes 0.6 s.
+
+## What failed
+
+- **Counting a root that waits for its children as one of a crowd.** Three roots in a cell of twelve stopped the clock for 1.5 s.
+- **Treating the seeds as a queue.** Every neighbour of a dead host waits to be asked again, so they are always a crowd.
+- **Adding the time to send a row to every debt.** By arithmetic it makes each round of repair 0.06 to 0.12 s longer, though a key
+  is small. Adding it on top of a large host's 1.5 s made a dead one cost 3.3 s on the whole grid.
+- **A patience of 1.5 s for generators, with grace alone after that.** A generator that stalls for 2 s in each round would be left out
+  once its grace was spent, which moves the price. All generators now have 5 s, whatever their share of the supply.
+- **Giving a home twice its usual patience only if it had come back late.** It needs one more thing to remember, and differs from a
+  flat 0.8 s only in fleets of under 200.
+- **Asking a far neighbour for a suspect's keys in advance** would hide its 0.6 s. It was not built, since it shows the key of an edge
+  between two live homes.
+
+## What it costs
+
+A home that stalls for 1 to 3 s again and again used to be waited for, and is now left out. [The tests](../tests-replaced/counted-rounds.md)
+that pinned that are expected failures.

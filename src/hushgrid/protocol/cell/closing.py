@@ -1,0 +1,120 @@
+"""The one rule that says when a host is absent. It is made of pure functions.
+
+A host that owes something is absent once it has been silent for its patience, or has answered without paying
+for its time to work. Both are measured in *counted time*, which passes one tick for each round of echoes that
+nearly all of the hosts that were drawn have returned. So a broker, a line or a server that is behind costs
+time, and no host its place. Asks go by the same clock, so overload makes no retries.
+
+journal/design/counted-rounds.md has the rules that lost.
+"""
+
+from enum import IntEnum
+from typing import Literal, NamedTuple
+
+from hushgrid.protocol.timeouts import CROWD_S, OUTAGE_S, TICK_S
+
+FEW_HOSTS = 2
+"""So many may be dead by chance, however small the cell."""
+_CROWD_SHARE = 1 / 8
+_ASKING_PACE = 1 / 16, 1 / 4, 1
+"""By the `Turnout` of those that have paid. A crowd that owes is probably in a queue, which asks lengthen."""
+_PROMPT_ASKS = 3
+"""They follow each other by a tick, so that a few lost messages leave time for an answer."""
+
+
+class Turnout(IntEnum):
+    """How many of the hosts have answered something."""
+
+    FEW = 0
+    HALF = 1
+    NEARLY_ALL = 2
+
+
+def turnout(missing: int, among: int) -> Turnout:
+    if missing == among > 0:
+        return Turnout.FEW
+    if missing <= max(FEW_HOSTS, _CROWD_SHARE * among):
+        return Turnout.NEARLY_ALL
+    return Turnout.HALF if 2 * missing <= among else Turnout.FEW
+
+
+class Clock(NamedTuple):
+    counted_s: float = 0.0
+    asking_s: float = 0.0
+    """Asks go by this. It also runs while a crowd is waited for, since their asks may have been lost."""
+    stood_s: float = 0.0
+    """All the real time that has not been counted."""
+    crowd_s: float = 0.0
+    """For how long a crowd has been missing, less the time for which none has been."""
+    outage_s: float = 0.0
+    """For how long most hosts have been missing."""
+
+
+def after(clock: Clock, echoed: Turnout, paid: Turnout, passed_s: float, spare_s: float) -> Clock:
+    """Returns the clock one step later.
+
+    `echoed` is the best turnout that a round has newly reached, and `paid` that of those who owe nothing.
+    A crowd that is missing from either is waited for during `CROWD_S`, and most of a round during `OUTAGE_S`.
+    After that they are taken to be down, and time counts without them.
+    """
+    crowd_s, outage_s = clock.crowd_s, 0.0
+    if echoed is Turnout.FEW:
+        outage_s = clock.outage_s + passed_s
+        counts = outage_s > min(OUTAGE_S, spare_s)
+    elif min(echoed, paid) is Turnout.NEARLY_ALL:
+        crowd_s, counts = max(0.0, crowd_s - TICK_S), True
+    else:
+        crowd_s, counts = min(crowd_s, CROWD_S) + TICK_S, crowd_s >= min(CROWD_S, spare_s)
+    counted_s = TICK_S * counts
+    asking_s = counted_s or TICK_S * _ASKING_PACE[paid] * (echoed is not Turnout.FEW)
+    stood_s = max(0.0, passed_s - counted_s)
+    return Clock(
+        clock.counted_s + counted_s, clock.asking_s + asking_s, clock.stood_s + stood_s, crowd_s, outage_s
+    )
+
+
+class Patience(NamedTuple):
+    silence_s: float
+    """For how long a host may leave an ask unanswered."""
+    work_s: float
+    """For how long it may answer without paying."""
+    trip_s: float = 0.0
+    """How much longer its round trip is than the usual one."""
+
+
+class Debt(NamedTuple):
+    """What is known of a host that owes something. The times are readings of the `Clock`."""
+
+    since_s: float
+    silent_since_s: float | None
+    """When it was first asked without answering. None if it has answered the last ask."""
+    asks: int
+    """How many it has left unanswered."""
+    ask_at_s: float
+    stood_s: float
+
+
+Verdict = Literal["silent", "overdue"]
+
+
+def verdict(debt: Debt, patience: Patience, counted_s: float, anew_at_s: float) -> Verdict | None:
+    """Returns why a debtor is absent, if it is. No time before `anew_at_s` counts against it."""
+    now_s = counted_s + TICK_S / 2  # readings are sums of ticks, and so are inexact
+    if debt.silent_since_s is not None and now_s > max(debt.silent_since_s, anew_at_s) + patience.silence_s:
+        return "silent"
+    return "overdue" if now_s > max(debt.since_s, anew_at_s) + patience.work_s else None
+
+
+def has_come_back(debt: Debt, clock: Clock, patience: Patience) -> bool:
+    """Returns whether a host that pays now would have been absent, if the clock had not stood.
+
+    Others may then be on their way back too, so their time starts anew.
+    """
+    return clock.stood_s - debt.stood_s > patience.silence_s
+
+
+def pause_s(asks: int, waited_s: float, patience: Patience) -> float:
+    """Returns the time until a debtor's next ask, given how many it has left unanswered, and since when."""
+    if 0 < asks < _PROMPT_ASKS:
+        return TICK_S
+    return max(TICK_S, min(waited_s, patience.work_s) / 4, (patience.trip_s - waited_s) * bool(asks))

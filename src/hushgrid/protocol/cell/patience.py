@@ -1,0 +1,62 @@
+"""How long the `closing` rule waits for a host. It follows from the directory, ladder and round trip."""
+
+from typing import NamedTuple
+
+from hushgrid.fleet.fleet import Fleet
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience
+
+MAY_BE_LEFT_OUT = 0.005
+"""Promise 5 allows this share of the homes, and no more."""
+_TRIPS = 1.25
+
+# A host's *weight* is how many of a home's patiences it gets.
+USUAL = 1.0
+_LEFT_OUT_LAST_TIME = 2.0
+"""So a home is not left out again and again, and a large host that is dead costs little."""
+MUCH_AT_STAKE = 3.75
+"""It outlasts a packet that TCP loses three times running."""
+_MOVES_THE_PRICE = 12.5
+
+
+class Pace(NamedTuple):
+    silence_s: float
+    """The tuning's. It scales every patience."""
+    spare_s: float
+    """The most that the deadline leaves for any one wait, beyond a single home's."""
+    homes: int
+    """Of the whole fleet."""
+
+    def weight(self, cell: Fleet, host: int, was_left_out: bool) -> float:
+        """Much is at stake with a host of several homes, and in a fleet that can't spare a single one."""
+        agents = cell.host_sizes.item(host)
+        if agents > cell.host_homes.item(host):
+            return _MOVES_THE_PRICE
+        if was_left_out:
+            return _LEFT_OUT_LAST_TIME
+        return MUCH_AT_STAKE if agents > 1 or MAY_BE_LEFT_OUT * self.homes < 1 else USUAL
+
+    def patience(
+        self, cell: Fleet, host: int, weight: float, trip_s: float = 0.0, probes: int = 0, rows: int = 0
+    ) -> Patience:
+        """Returns that of a host whose round trip is `trip_s` longer, and which may be sending some `rows`.
+
+        A trip that would use up the host's time for work earns it nothing.
+        """
+        agents = cell.host_sizes.item(host)
+        generators = agents - cell.host_homes.item(host)
+        is_large = agents > 1 or generators > 0
+        work_s = min(timeouts.A_LARGE_HOSTS_WORK_S, self.spare_s) if is_large else timeouts.A_HOMES_WORK_S
+        most_for_trips_s = max(work_s, timeouts.A_HOMES_WORK_S)
+        trip_s *= _TRIPS * trip_s < most_for_trips_s
+        usual_s = timeouts.A_HOMES_SILENCE * self.silence_s
+        for_trips_s = min(min(weight, MUCH_AT_STAKE) * _TRIPS * trip_s, most_for_trips_s)
+        sending_s = rows * probes * timeouts.SENDING_S_A_PROBE
+        silence_s = max(sending_s + max(usual_s, for_trips_s), min(weight * usual_s, self.spare_s))
+        work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
+        return Patience(silence_s, max(silence_s, work_s + usual_s + trip_s + sending_s), trip_s)
+
+
+def is_a_crowd(hosts: int, among: int) -> bool:
+    """Returns whether so many hosts are more likely to share a cause than to have failed one by one."""
+    return hosts > max(FEW_HOSTS, among / 3)
