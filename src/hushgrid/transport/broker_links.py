@@ -48,6 +48,7 @@ from hushgrid.transport.queue_group import QueueGroup
 from hushgrid.transport.route_check import MOST_REDIAL_S
 from hushgrid.transport.session import Session, caller_holds_records
 from hushgrid.transport.sizes import SMALL_FIELDS_BYTES
+from hushgrid.transport.stopwatch import Stopwatch
 
 CONNECTED = "connected to a broker"
 
@@ -129,6 +130,7 @@ class BrokerLinks:
         self._may_become_neighbours: set[Peer] | None = None
         self._strangers = RateLimit()
         self._byte_limit = ByteLimit(runs_cells=self.me.runs_cells)
+        self._stopwatch = Stopwatch()
         self._failures: dict[str, str] = {}
         self._group = QueueGroup(config.data_dir, is_host=self.me.role == "host")
         self._followed: dict[int, Fleet] = {}
@@ -138,6 +140,8 @@ class BrokerLinks:
             self._hand_over = HandOver(membership, self._ask_enrolment, lambda why: events.drop(why, None))
         self._tended: set[Contact] = set()
         """Those for which a limit is running."""
+        self._tend_at = math.inf
+        """None of them is due sooner."""
         self._timer: asyncio.TimerHandle | None = None
         self._resting = True
         """The next tick may be far off."""
@@ -239,8 +243,7 @@ class BrokerLinks:
             return
         self._online_at = time.monotonic()
         now, leads = self.now(), self.leads()
-        for contact in [each for each in self._tended if each.tend_at <= now]:
-            contact.tend()
+        self._tend_those_due(now)
         if leads and now >= self._beacon_at:
             self._send_beacon()
         due_in_s = min(due_in_s, self.trial.tick(leads=leads))
@@ -261,6 +264,7 @@ class BrokerLinks:
             self._tended.discard(contact)
         else:
             self._tended.add(contact)
+            self._tend_at = min(self._tend_at, contact.tend_at)
             self._tick_soon()
 
     def keeps_calling(self, peer: Peer) -> bool:
@@ -315,32 +319,39 @@ class BrokerLinks:
         self.outbox.send_what_fits()
 
     def broker_message(self, subject: bytes, payload: bytes) -> None:
-        contact = self._by_subject.get(subject)
-        if contact is None and subject.startswith(BEACONS):
-            return self._hear_beacon(subject, payload)
-        if contact is None and self._hand_over and subject == self._subject_from(ENROLMENT):
-            return self._hand_over.hear(payload)
-        if contact is None and subject == self._subject_from(GUARD):
-            return None  # it is for the coordinator's `BrokerWatch`
-        if (contact := contact or self._sender(subject)) is None:
-            if stranger := _sender_in(subject):
-                self._count(stranger, payload, SMALL_FIELDS_BYTES)
-                self.membership.note_unlisted(stranger, caller_holds_records(payload))
-            return self.events.drop("unknown_peer", None)
+        contact = self._by_subject.get(subject) or self._hear_from_no_contact(subject, payload)
+        if contact is None:
+            return
         if contact.peer not in self._too_loud:  # much of its flood may be on the way, and must cost little
             self._count(contact.peer, payload, contact.limit_bytes)
         if contact.is_shut_out:  # perhaps by that count
-            return None
-        began_s = time.thread_time()
+            return
+        self._stopwatch.start()
         try:
             contact.receive(payload)
         except Rejected as refusal:
             self.events.drop(refusal.args[0], contact.peer)
-        reading_s = _READING_S + _READING_S_A_BYTE * len(payload)
-        contact.unreported_cpu_s += time.thread_time() - began_s + reading_s
+        took_s = self._stopwatch.cpu_s()
+        contact.unreported_cpu_s += took_s + _READING_S + _READING_S_A_BYTE * len(payload)
         if contact.unreported_cpu_s > REPORT_EVERY_CPU_S:
             used_s, contact.unreported_cpu_s = contact.unreported_cpu_s, 0.0
             self.events.used(contact.peer, used_s)
+
+    def _hear_from_no_contact(self, subject: bytes, payload: bytes) -> Contact | None:
+        """Deals with the message, unless it is a peer's first. Then it returns that peer's new contact."""
+        if subject.startswith(BEACONS):
+            self._hear_beacon(subject, payload)
+        elif self._hand_over and subject == self._subject_from(ENROLMENT):
+            self._hand_over.hear(payload)
+        elif subject == self._subject_from(GUARD):
+            pass  # it is for the coordinator's `BrokerWatch`
+        elif contact := self._sender(subject):
+            return contact
+        else:
+            if stranger := _sender_in(subject):
+                self._count(stranger, payload, SMALL_FIELDS_BYTES)
+                self.membership.note_unlisted(stranger, caller_holds_records(payload))
+            self.events.drop("unknown_peer", None)
         return None
 
     def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int) -> None:
@@ -379,6 +390,12 @@ class BrokerLinks:
             contact.hear_beacon(sender_is_new=self.trial.sender_is_new)
             if self.trial.is_calm_at(first := self._first_broker()):
                 self._way_back.offer(first)
+
+    def _tend_those_due(self, now: float) -> None:
+        if now >= self._tend_at:
+            for contact in [each for each in self._tended if each.tend_at <= now]:
+                contact.tend()
+            self._tend_at = min((each.tend_at for each in self._tended), default=math.inf)
 
     def _tick_soon(self) -> None:
         if self._resting and self._client.up:

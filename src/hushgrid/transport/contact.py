@@ -93,7 +93,7 @@ class OwnEnd(Protocol):
 
 class Contact:
     __slots__ = (
-        "_called_at", "_doubt_at", "_own", "_quiet_s", "_retry_s", "_sending_limit_bytes", "_sent_at",
+        "_called_at", "_doubt_at", "_is_watched", "_own", "_retry_s", "_sending_limit_bytes", "_sent_at",
         "_strays", "_subject", "_unconfirmed", "answered", "called", "is_shut_out", "limit_bytes", "peer",
         "tend_at", "unreported_cpu_s",
     )  # fmt: skip
@@ -114,8 +114,8 @@ class Contact:
         self._sent_at = 0.0
         self._doubt_at = math.inf
         """When its quiet calls for a knock."""
-        self._quiet_s = math.inf
-        """How long that may last while no answer is awaited."""
+        self._is_watched = False
+        """Its quiet calls for a knock even while no answer is awaited."""
         self._retry_s = _FIRST_RETRY_S
         """Beyond `_LONGEST_RETRY_S`, nothing more is repeated."""
         self.follow_directory()
@@ -148,31 +148,27 @@ class Contact:
 
     def receive(self, packet: bytes) -> None:
         """Raises `Rejected`."""
-        kind, named = packet[:1], packet[SESSION_ID]
+        named = packet[SESSION_ID]
         for session in (self.answered, self.called, self._unconfirmed, None):
             if session and session.id == named:
                 break
-        if kind == PART and session:
-            self._open(session, packet)
-            return
-        self.unreported_cpu_s += _STRAY_PACKET_S
-        if not self._heeds(kind):
-            self._own.events.drop("too_many_strays", self.peer)
-        elif kind == PART:
-            self._say(RESET + named)
-        elif kind == HELLO:
-            self._answer(session, packet)
-        elif kind == WELCOME:
-            if session and session.credential is None:
-                self._take_welcome(session, packet)
-        elif kind == RESET:
-            if session:
-                self.end(session, tell=False)
-        elif kind == KNOCK:
-            self._show_life()
-            self._call_back()
-        else:
-            raise Rejected("other_version")
+        if not (session and packet.startswith(PART)):
+            return self._hear_stray(packet[:1], named, session, packet)
+        try:
+            frame = session.open(packet, self.limit_bytes)
+        except Rejected:
+            if session is self._unconfirmed:  # the caller may have taken the welcome of a copy of this node
+                self.end(session)
+            raise
+        if session is self._unconfirmed:
+            self._confirm(session)
+        self._doubt_at = self._own.now() + _QUIET_S if self._is_watched else math.inf
+        if self.peer.role != "host":
+            self._own.trial.heard_frame()
+        elif frame and session.calling:
+            raise Rejected("wrong_way")
+        if frame:
+            self._own.events.frame(self.peer, frame)
 
     def hear_beacon(self, *, sender_is_new: bool) -> None:
         if not self._heeds(KNOCK):
@@ -262,26 +258,35 @@ class Contact:
             return True
         return self._strays.allows(kind, own.now()) and own.has_time_for(self.peer, kind)
 
-    def _open(self, session: Session, part: bytes) -> None:
-        try:
-            frame = session.open(part, self.limit_bytes)
-        except Rejected:
-            if session is self._unconfirmed:  # the caller may have taken the welcome of a copy of this node
-                self.end(session)
-            raise
-        if session is self._unconfirmed:
-            if self.answered:
-                self.end(self.answered, tell=False)
-            self.answered, self._unconfirmed = session, None
-            self._quiet_s = _QUIET_S if self._is_watched() else math.inf
-            self._came_up()
-        self._doubt_at = self._own.now() + self._quiet_s
-        if self.peer.role != "host":
-            self._own.trial.heard_frame()
-        elif frame and session.calling:
-            raise Rejected("wrong_way")
-        if frame:
-            self._own.events.frame(self.peer, frame)
+    def _hear_stray(self, kind: bytes, named: bytes, session: Session | None, packet: bytes) -> None:
+        """Takes any packet but a part of one of its sessions."""
+        self.unreported_cpu_s += _STRAY_PACKET_S
+        if not self._heeds(kind):
+            self._own.events.drop("too_many_strays", self.peer)
+        elif kind == PART:
+            self._say(RESET + named)
+        elif kind == HELLO:
+            self._answer(session, packet)
+        elif kind == WELCOME:
+            if session and session.credential is None:
+                self._take_welcome(session, packet)
+        elif kind == RESET:
+            if session:
+                self.end(session, tell=False)
+        elif kind == KNOCK:
+            self._show_life()
+            self._call_back()
+        else:
+            raise Rejected("other_version")
+
+    def _confirm(self, session: Session) -> None:
+        if self.answered:
+            self.end(self.answered, tell=False)
+        self.answered, self._unconfirmed = session, None
+        fleet, host = self._own.membership.fleet, self.peer.number
+        is_coordinator = self._own.me.role == "coordinator"
+        self._is_watched = is_coordinator and not fleet.cell_of(host) and fleet.size_of(host) > 1
+        self._came_up()
 
     def _answer(self, session: Session | None, hello: bytes) -> None:
         if self.peer.role != "host":
@@ -374,11 +379,6 @@ class Contact:
     def _idle_s(self) -> float:
         is_one_home = self._own.membership.fleet.size_of(self.peer.number) == 1
         return _UNPREPARED_HOME_IDLE_S if is_one_home else _UNPREPARED_IDLE_S
-
-    def _is_watched(self) -> bool:
-        """Returns whether this is a coordinator, and the peer is a host of cell 0 with several agents."""
-        fleet, host = self._own.membership.fleet, self.peer.number
-        return self._own.me.role == "coordinator" and not fleet.cell_of(host) and fleet.size_of(host) > 1
 
     def _knocks_for_s(self) -> float:
         """No pass waits for this. Giving up too soon costs a slow host its pass, and a handshake."""

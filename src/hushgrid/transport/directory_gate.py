@@ -36,9 +36,7 @@ class DirectoryGate:
         self._queues: dict[Peer, _Queue] = {}
 
     def holds_back(self, peer: Peer, message: Message) -> bool:
-        """If it returns true, it delivers the message later."""
-        if peer.role == "host":
-            return False
+        """Takes a server's message. If it returns true, it delivers the message later."""
         if isinstance(message, NewDirectory) and (hashes := self._membership.to_fetch(message.signed)):
             self._queues.setdefault(peer, _Queue(time.monotonic() + HOLD_BACK_S))
             done = partial(self._fetched, peer, message)

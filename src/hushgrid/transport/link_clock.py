@@ -18,7 +18,8 @@ class LinkClock:
         self._lost_s = self._stops_at = time.monotonic()
 
     def now(self) -> float:
-        return min(time.monotonic(), self._stops_at) - self._lost_s
+        real = time.monotonic()
+        return (real if real < self._stops_at else self._stops_at) - self._lost_s
 
     def run_for(self, seconds: float) -> None:
         """The next tick will come so soon."""

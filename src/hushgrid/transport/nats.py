@@ -33,7 +33,7 @@ ANSWER_S = 3.0
 _LARGEST_MESSAGE_BYTES = 1 << 20  # a server's default
 _LONGEST_LINE_BYTES = 1 << 16
 _CHUNK_BYTES = 1 << 18
-_GATHER_BYTES = 1 << 14  # one TLS record
+_GATHER_BYTES = 1 << 16  # each write wakes the server
 _TURN_S = 0.01
 _PING_AFTER_S = 1.0  # of quiet, once the owner has asked for a check
 _IDLE_PING_AFTER_S = 45.0  # a home's router may forget a connection after 60 s
@@ -44,7 +44,10 @@ _LOG_IN_S = 15.0  # once a server has spoken. A whole fleet may be dialling, and
 # A sender chooses the subject, the reply subject and how the size is spelt: all but a space or a line feed.
 _MSG = re.compile(rb"MSG ([^ \n]*) (\d{1,18}) (?:([^\n]*) )?(\d{1,18})\r\n")
 _REPLACES_THE_SUBJECT = b"$JS.ACK"
-_SCRATCH = memoryview(bytearray(_CHUNK_BYTES))  # shared: emptied before anything else can run
+_RECORD_BYTES = 1 << 14  # the most that TLS puts in one. The last read may have left a part of one
+_SCRATCH = memoryview(
+    bytearray(_CHUNK_BYTES + 2 * _RECORD_BYTES)
+)  # shared: emptied before anything else runs
 
 Credentials = Callable[[], tuple[ssl.SSLContext, str]]
 """Gives the TLS settings and a bearer JWT, afresh for each dial."""
@@ -109,7 +112,7 @@ class _Connection:
 
     def read(self) -> None:
         """Into `received`. Raises `BlockingIOError` if there is nothing."""
-        size = self.tcp.recv_into(_SCRATCH)
+        size = self.tcp.recv_into(_SCRATCH, _CHUNK_BYTES)
         if not size:
             raise _Refused("it hung up")
         self._unseal(_SCRATCH[:size])
@@ -120,16 +123,16 @@ class _Connection:
 
     def _unseal(self, sealed: bytes | memoryview) -> None:
         self._sealed_in.write(sealed)
-        records = [self.received] if self.received else []
+        filled = 0
         try:
             while self._sealed_in.pending:
-                size: int = self._tls.read(_CHUNK_BYTES, _SCRATCH)  # type: ignore[assignment]
+                size: int = self._tls.read(_RECORD_BYTES, _SCRATCH[filled:])  # type: ignore[assignment]
                 if not size:
                     break
-                records.append(_SCRATCH[:size].tobytes())
+                filled += size
         except ssl.SSLWantReadError:
             pass
-        self.received = b"".join(records)
+        self.received += _SCRATCH[:filled]
 
     def _shake_hands(self) -> bool:
         try:
@@ -173,6 +176,7 @@ class NatsClient:
         self._connection: _Connection | None = None
         self._connected_at = 0.0
         self._gathered = bytearray()
+        self._is_write_booked = False
         self._blocked = False
         self.clock = LinkClock()
         self._ping_at = math.inf
@@ -202,12 +206,12 @@ class NatsClient:
         """
         if not self._takes_more():
             return
-        message = publication(subject, payload)
-        if len(self._gathered) + len(message) > _GATHER_BYTES:
-            return self._send(message)
-        if not self._gathered:
-            self._loop.call_soon(self._send, b"")
-        self._gathered += message
+        if not self._is_write_booked:
+            self._is_write_booked = True
+            self._loop.call_soon(self._end_turn)
+        self._gathered += publication(subject, payload)
+        if len(self._gathered) >= _GATHER_BYTES:
+            self._send(b"")
 
     def check(self) -> None:
         """Ping the server, unless it says something soon."""
@@ -320,19 +324,22 @@ class NatsClient:
 
     def _deliver(self, connection: _Connection, turn_ends_at: float) -> None:
         """At least one message. A single read may hold thousands, so the clock is looked at after each."""
-        received, at = connection.received, 0
+        received, at, length = connection.received, 0, len(connection.received)
         connection.has_backlog = False
-        while at < len(received) and self._connection is connection:
+        while at < length and self._connection is connection:
             if at and time.monotonic() > turn_ends_at:
                 connection.received, connection.has_backlog = received[at:], True
                 return
             if line := _MSG.match(received, at):
+                subject, subscription, reply, size = line.groups()
                 start = line.end()
-                end = start + int(line[4])
-                if end + 2 > len(received):
+                end = start + int(size)
+                if end + 2 > length:
                     break
                 at = end + 2
-                if subject := line[1] if line[3] is None else self._true_subject(*line.groups()):
+                if reply is not None:
+                    subject = self._true_subject(subject, subscription, reply, size)
+                if subject:
                     self._owner.broker_message(subject, received[start:end])
             elif (end := received.find(b"\r\n", at)) >= 0:
                 self._obey(received[at:end])
@@ -364,12 +371,16 @@ class NatsClient:
     def _takes_more(self) -> bool:
         return self._connection is not None and len(self._connection.unsent) <= _LARGEST_MESSAGE_BYTES
 
+    def _end_turn(self) -> None:
+        self._is_write_booked = False
+        self._send(b"")
+
     def _send(self, data: bytes) -> None:
         """After all that has been gathered."""
-        if self._gathered:
-            data, self._gathered = bytes(self._gathered) + data, bytearray()
-        if self._connection and data:
-            self._write(self._connection, data)
+        whole, self._gathered = self._gathered, bytearray()
+        whole += data
+        if self._connection and whole:
+            self._write(self._connection, bytes(whole))
 
     def _write(self, connection: _Connection, data: bytes = b"") -> None:
         try:

@@ -6,6 +6,7 @@ frame never waits behind another peer's large frame.
 
 import math
 
+from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.nats import NatsClient
 from hushgrid.transport.session import PART_BYTES, Session
 
@@ -18,13 +19,16 @@ class Outbox:
         """Such a node keeps making sure that its broker is still there, for a while after it has spoken."""
         self._client = client
         self._watches_until = -math.inf
+        self._has_spoken = False
+        """Since the last tick."""
         self._taking_turns: dict[Session, bytes] = {}
         """Those with something to send, and their subjects."""
 
     def publish(self, subject: bytes, packet: bytes) -> None:
         self._client.publish(subject, packet)
-        if self.speaks_for_many:
-            self.watch()
+        if self.speaks_for_many and not self._has_spoken:
+            self._has_spoken = True
+            self.watch(TICK_S)
 
     def watch(self, for_s: float = 0.0) -> None:
         """Keeps making sure that the broker is there, for so long and then while an answer may come."""
@@ -38,6 +42,7 @@ class Outbox:
 
     def tick(self) -> None:
         """Whatever is heard puts off a check, and the broker may die just after that."""
+        self._has_spoken = False
         if self.is_watching:
             self._client.check()
 

@@ -153,6 +153,7 @@ class _PairEvents:
         self._events = events
         self._pair_of = pair_of
         self._pair = pair
+        self.frame = events.frame
 
     def connected(self, peer: Peer) -> None:
         self.disconnected(peer, self._pair_of.get(peer))
@@ -163,9 +164,6 @@ class _PairEvents:
         if self._pair_of.get(peer) == (self._pair if pair is None else pair):
             del self._pair_of[peer]
             self._events.disconnected(peer)
-
-    def frame(self, peer: Peer, frame: bytes | memoryview) -> None:
-        self._events.frame(peer, frame)
 
     def drop(self, reason: str, peer: Peer | None) -> None:
         self._events.drop(reason, peer)

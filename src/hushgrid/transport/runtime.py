@@ -193,15 +193,16 @@ class NodeRuntime(abc.ABC):
 
     # The links' side.
 
-    def _decode(self, peer: Peer, frame: bytes | memoryview) -> Message:
-        return decode(frame, from_a_host=peer.role == "host")
-
     def frame(self, peer: Peer, frame: bytes | memoryview) -> None:
         if self._node is not None:
             try:
-                message = self._decode(peer, frame)
+                is_a_host = peer.role == "host"
+                message = decode(frame, from_a_host=is_a_host)
                 if isinstance(message, Accusation):
                     self._hear_accusation(peer, message)
+                elif is_a_host:
+                    self._wake()
+                    self._node.receive(peer, message)
                 elif not self._gate.holds_back(peer, message):
                     self._deliver(peer, message)
             except Exception as error:
@@ -280,7 +281,7 @@ class NodeRuntime(abc.ABC):
 
     def _note_pass(self, message: Message) -> None:
         links = self._links["host"]
-        if isinstance(message, Begin | Gossip) and isinstance(links, BrokerLinks | Pairs):
+        if isinstance(message, (Begin, Gossip)) and not isinstance(links, Links):
             links.announced(message)
         elif isinstance(message, Prepare) and isinstance(links, BrokerLinks):
             links.expect_a_pass()

@@ -6,6 +6,7 @@ It keeps nothing that matters: its cells' hosts and the next orders tell it all 
 import math
 from collections import defaultdict
 from collections.abc import Callable
+from typing import get_args
 
 from msgspec.structs import replace
 
@@ -25,6 +26,8 @@ from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.step import Connected, Context, Disconnected, Event, Received, Senses, Step, Tick
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
+
+_FOR_A_CELL = frozenset(get_args(HostMessage))
 
 
 class Concentrator:
@@ -164,23 +167,26 @@ class Concentrator:
 
     def step(self, event: Connected | Disconnected | Received) -> None:
         """Of a host."""
-        self.follow_directory()
         host = event.peer.number
-        number = self._fleet.cell_of(host)
-        cell = self.cells.get(number)
         if isinstance(event, Received):
-            self._attendance(number).hear_a_host()
+            return self.hear(host, event.message)
+        self.follow_directory()
         if isinstance(event, Connected):
             self.connected.add(host)
             self._arrive(host)
-        elif isinstance(event, Disconnected):
+        else:
             self.connected.discard(host)
-            self._leave(host, number)
-        elif not isinstance(event.message, HostMessage):
+            self._leave(host, self._fleet.cell_of(host))
+
+    def hear(self, host: int, message: m.Message) -> None:
+        self.follow_directory()
+        number = self._fleet.cell_of(host)
+        self._attendance(number).hear_a_host()
+        if type(message) not in _FOR_A_CELL:
             raise Rejected("unexpected_message")
-        elif cell:
-            cell.receive(host, event.message)
-        elif isinstance(event.message, m.Acted) and event.message.version >= self._fleet.cell(number).version:
+        if cell := self.cells.get(number):
+            cell.receive(host, message)  # type: ignore[arg-type]
+        elif isinstance(message, m.Acted) and message.version >= self._fleet.cell(number).version:
             self._strays.discard(host)
 
     def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:
@@ -256,18 +262,15 @@ class ConcentratorMachine:
         """Of the directory, by coordinator, on its present link. Copies would hold up the cells' states."""
 
     def step(self, event: Event) -> Step:
+        if isinstance(event, Received) and type(event.message) in _FOR_A_CELL and event.peer.role == "host":
+            return self._hear_host(event.peer.number, event.message)
         if self._heads.takes(event):
             return self._context.end_step()
-        if self._sleep.may_have_slept(
-            [self._leader] if self._leader else [], self._offset_s, self._is_clearing
-        ):
-            # It may have been suspended, and then the time in its orders is behind. So it is as if restarted.
-            self.concentrator.life = self._context.nonce()
-            self.concentrator.stand_down()
+        self._start_over_if_it_slept()
         try:
             match event:
                 case Received(Peer("host"), message) if not isinstance(message, m.NewDirectory):
-                    self.concentrator.step(event)  # first, since it is nearly every event
+                    self.concentrator.step(event)
                 case Received(Peer("coordinator"), m.Time() as time):
                     self._sleep.hear(time)
                 case Tick() | Received(Peer("coordinator"), m.Orders()) if self._sleep.is_waiting:
@@ -297,6 +300,25 @@ class ConcentratorMachine:
             self._context.step.rejected = rejection
         self._context.step.wake_in_s = self._context.wake_in_s(timeouts.LEADER_TICK_S)
         return self._context.end_step()
+
+    def _hear_host(self, host: int, message: m.Message) -> Step:
+        """This is nearly every event, and seldom answered. So it looks at the clocks only if it would answer."""
+        context = self._context
+        try:
+            self.concentrator.hear(host, message)
+        except (Rejected, m.Malformed) as rejection:
+            context.step.rejected = rejection
+        if context.step.send:
+            self._start_over_if_it_slept()
+        return context.end_step()
+
+    def _start_over_if_it_slept(self) -> None:
+        """If it may have been suspended, the time in its orders is behind. So it is as if restarted."""
+        leaders = [self._leader] if self._leader else []
+        if self._sleep.may_have_slept(leaders, self._offset_s, self._is_clearing):
+            self._context.step.send.clear()
+            self.concentrator.life = self._context.nonce()
+            self.concentrator.stand_down()
 
     def _obey(self, leader: Peer, orders: m.Orders) -> None:
         if self.concentrator.is_superseded(orders):

@@ -41,11 +41,11 @@ Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps | AskCl
 SentByHosts = OuterFromHosts | PassFromHosts | Steps | AskClock | Clock
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
-_NUMBERS = {
-    kind.__struct_config__.tag: FIRST_PROTOCOL if issubclass(kind, PassMessage) else OUTER
-    for kind in get_args(Message)
+_NUMBERS_BY_KIND = {
+    kind: FIRST_PROTOCOL if issubclass(kind, PassMessage) else OUTER for kind in get_args(Message)
 }
-"""By tag, the number that its frames start with."""
+"""The number that its frames start with."""
+_NUMBERS = {kind.__struct_config__.tag: number for kind, number in _NUMBERS_BY_KIND.items()}
 _encoder = msgspec.msgpack.Encoder()
 _decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(tuple[Count, Message])
 _hosts_decoder: msgspec.msgpack.Decoder[tuple[int, Message]] = msgspec.msgpack.Decoder(
@@ -59,7 +59,7 @@ _UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 
 def encode(message: Message) -> bytes:
-    return _encoder.encode((_NUMBERS[message.__struct_config__.tag], message))
+    return _encoder.encode((_NUMBERS_BY_KIND[type(message)], message))
 
 
 def decode(frame: bytes | bytearray | memoryview, *, from_a_host: bool = False) -> Message:
@@ -73,7 +73,8 @@ def decode(frame: bytes | bytearray | memoryview, *, from_a_host: bool = False) 
     except _UNREADABLE as error:
         _check_known(*_start_of(frame))
         raise Malformed(str(error)) from error
-    _check_known(number, message.__struct_config__.tag)
+    if _NUMBERS_BY_KIND[type(message)] != number:
+        _check_known(number, message.__struct_config__.tag)
     return message
 
 
