@@ -15,6 +15,7 @@ import pytest
 
 from hushgrid.fleet.names import Peer
 from hushgrid.transport import broker_links, link_clock, nats
+from hushgrid.transport.beacon import SparseBeacons
 from tests.transport import relay
 from tests.transport.support import Brokered
 
@@ -29,6 +30,8 @@ STEP_S = 0.5
 
 
 class Street(Brokered):
+    behind_the_router = (HOME,)
+
     def __init__(self, folder, monkeypatch, hosts, homes_each=1):
         super().__init__(folder, hosts=hosts, agents=hosts * homes_each, coordinators=len(COORDINATORS))
         self.now, self.said, self.nodes = 0.0, Counter(), {}
@@ -43,7 +46,7 @@ class Street(Brokered):
         super().step()
 
     def join(self, peer):
-        address = self.router.address if peer == HOME else self.servers[0].address
+        address = self.router.address if peer in self.behind_the_router else self.servers[0].address
         node = self.nodes[peer] = self.start(peer, broker=(address,))
         if peer == HOME:
             node.links.prepare(*self.neighbours)
@@ -155,6 +158,67 @@ def test_a_broker_that_falls_silent_is_left(street, leads, within_s):
         street.now += 0.25
         home.links.tick()
     assert home.dropped["no_broker"]
+
+
+@pytest.fixture
+def lull(tmp_path, monkeypatch):
+    """A home at its leader's broker, which will be asked to prepare in 280 s. It notes each beacon's time."""
+    street = Street(tmp_path, monkeypatch, len(HOSTS))
+    street.behind_the_router, street.beacons_at = (HOME, COORDINATORS[0]), []
+    with closing(street.router), closing(street):
+        for peer in (HOME, SENDS_TO[-1], COORDINATORS[0]):
+            street.join(peer)
+        home, leader = street.nodes[HOME].links, street.nodes[COORDINATORS[0]].links
+        street.until(lambda: len(street.nodes[COORDINATORS[0]].events) == 2)
+        street.said_in(40)
+        hear = home._hear_beacon
+        home._hear_beacon = lambda *beacon: street.beacons_at.append(street.now) or hear(*beacon)
+        leader.leads, leader.idle_until = lambda: True, street.now + 280
+        yield street
+
+
+def test_between_gates_a_home_gets_few_beacons_and_says_little(lull):
+    home, prepare_at = lull.nodes[HOME].links, lull.now + 280
+    connection, said = home._client._connection, Counter()
+    for _ in range(60):
+        said += lull.said_in(5)
+        assert home.reach().hears_the_market
+    assert len(lull.beacons_at) <= 18
+    assert len([at for at in lull.beacons_at if at >= prepare_at - 25]) >= 8, "each of them, near the gate"
+    assert said <= Counter([b"SUB", b"UNSUB", b"PUB"]), "it changes subjects, and greets a new leader"
+    assert home._client._connection is connection
+
+
+@pytest.mark.parametrize(("silent_after_s", "left_after_s"), [(100, 150), (240, 265), (270, 281)])
+def test_a_home_that_gets_few_beacons_leaves_a_silent_broker_soon_if_a_gate_is_near(
+    lull, silent_after_s, left_after_s
+):
+    lull.said_in(silent_after_s)
+    lull.router.silent = True
+    home = lull.nodes[HOME]
+    home.dropped.clear()
+    for _ in range(int((left_after_s - silent_after_s) / 0.25)):
+        lull.now += 0.25
+        home.links.tick()
+    assert home.dropped["no_broker"]
+
+
+def test_a_home_keeps_its_broker_when_its_cell_passes_to_a_release_with_no_sparse_beacons(lull, monkeypatch):
+    home = lull.nodes[HOME].links
+    connection = home._client._connection
+    lull.said_in(20)
+    assert home.trial.wants_few
+    monkeypatch.setattr(SparseBeacons, "beat", lambda *_: (False, None))
+    lull.said_in(120)
+    assert home._client._connection is connection and lull.beacons_at[-1] > lull.now - 11
+
+
+def test_a_home_at_the_other_broker_gets_every_beacon(street):
+    """They show whether the route between the two holds."""
+    leader = street.nodes[COORDINATORS[0]].links
+    leader.idle_until = street.now + 280
+    street.said_in(20)
+    assert street.nodes[SENDS_TO[0]].links.trial.wants_few and not street.nodes[HOME].links.trial.wants_few
 
 
 @pytest.mark.parametrize(("hosts", "still_up_s", "gone_s"), [(13, 9, 13), (500, 19, 23)])

@@ -19,8 +19,11 @@ def lay_line(seat: int, number: int, delay_s: float, jitter_s: float, bits_s: fl
 def poll(longest_s: float, /) -> list[tuple[int, int, int, bytes]]:
     """Sends what is due, and reads a few sockets. Returns each event's seat, kind, peer and data."""
 
-def dial(seat: int, name: str, port: str, wants_every_beacon: bool, /) -> None:
+def dial(seat: int, name: str, port: str, /) -> None:
     """Raises `OSError`."""
+
+def want_every_beacon(seat: int, is_wanted: bool, /) -> None:
+    """A home that does not is not quiet while a beacon's `rest_s` lasts."""
 
 def write(seat: int, lines: bytes, /) -> None:
     """Writes to the broker itself, with no delay."""

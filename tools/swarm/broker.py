@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from hushgrid.fleet.broker_access import QUEUE_GROUPS, beacon_subject, subject
+from hushgrid.fleet.broker_access import QUEUE_GROUPS, beacon_subject, sparse_beacon_subject, subject
 from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport.beacon import BEACON_EVERY_S, Beacon
@@ -45,7 +45,7 @@ def tls_group() -> str | None:
 class Broker:
     """It outlives its home's crashes, as the number of its queue group must."""
 
-    __slots__ = ("_address", "_box", "_cell", "_group", "_keys", "_pinged_at", "_state")
+    __slots__ = ("_address", "_box", "_cell", "_group", "_hears_few", "_keys", "_pinged_at", "_state")
 
     def __init__(self, cell: Cell, keys: Keys) -> None:
         self._cell = cell
@@ -53,6 +53,7 @@ class Broker:
         self._group = random.randrange(QUEUE_GROUPS)
         self._state = "down"
         self._pinged_at = 0.0
+        self._hears_few = False
 
     @property
     def is_up(self) -> bool:
@@ -84,6 +85,7 @@ class Broker:
     def hear_beacon(self, payload: bytes) -> None:
         """Between gates, a home that is astray may follow its concentrator back to their first broker."""
         beacon = _read_beacon(payload)
+        self._choose_beacons(few=beacon.broker == self._address and not self._is_astray)
         is_invited = beacon.is_calm and beacon.broker == self._cell.first_broker
         if self._is_astray and is_invited and random.random() < _GO_BACK_SHARE:
             self.leave("it goes back to its cell's first broker")
@@ -93,6 +95,7 @@ class Broker:
         if self._pinged_at < heard_at:
             self._pinged_at = now
             if self.is_up:
+                self._choose_beacons(few=False)
                 native.write(self._box.seat, b"PING\r\n")
         elif now > self._pinged_at + ANSWER_S:
             self.leave("it does not answer")
@@ -108,10 +111,18 @@ class Broker:
         within_s = min(_REDIAL_WITHIN_S_A_HOST * self._cell.fleet.hosts, MOST_REDIAL_S)
         self._box.later(random.uniform(0, max(1.0, within_s)), self._dial)
 
+    def _choose_beacons(self, *, few: bool) -> None:
+        if self.is_up and few != self._hears_few:
+            self._hears_few, (old, new) = few, (1, 3) if few else (3, 1)
+            beacons = (sparse_beacon_subject if few else beacon_subject)(self._cell.fleet.cell_number, "*")
+            native.write(self._box.seat, f"SUB {beacons} {new}\r\nUNSUB {old}\r\n".encode())
+            native.want_every_beacon(self._box.seat, not few)
+
     def _dial(self) -> None:
-        self._state = "dialling"
+        self._state, self._hears_few = "dialling", False
+        native.want_every_beacon(self._box.seat, True)
         name, port = parse_address(self._address)
         try:
-            native.dial(self._box.seat, name, str(port), self._is_astray)
+            native.dial(self._box.seat, name, str(port))
         except OSError as error:
             self.leave(str(error))

@@ -77,6 +77,10 @@ def beacon_subject(cell: int | str, runner: str) -> str:
     return f"hushgrid.all.{cell}.{runner}"
 
 
+def sparse_beacon_subject(cell: int, runner: str) -> str:
+    return beacon_subject(f"{cell}-sparse", runner)
+
+
 def request_subject(sender: str) -> str:
     return f"{ENROLMENT}.request.{sender}"
 

@@ -24,10 +24,11 @@ class World(Senses, Protocol):
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """A hint: keep links open with the hosts that this one sends to, and hears from, ready for a pass."""
 
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
         """Have the hosts of these cells link up with this node, and let any others go.
 
-        While it `is_calm`, there is time to change brokers before the next gate.
+        While it `is_calm`, there is time to change brokers before the next gate. Nothing will be asked of
+        the hosts before `idle_until`, by `now`.
         """
 
     def route_to(self, cell: int) -> Route:

@@ -85,7 +85,7 @@ class CellsDriver(Driver):
     """For a node that runs cells. It has the world link up with their hosts."""
 
     concentrator: Concentrator
-    _served: tuple[tuple[int, ...], bool] | None = None
+    _served: tuple[tuple[int, ...], bool, int] | None = None
 
     def __init__(
         self, world: World, membership: Membership, machine: Machine, run: Callable[[Job[Any]], Any]
@@ -95,7 +95,8 @@ class CellsDriver(Driver):
 
     def poll(self) -> float:
         wake_in_s = super().poll()
-        if self._served != (served := (tuple(self.concentrator.served), self.concentrator.is_calm())):
+        cells = self.concentrator
+        if self._served != (served := (tuple(cells.served), cells.is_calm(), int(cells.idle_until()))):
             self._served = served
             self._world.serve(*served)
         return wake_in_s

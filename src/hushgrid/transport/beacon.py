@@ -10,10 +10,16 @@ A node at another broker that finds one missing moves to the sender's, where it 
 
 A cell of homes has a first broker. After a failure its concentrator goes back to that between two gates, and
 its homes follow, a few at each beacon.
+
+Between gates a broker's failure costs nothing, and most beacons would only keep the brokers busy. So some are
+also sent on a *sparse* subject: all that are near a gate, and otherwise just enough for a home's router. Each
+beacon says when the next of those will come. A host at the sender's broker listens to them alone, until one
+is overdue.
 """
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -22,6 +28,7 @@ from typing import Literal
 import msgspec
 
 from hushgrid.fleet.broker_access import beacon_subject, guard_subject, new_queue_group
+from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.nats import Credentials, NatsClient
 from hushgrid.transport.revocations import GuardFeed
 
@@ -35,6 +42,8 @@ _CHECK_AFTER_S = BEACON_EVERY_S + 1
 _FIRST_WAIT_S = 3 * BEACON_EVERY_S  # longer than it takes to replace a leader, or its broker
 _LONGEST_WAIT_S = 120.0  # with no leader at all, a whole fleet keeps dialling
 _SPREAD = 4 / 3
+_LONGEST_REST_S = 39  # with the usual wait, that is just too short for a host to ping its broker
+_BEAT_WITHIN_S = BEACON_EVERY_S + 2 * TICK_S
 _FROM_A_GUARD = guard_subject("").encode()
 _NAMED_FOR_S = 10.0  # a guard repeats itself at each look
 _LOOK_AGAIN_S = 2.0
@@ -61,6 +70,22 @@ class Beacon(msgspec.Struct, frozen=True, array_like=True):
     """It starts again when the sender connects."""
     is_calm: bool = False
     """No gate is near, so a host may change brokers."""
+    rest_s: int | None = None
+    """The next on the sparse subject may come so much later than usual. None if the sender has no such."""
+
+
+class SparseBeacons:
+    """Chooses which of a node's beacons also go on the sparse subject."""
+
+    def __init__(self) -> None:
+        self._due_at = -math.inf
+
+    def beat(self, now: float, may_rest_s: float) -> tuple[bool, int]:
+        """Returns whether this beacon does, and its `rest_s`. All do once `may_rest_s` has passed."""
+        is_due = min(self._due_at - now, may_rest_s) < _BEAT_WITHIN_S
+        if is_due:
+            self._due_at = now + min(may_rest_s, BEACON_EVERY_S + _LONGEST_REST_S)
+        return is_due, math.ceil(max(0.0, self._due_at - now - BEACON_EVERY_S))
 
 
 class WayBack:
@@ -86,16 +111,23 @@ class WayBack:
 class BrokerTrial:
     """Leaves a broker that has long been of no use, and gives the next one twice as long."""
 
-    def __init__(self, client: NatsClient) -> None:
+    def __init__(self, client: NatsClient, *, may_rest: bool = False) -> None:
         self._client = client
+        self._may_rest = may_rest
         self._spread = random.uniform(1, _SPREAD)
-        self.connected()
+        self._began_at = client.clock.now()
+        self.disconnected()
         self.passed()
 
-    def connected(self) -> None:
+    def disconnected(self) -> None:
+        self._began_at = min(self._began_at, self._client.clock.now())
         self._last_subject, self._last = b"", Beacon("", 0)
+        self.wants_few = False
+        """Whether it listens to the sparse beacons alone."""
+        self._rests_until = -math.inf
 
     def heard_beacon(self, subject: bytes, payload: bytes) -> None:
+        self._rests_until = -math.inf
         self.passed()
         try:
             beacon = msgspec.msgpack.decode(payload, type=Beacon)
@@ -105,6 +137,20 @@ class BrokerTrial:
         if is_same_way and beacon.number > self._last.number + 1:
             self._client.move_to(beacon.broker, "its route to the leader's broker loses messages")
         self._last_subject, self._last = subject, beacon
+        self.wants_few = self._may_rest and beacon.rest_s is not None and beacon.broker == self._client.server
+        if self.wants_few and beacon.rest_s:
+            self._rests_until = self._client.clock.now() + min(beacon.rest_s, _LONGEST_REST_S)
+            self.passed()
+
+    @property
+    def has_rested(self) -> bool:
+        """Whether the last beacon gave it a rest."""
+        return self._rests_until > -math.inf
+
+    @property
+    def rest_s(self) -> float:
+        """For how much longer it expects no beacon."""
+        return max(0.0, self._rests_until - self._client.clock.now())
 
     @property
     def sender_is_new(self) -> bool:
@@ -122,7 +168,7 @@ class BrokerTrial:
 
     def passed(self) -> None:
         """The broker has just been of use."""
-        self._began_at = self._client.clock.now()
+        self._began_at = max(self._client.clock.now(), self._rests_until)
         self._wait_s = _FIRST_WAIT_S
         self._checked = False
 
@@ -136,7 +182,7 @@ class BrokerTrial:
             self._wait_s = min(2 * self._wait_s, _LONGEST_WAIT_S)
             return 0.0
         if useless_s > _CHECK_AFTER_S and not self._checked:
-            self._checked = True
+            self._checked, self.wants_few = True, False
             self._client.check()
             return 0.0
         return _LOOK_AGAIN_S if self._checked else _CHECK_AFTER_S - useless_s

@@ -24,6 +24,7 @@ from hushgrid.fleet.broker_access import (
     MOST_SUBSCRIPTIONS,
     TOKEN_FILE,
     beacon_subject,
+    sparse_beacon_subject,
     subject,
     subscriptions_allowed,
 )
@@ -34,7 +35,7 @@ from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.protocol.messages import Begin, Gossip
 from hushgrid.protocol.timeouts import PREPARE_AHEAD_S
 from hushgrid.system.errors import BadInput, Rejected
-from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial, WayBack
+from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial, SparseBeacons, WayBack
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.contact import Contact, RateLimit
@@ -45,7 +46,7 @@ from hushgrid.transport.nats import NatsClient, NewClient, trusting
 from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S, REVIEW_EVERY_S, Events, may_be_enrolled, objection
 from hushgrid.transport.queue_group import QueueGroup
-from hushgrid.transport.route_check import MOST_REDIAL_S
+from hushgrid.transport.route_check import MOST_REDIAL_S, WAY_BACK_S
 from hushgrid.transport.session import Session, caller_holds_records
 from hushgrid.transport.sizes import SMALL_FIELDS_BYTES
 from hushgrid.transport.stopwatch import Stopwatch
@@ -53,6 +54,7 @@ from hushgrid.transport.stopwatch import Stopwatch
 CONNECTED = "connected to a broker"
 
 _REDIAL_WITHIN_S_A_HOST = 0.001  # of a home's cell. Half the homes of five cells dial, at 1 ms of work each
+_ALERT_AHEAD_S = WAY_BACK_S - BEACON_EVERY_S  # so a host that misses a beacon then is back in time to prepare
 _STRANGERS = 50  # hosts that are not neighbours are heeded, together, like so many and one for each agent
 _SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
 _FEW_HOSTS = 100  # about as many as one home may have for neighbours
@@ -155,23 +157,28 @@ class BrokerLinks:
         self._client.on_reply_subject = self._hear_reply_subject
         self.now = self._client.clock.now
         self.outbox = Outbox(self._client)
-        self.trial = BrokerTrial(self._client)
+        self.trial = BrokerTrial(self._client, may_rest=self.me.role == "host")
         self.leads: Callable[[], bool] = lambda: False
         """While this is so, it sends its cells' beacons."""
         self.is_calm = False
-        """As in `World.serve`."""
+        self.idle_until = 0.0
+        """Both are as in `World.serve`."""
         self._way_back = WayBack(self._client)
         self._beacon_at = 0.0
         self._beacons_sent: Counter[int] = Counter()
-        """By cell, on this connection."""
-        self._heard_beacon_at = -math.inf
+        self._sparse_beacons_sent: Counter[int] = Counter()
+        """Both are by cell, on this connection."""
+        self._sparse = SparseBeacons()
+        self._hears_few = False
+        """It is subscribed to the sparse beacons."""
+        self._hears_the_market_until = -math.inf
         self._follow_directory()
         self._review()
 
     def reach(self) -> Reach:
         """Any thread may call this."""
         failure = "; ".join(f"{address}: {why}" for address, why in self._failures.copy().items())
-        return Reach(failure or None, time.monotonic() - self._heard_beacon_at < 2.5 * BEACON_EVERY_S)
+        return Reach(failure or None, time.monotonic() < self._hears_the_market_until)
 
     def serve(self, cells: Sequence[int]) -> None:
         """Lets go of the hosts of any others that it served."""
@@ -182,7 +189,7 @@ class BrokerLinks:
             if not cells or fleet.cell_of(peer.number) in given_up:
                 self._forget(contact)
         if cells:
-            self._cells, self._beacon_at = cells, 0.0
+            self._cells, self._beacon_at, self._sparse = cells, 0.0, SparseBeacons()
             self._follow_directory()
             self._subscribe()
 
@@ -247,6 +254,7 @@ class BrokerLinks:
         if leads and now >= self._beacon_at:
             self._send_beacon()
         due_in_s = min(due_in_s, self.trial.tick(leads=leads))
+        self._choose_beacons()
         is_busy = self._tended or self._shut_out or self.outbox.speaks_for_many or self.outbox.is_watching
         self._tick_in(TICK_S if is_busy else max(TICK_S, due_in_s))
 
@@ -295,7 +303,8 @@ class BrokerLinks:
         self._failures.clear()
         self._group.connected()
         self._beacons_sent.clear()
-        self.trial.connected()
+        self._sparse_beacons_sent.clear()
+        self._sparse = SparseBeacons()
         if time.monotonic() - self._online_at > self.config.limits.silence_s:
             for session in (session for contact in self._contacts.values() for session in contact.sessions):
                 self.outbox.forget(session)
@@ -313,6 +322,7 @@ class BrokerLinks:
             log.warning("can't use a broker", extra={"fields": {"address": address, "error": why}})
         self._failures[address] = why
         self._group.disconnected()
+        self.trial.disconnected()
         self._subscribe()
 
     def broker_has_room(self) -> None:
@@ -383,9 +393,12 @@ class BrokerLinks:
     def _hear_beacon(self, subject: bytes, payload: bytes) -> None:
         if self._reviewed is not self.membership.directory:  # it may have moved to another cell
             self._follow_directory()
-        self._heard_beacon_at = time.monotonic()
+        if self.trial.has_rested:  # its next tick may be later than this beacon allows
+            self._tick_soon()
         if not self.leads():
             self.trial.heard_beacon(subject, payload)
+            self._choose_beacons()
+        self._hears_the_market_until = time.monotonic() + self.trial.rest_s + 2.5 * BEACON_EVERY_S
         if self.me.role == "host" and (contact := self._sender(subject)):
             contact.hear_beacon(sender_is_new=self.trial.sender_is_new)
             if self.trial.is_calm_at(first := self._first_broker()):
@@ -416,11 +429,14 @@ class BrokerLinks:
 
     def _send_beacon(self) -> None:
         """Its own broker is of use while most of its cells' agents are connected."""
-        is_calm = self.is_calm
-        for cell in self._cells:
-            self._beacons_sent[cell] += 1
-            beacon = msgspec.msgpack.encode(Beacon(self._client.server, self._beacons_sent[cell], is_calm))
-            self.outbox.publish(beacon_subject(cell, peer_name(self.me)).encode(), beacon)
+        is_calm, may_rest_s = self.is_calm, self.idle_until - _ALERT_AHEAD_S - time.monotonic()
+        is_sparse, rest_s = self._sparse.beat(self.now(), may_rest_s)
+        streams = [(sparse_beacon_subject, self._sparse_beacons_sent)] if is_sparse else []
+        for subject_of, sent in [*streams, (beacon_subject, self._beacons_sent)]:
+            for cell in self._cells:
+                sent[cell] += 1
+                beacon = msgspec.msgpack.encode(Beacon(self._client.server, sent[cell], is_calm, rest_s))
+                self.outbox.publish(subject_of(cell, peer_name(self.me)).encode(), beacon)
         self._beacon_at = self.now() + BEACON_EVERY_S
         fleet = self.membership.fleet
         hosts = [peer.number for peer, contact in self._contacts.items() if contact.answered]
@@ -522,7 +538,13 @@ class BrokerLinks:
     def _subscribe(self) -> None:
         senders = self._senders() if self._names_senders else ["*"]
         inboxes = {b"%b %b" % (self._subject_from(sender), self._group.name) for sender in senders}
-        self._client.subscribe_to({beacon_subject(self._cells[0], "*").encode(), *inboxes})
+        self._hears_few = self.trial.wants_few
+        beacons = (sparse_beacon_subject if self._hears_few else beacon_subject)(self._cells[0], "*")
+        self._client.subscribe_to({beacons.encode(), *inboxes})
+
+    def _choose_beacons(self) -> None:
+        if self._hears_few != self.trial.wants_few:
+            self._subscribe()
 
     def _senders(self) -> list[str]:
         """If its token allows too few subscriptions even for its neighbours, it hears everyone."""

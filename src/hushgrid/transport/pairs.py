@@ -41,8 +41,8 @@ class Pairs:
         self._stands_back = False
         self.serve([0] if config.role == "coordinator" else [])
 
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
-        self._asked = [*cells], is_calm
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
+        self._asked = [*cells], is_calm, idle_until
         by_pair = defaultdict(list)
         for cell in () if self._stands_back else self._asked[0]:
             by_pair[self._pair(cell)].append(cell)
@@ -57,6 +57,7 @@ class Pairs:
                 self._links[pair].leads = lambda: self.leads()
             self._links[pair].serve(own)
             self._links[pair].is_calm = is_calm
+            self._links[pair].idle_until = idle_until
             self._check(pair)
 
     def stand_back(self, stands_back: bool) -> None:

@@ -180,9 +180,9 @@ class NodeRuntime(abc.ABC):
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
         self._links["host"].prepare(peers, callers)
 
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
         if isinstance(links := self._links["host"], Pairs):
-            links.serve(cells, is_calm)
+            links.serve(cells, is_calm, idle_until)
 
     def route_to(self, cell: int) -> Route:
         links = self._links["host"]

@@ -229,7 +229,7 @@ class Process:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """Virtual links need no warming."""
 
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
         self._network.serve(self, set(cells))
 
     def route_to(self, cell: int) -> Route:

@@ -84,7 +84,7 @@ class _SharedMembership:
 
 
 class _Runtime(ConcentratorRuntime):
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
         """Their brokers do not run."""
 
     def run_beside(self, first: "_Runtime", homes: Homes, stack: contextlib.ExitStack) -> None:

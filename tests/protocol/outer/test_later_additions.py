@@ -128,8 +128,8 @@ def test_a_handshake_may_go_on_after_its_certificate_and_that_is_signed():
 
 
 def test_a_beacon_may_have_more_fields():
-    trial = BrokerTrial(mock.Mock())
-    trial.heard_beacon(b"subject", msgpack.encode(["north:7200", 1, False, LATER]))
+    trial = BrokerTrial(mock.Mock(**{"clock.now.return_value": 0.0}))
+    trial.heard_beacon(b"subject", msgpack.encode(["north:7200", 1, False, 0, LATER]))
     assert trial.sender_is_new
 
 

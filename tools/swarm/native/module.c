@@ -14,7 +14,7 @@ typedef struct {
     line line;
     sessions sessions;
     int number;
-    double heard_at;
+    double heard_at, rests_until;
     bool wants_every_beacon;
 } home;
 
@@ -66,9 +66,7 @@ static PyObject *py_lay_line(PyObject *self, PyObject *args) {
 static PyObject *py_dial(PyObject *self, PyObject *args) {
     home *h;
     const char *name, *port;
-    int wants_every_beacon;
-    if (!PyArg_ParseTuple(args, "O&ssp", to_home, &h, &name, &port, &wants_every_beacon)) return NULL;
-    h->wants_every_beacon = wants_every_beacon;
+    if (!PyArg_ParseTuple(args, "O&ss", to_home, &h, &name, &port)) return NULL;
     struct addrinfo *broker;
     int error = getaddrinfo(name, port, &(struct addrinfo){.ai_socktype = SOCK_STREAM}, &broker);
     if (error) return PyErr_Format(PyExc_OSError, "%s: %s", name, gai_strerror(error));
@@ -76,6 +74,15 @@ static PyObject *py_dial(PyObject *self, PyObject *args) {
     PyObject *result = dial(&h->connection, broker) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
     freeaddrinfo(broker);
     return result;
+}
+
+static PyObject *py_want_every_beacon(PyObject *self, PyObject *args) {
+    home *h;
+    int is_wanted;
+    if (!PyArg_ParseTuple(args, "O&p", to_home, &h, &is_wanted)) return NULL;
+    h->wants_every_beacon = is_wanted;
+    h->rests_until = 0;
+    Py_RETURN_NONE;
 }
 
 static PyObject *py_write(PyObject *self, PyObject *args) {
@@ -114,7 +121,8 @@ static PyObject *py_quiet_since(PyObject *self, PyObject *at) {
     double since = PyFloat_AsDouble(at);
     PyObject *quiet = PyErr_Occurred() ? NULL : PyList_New(0);
     for (int seat = 0; quiet && seat < seats; seat++)
-        if (homes[seat].heard_at < since) add_item(quiet, Py_BuildValue("id", seat, homes[seat].heard_at));
+        if (homes[seat].heard_at < since && homes[seat].rests_until < since)
+            add_item(quiet, Py_BuildValue("id", seat, homes[seat].heard_at));
     return quiet;
 }
 
@@ -211,6 +219,8 @@ static void read_home(PyObject *events, home *h) {
     while (at < c->received.size && (size = read_operation(&op, c->received.data + at, c->received.size - at))) {
         at += size;
         if (op.kind == MESSAGE) hear_packet(events, h, op.sender, op.payload, op.size);
+        if (op.kind == BEACON_MESSAGE && !h->wants_every_beacon)
+            h->rests_until = h->heard_at + op.payload[op.size - 1]; /* its last byte is `rest_s` */
         if (op.kind == BEACON_MESSAGE && (h->wants_every_beacon || !session_with(&h->sessions, op.sender, true)))
             report(events, h, BEACON, op.sender, op.payload, op.size);
         if (op.kind == PING_LINE) write_plain(c, "PONG\r\n", strlen("PONG\r\n"));
@@ -289,6 +299,7 @@ static PyMethodDef functions[] = {
     TAKING_ONE(hang_up),         TAKING_ONE(crash),          TAKING_SEVERAL(stall),       TAKING_ONE(quiet_since),
     TAKING_SEVERAL(add_session), TAKING_SEVERAL(session_id), TAKING_SEVERAL(end_session), TAKING_SEVERAL(say),
     TAKING_SEVERAL(send),        TAKING_ONE(poll),           TAKING_SEVERAL(prove),       TAKING_SEVERAL(hide),
+    TAKING_SEVERAL(want_every_beacon),
     {0},
 };
 

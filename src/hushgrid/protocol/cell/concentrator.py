@@ -124,12 +124,19 @@ class Concentrator:
 
     def is_calm(self) -> bool:
         """Returns whether the last record has been delivered, and the next gate is still far off."""
+        period_s = (self._orders and self._orders.settings.period_s) or 0.0
+        needed_s = max(timeouts.REDIAL_S, timeouts.SPARE_SHARE * period_s)
+        return self.idle_until() - self._context.now() > needed_s
+
+    def idle_until(self) -> float:
+        """Returns when its hosts will next prepare, if the last record has been delivered. Otherwise 0."""
         orders = self._orders
         if orders is None or orders.prepare_at is None:
-            return False
-        left_s = orders.prepare_at - orders.offset_s - self._context.now()
-        needed_s = max(timeouts.REDIAL_S, timeouts.SPARE_SHARE * (orders.settings.period_s or 0.0))
-        return left_s > needed_s and all(cell.delivery.has_had_its_time() for cell in self.cells.values())
+            return 0.0
+        prepare_at = orders.prepare_at - orders.offset_s
+        is_ahead = prepare_at > self._context.now()
+        is_idle = is_ahead and all(cell.delivery.has_had_its_time() for cell in self.cells.values())
+        return prepare_at if is_idle else 0.0
 
     def draw_graphs(self) -> None:
         """Between intervals, so that a new directory is ready before its first gate."""
@@ -302,7 +309,7 @@ class ConcentratorMachine:
         return self._context.end_step()
 
     def _hear_host(self, host: int, message: m.Message) -> Step:
-        """This is nearly every event, and seldom answered. So it looks at the clocks only if it would answer."""
+        """This is nearly every event, and is seldom answered. So it reads the clocks only if it answers."""
         context = self._context
         try:
             self.concentrator.hear(host, message)

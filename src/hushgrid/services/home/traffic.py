@@ -112,8 +112,8 @@ class CountingWorld:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         self._world.prepare(peers, callers)
 
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
-        self._world.serve(cells, is_calm)
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
+        self._world.serve(cells, is_calm, idle_until)
 
     def route_to(self, cell: int) -> Route:
         return self._world.route_to(cell)

@@ -249,7 +249,7 @@ class _World:
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer]) -> None:
         """There are no links to warm."""
 
-    def serve(self, cells: Iterable[int], is_calm: bool = False) -> None:
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
         """Nor to end."""
 
     def route_to(self, cell: int) -> Route:
