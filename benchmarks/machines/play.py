@@ -36,7 +36,7 @@ from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
 from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid.transport.membership import FileMembership
-from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
+from hushgrid_testbed.cluster.brokers import broker_argv
 from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.feed import write_feeds
 from hushgrid_testbed.cluster.node import HUGE_PAGES, node_argv
@@ -278,7 +278,7 @@ class Player:
         path = {"PYTHONPATH": os.pathsep.join(sys.path)}
         if role == "broker":
             argv = broker_argv(self._run.setup / name / SERVER_CONFIG_FILE)
-            return Program(role, int(number), argv, env=path | FEW_THREADS)
+            return Program(role, int(number), argv, env=path)
         if self._layout.field and role in ("host", "concentrator"):
             env = path | HUGE_PAGES if role == "host" else path
             return Program(role, int(number), node_argv(self._run, name), env=env)

@@ -7,6 +7,7 @@ import signal
 import socket
 import ssl
 import time
+from contextlib import closing
 
 import psutil
 import pytest
@@ -278,6 +279,17 @@ def test_the_broker_stops_delivering_from_a_host_that_is_cut_off(net, monkeypatc
     assert b"hushgrid.host-0.host-2" not in delivered
     victim.cut_off.clear()
     net.reaches(flooder, victim)
+
+
+@pytest.mark.parametrize(("given", "threads"), [(None, "2"), ("5", "5")])
+def test_a_broker_has_few_threads_unless_it_is_given_more(tmp_path, monkeypatch, given, threads):
+    monkeypatch.delenv("GOMAXPROCS", raising=False)
+    if given:
+        monkeypatch.setenv("GOMAXPROCS", given)
+    with closing(Brokered(tmp_path)) as net:
+        server = psutil.Process(net.brokers[0].pid)
+        net.until(lambda: server.name() == "nats-server" and server.environ())
+        assert server.environ()["GOMAXPROCS"] == threads
 
 
 def test_missing_credentials_are_named(net):

@@ -26,6 +26,8 @@ GUARD_KEY_FILE = "guard.key"
 _KEY_FILE = "broker.key"
 _CERTIFICATE_FILE = "broker.crt"
 _HANDSHAKE_S = 15  # a whole fleet may be dialling
+# A server takes whichever the caller prefers, and P-384 costs it several times as much as any of these.
+_KEY_EXCHANGES = ["X25519MLKEM768", "X25519", "CurveP256"]
 
 
 class Server(NamedTuple):
@@ -72,7 +74,7 @@ def _config(servers: Sequence[Server], own: Server, number: int) -> dict[str, An
     config = {
         "server_name": f"{server_name(number)}-{zlib.crc32(own.address.encode()):08x}",
         "listen": _listen(own.address),
-        "tls": tls,
+        "tls": {**tls, "curve_preferences": _KEY_EXCHANGES},
         "authorization": {"timeout": _HANDSHAKE_S},
         "max_payload": MAX_PAYLOAD_BYTES,
         "no_header_support": True,  # or a client could have the server answer its every message

@@ -9,8 +9,6 @@ from typing import NamedTuple
 from hushgrid.cli.broker import find_server
 from hushgrid.transport.broker_links import CONNECTED
 
-FEW_THREADS = {"GOMAXPROCS": "2"}  # or each broker's idle threads spin on cores that the emulators need
-
 
 def broker_argv(config: Path) -> list[str]:
     find_server()

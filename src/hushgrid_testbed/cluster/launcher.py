@@ -33,7 +33,7 @@ from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
 from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid_testbed.check.evidence import Given
-from hushgrid_testbed.cluster.brokers import FEW_THREADS, broker_argv
+from hushgrid_testbed.cluster.brokers import broker_argv
 from hushgrid_testbed.cluster.disks import HostDisk
 from hushgrid_testbed.cluster.etcd import MEMBERS, EtcdCluster, provision_etcd
 from hushgrid_testbed.cluster.folders import new_folder
@@ -286,8 +286,7 @@ class Launcher:
     def _add_broker(self, number: int) -> Server:
         name = server_name(number)
         config = self.run.setup / name / SERVER_CONFIG_FILE
-        env = FEW_THREADS if self.options.field else {}
-        self.programs[name] = Program("broker", number, broker_argv(config), env=env)
+        self.programs[name] = Program("broker", number, broker_argv(config))
         return Server(f"127.0.0.1:{self.ports.reserve()}", f"127.0.0.1:{self.ports.reserve()}")
 
     def _add_etcd(self, role: StoreRole) -> LedgerConfig:
