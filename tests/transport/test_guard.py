@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.transport.guard import Trial
 from hushgrid.fleet.broker_access import QUEUE_GROUPS
-from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Reading
+from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Reading, Totals
 
 HOME = Reading(connection=1, user="home", host=7, agents=1)
 
@@ -87,6 +87,24 @@ def test_a_guard_that_was_paused_blames_no_home_whose_line_drops_each_connection
             trial.close()
 
     assert asyncio.run(play())["cut_off"] == []
+
+
+@pytest.mark.parametrize(
+    ("since", "is_quiet"),
+    [
+        (Totals(1.0, 4000, 10**6, 10**6), True),
+        (Totals(1.0, 6000, 10**6, 10**6), False),
+        (Totals(1.0, 100, 100 << 18, 0), False),
+        (Totals(1.0, 100, 0, 4 << 20), False),
+        (Totals(60.0, 100_000, 0, 0), False),
+        (Totals(-1.0, 0, 0, 0), False),
+        (Totals(1.0, -500, 0, 0), False),
+    ],
+    ids=["little", "messages", "bytes", "unread", "long ago", "clock set back", "restarted"],
+)
+def test_a_server_is_quiet_only_if_no_one_home_can_be_over_a_limit(since, is_quiet):
+    before = Totals(1e9, 10**7, 10**10, 10**10)
+    assert Totals(*map(sum, zip(before, since, strict=True))).is_quiet_since(before) == is_quiet
 
 
 def test_a_home_that_does_not_read_loses_that_connection_and_is_not_blamed():

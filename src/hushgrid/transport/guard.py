@@ -5,6 +5,9 @@ each connection, and says on request which have sent most. So the guard keeps a 
 and has the server revoke one whose debt passes its limit. That takes no restart, and holds at this server
 alone. The limits grow with the agents that the token names, and are far lower for an invitation's token.
 
+That list costs the server a visit to every connection. So while all its clients together keep within one
+home's limits, the guard asks for it only often enough that no reading is too old to count in full.
+
 A host that does not read may be the victim of a flood, and one with many connections may be on a bad line.
 So those only lose a connection, and can dial again at once.
 
@@ -77,6 +80,7 @@ _LOOK_EVERY_S = 0.25
 _LOOK_EVERY_S_A_CONNECTION = 1e-4  # of which the server needs about a twentieth to answer
 _LIST_LOST_AFTER_S = 10.0
 _ORDERS = ("msgs_from", "bytes_from", "pending")
+_QUIET_LIST_EVERY_S = _LIMIT_S / len(_ORDERS) - 2 * _LOOK_EVERY_S
 _REPLIES = "guard"
 
 log = logging.getLogger(__name__)
@@ -160,6 +164,22 @@ class Debts:
             yield from list(account.connections)
 
 
+class Totals(NamedTuple):
+    """What a server has carried since it started."""
+
+    at: float = 0.0
+    messages_in: int = 0
+    bytes_in: int = 0
+    bytes_out: int = 0
+
+    def is_quiet_since(self, before: "Totals") -> bool:
+        """Returns whether no home can have run up a debt meanwhile, or soon have too much unread."""
+        seconds, messages, bytes_in, bytes_out = (now - then for now, then in zip(self, before, strict=True))
+        sent = messages + bytes_in / _BYTES_AS_A_MESSAGE
+        is_slow = 0 <= sent <= _MESSAGES_A_SECOND * seconds and seconds <= _LIMIT_S
+        return is_slow and bytes_out <= _MOST_UNREAD_BYTES * seconds / _LIMIT_S
+
+
 class Guard:
     """It has one connection to hear and steer the server, and one to talk with the coordinators."""
 
@@ -208,6 +228,11 @@ class Guard:
         self._ask_again_at = 0.0
         """While a list is awaited. More of them would only hold up a revocation."""
         self._orders = itertools.cycle(_ORDERS)
+        self._listed_at = 0.0
+        self._totals = Totals()
+        self._awaits_totals = False
+        self._invited: set[int] = set()
+        """The connections of invitations, whose limits are too low to show in the totals."""
 
     async def run_while(self, is_wanted: Callable[[], bool]) -> None:
         look_at = 0.0
@@ -237,6 +262,7 @@ class Guard:
             self._users.clear()
             self._tags.clear()
             self._whose.clear()
+            self._invited.clear()
 
     def broker_has_room(self) -> None:
         """If a revocation is lost, each connection of that host is still closed as it comes."""
@@ -253,6 +279,8 @@ class Guard:
             closing.update(self._hear_event(said, subject.endswith(b".CONNECT"), now))
         if "data" in said:
             closing.update(self._hear_list(said["data"], now))
+        if "statsz" in said:
+            self._hear_totals(said["statsz"], now)
         self._close(closing)
 
     def _hear_coordinator(self, subject: bytes, payload: bytes) -> None:
@@ -268,7 +296,9 @@ class Guard:
         """Notes whose a connection is, and yields it if that token is revoked."""
         self._users[connection] = user
         self._tags[connection] = numbers_in(tags or ())
-        self._whose[connection] = _reading(connection, user, self._tags[connection])
+        self._whose[connection] = reading = _reading(connection, user, self._tags[connection])
+        if reading and reading.host == INVITED:
+            self._invited.add(connection)
         if self._catch(connection):
             yield connection
 
@@ -290,6 +320,7 @@ class Guard:
         reading = self._whose[client["id"]]
         if not is_new:
             del self._whose[client["id"]], self._users[client["id"]], self._tags[client["id"]]
+            self._invited.discard(client["id"])
         if reading and not is_new and reading.host != INVITED:
             self._left.add(reading.host)
         if reading:
@@ -310,13 +341,35 @@ class Guard:
                 sizes = {"sent_bytes": each["in_bytes"], "unread_bytes": each["pending_bytes"]}
                 yield from self._debts.read(reading._replace(messages=each["in_msgs"], **sizes), now)
 
+    def _hear_totals(self, stats: dict[str, Any], now: float) -> None:
+        totals = Totals(now, stats["received"]["msgs"], stats["received"]["bytes"], stats["sent"]["bytes"])
+        if not totals.is_quiet_since(self._totals):
+            self._list_the_busiest()
+        self._totals, self._awaits_totals = totals, False
+
     def _list(self, **wanted: Any) -> None:
-        self._ask("$SYS.REQ.SERVER.PING.CONNZ", wanted | {"server_name": self._name, "exact_match": True})
+        self._ask_this_server("CONNZ", wanted)
+
+    def _list_the_busiest(self) -> None:
+        if (now := time.monotonic()) >= self._ask_again_at:
+            self._listed_at, self._ask_again_at = now, now + _LIST_LOST_AFTER_S
+            self._list(sort=next(self._orders), limit=_BUSIEST)
+
+    def _ask_this_server(self, topic: str, wanted: dict[str, Any]) -> None:
+        self._ask(f"$SYS.REQ.SERVER.PING.{topic}", wanted | {"server_name": self._name, "exact_match": True})
+
+    def _look_for_floods(self) -> None:
+        """A server that has not given its totals since the last look may be flooded."""
+        if self._awaits_totals or self._invited or time.monotonic() >= self._listed_at + _QUIET_LIST_EVERY_S:
+            self._list_the_busiest()
+            self._awaits_totals = False
+        else:
+            self._ask_this_server("STATSZ", {})
+            self._awaits_totals = True
 
     def _look(self) -> None:
-        if self._system.up and time.monotonic() >= self._ask_again_at:
-            self._ask_again_at = time.monotonic() + _LIST_LOST_AFTER_S
-            self._list(sort=next(self._orders), limit=_BUSIEST)
+        if self._system.up:
+            self._look_for_floods()
         self._debts.forgive(time.time())
         self._to_refuse = [*itertools.islice(reversed(self._caught), MOST_REFUSED)]
         self._update_refused(again=self._has_let_one_in)
