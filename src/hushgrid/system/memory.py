@@ -1,4 +1,4 @@
-"""Gives back the memory that an unusually large clearing leaves behind.
+"""Clears up after a clearing: collects its garbage, and gives back the memory of an unusually large one.
 
 A node keeps what it frees, since faulting it in again would slow every clearing. Left at that, it would
 stay for ever as large as its longest ladder made it. So the heap is trimmed, but only when it has grown
@@ -6,6 +6,7 @@ beyond what is usual.
 """
 
 import ctypes
+import gc
 import statistics
 from collections import deque
 from contextlib import suppress
@@ -14,6 +15,13 @@ from pathlib import Path
 LOOK_EVERY_S = 20.0
 _LOOKS_KEPT = 15  # a period of five minutes
 _UNUSUAL = 1.05
+_FULL_COLLECTION_EVERY = 10
+
+
+def collect_garbage(not_again_for_objects: int) -> None:
+    """For a node that is idle. Left to itself, the collector stops each pass for tens of milliseconds."""
+    gc.collect(2 if gc.get_count()[2] >= _FULL_COLLECTION_EVERY else 1)
+    gc.set_threshold(not_again_for_objects)
 
 
 class Trimmer:

@@ -16,7 +16,7 @@ from functools import partial
 from hushgrid.fleet.names import Credential, Peer, peer_name
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.workers import owner_of
-from hushgrid.system import tcp
+from hushgrid.system import memory, tcp
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.handed_callers import first_byte_for
@@ -27,6 +27,8 @@ from hushgrid.transport.runtime import Runtime
 
 _REDIAL_S = 0.5
 _UNREACHED_S = 3.0
+_OBJECTS_A_CELL = 250_000  # over twice what an interval leaves for the collector
+_COLLECTS_WITHIN_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -142,6 +144,7 @@ class ConcentratorRuntime(Runtime):
     _listed: dict[Peer, list[str | None]]
     _routes: dict[tuple[Peer, int], tuple[int, int | None]]
     """By replica and cell: the newest plan, and the worker that has its proofs."""
+    _is_idle = False
 
     def _attach(
         self,
@@ -163,6 +166,12 @@ class ConcentratorRuntime(Runtime):
                 link.send(frame)
             else:
                 self._send_frame(replica, frame)
+
+    def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
+        super().serve(served := [*cells], is_calm, idle_until)
+        was_idle, self._is_idle = self._is_idle, idle_until > self.now() + _COLLECTS_WITHIN_S
+        if self._is_idle and not was_idle:
+            memory.collect_garbage(_OBJECTS_A_CELL * max(1, len(served)))
 
     def disconnected(self, peer: Peer) -> None:
         if peer in self._listed:
