@@ -1,0 +1,95 @@
+# What a home costs its brokers and its concentrator
+
+## The problem
+
+The aim was 0.5 ms of CPU a home from the gate to the last act, for brokers and concentrator together, and 0.3 ms before the gate.
+A run of 5,000 homes under the swarm took 1.6 ms and 1.0 to 1.2 ms. **The aim is not met.** This entry says what was cut, and where the rest is.
+
+    python -m benchmarks.field --swarm --homes 5000 --intervals 4 --period-s 28 --idle-s 0
+    python -m benchmarks.transport.cell_wire
+
+All figures are CPU time, from single runs on a shared machine of 32 cores with a load of 15 to 100. Load alone moved them by a third.
+So small differences mean little, and shares of a profile are given where they say more. The profiles are py-spy's and perf's.
+
+## Where the time went
+
+| a broker, over two intervals of 28 s | share |
+|---|---|
+| writing to homes, of which the kernel is two thirds | 33% |
+| reading, checking rights and routing | 25% |
+| listing its connections for the guard | 14% |
+| collecting garbage, much of it from those lists | 13% |
+| Go's scheduler | 13% |
+
+| a concentrator | share |
+|---|---|
+| the cell: scans of its hosts, planning, proofs and reports | 30% |
+| from the socket to the cell | 20% |
+| from the cell to the socket | 7% |
+| the testbed's injected faults, which a deployment lacks | 5% |
+| the event loop, its ticks, and samples with no Python frame | the rest |
+
+My wrong guess was that a broker only pays for messages. The guard's lists cost 20 µs a home in every second, with their garbage.
+In a real interval of 300 s that is 6 ms, or more than all the home's messages and beacons together.
+
+## What each change gains
+
+| change | before | after |
+|---|---|---|
+| A shorter way in. A `HandIn` of 80 prices | 22 µs | 15 µs |
+| A shorter way out. A `Begin` | 12 µs | 10 µs |
+| Two threads for a broker, against one for each of 32 cores. From the gate to the last act | 1.46 ms | 0.90 ms |
+| The guard lists a quiet server less often. The lists' share of a broker, and the collector's | 14% and 13% | 6% and 9% |
+| Sparse beacons. Those that a home gets in 300 s, counted on a virtual clock | 60 | 17 |
+| A concentrator collects its garbage between gates. Pauses of 20 ms or more in a pass | 0.8 | none expected |
+
+The testbed had been setting two threads already, so that row is a gain for deployments, and for no benchmark.
+
+**The way in and out.** A host's message no longer passes the relay of heads, the directory's gate or the check for a suspension, which runs
+only if there is an answer to send. The budget's two system calls became one a millisecond, and can only err against the sender, by a
+millisecond at most. Writes are 64 kB, and a tick scans the contacts only when one is due. Each guard still has one implementation.
+
+**The guard.** No host can run up a debt while all the server's clients together send less than one may. The server's totals show that
+for a tenth of a list's cost. A reading that is over 5 s old counts only in part, so each order is still listed that often. Listing only on
+demand would save the rest, but would let a host spread its bursts. So a broker of 15,000 homes, which lists every 1.5 s anyway, gains nothing.
+
+**Beacons.** The options were these:
+
+| | |
+|---|---|
+| slow the one subject between gates | Homes of 0.3.1 leave a broker after 15 s without one. One old home would hold its cell to the old rate |
+| a home unsubscribes between gates | It must then ping to keep its router's memory, and homes may send little |
+| **a second, sparse subject** | Chosen. A subject that no home reads costs nothing, so the first goes on for whoever needs it |
+
+Every beacon is on both from 25 s before the homes prepare until the record is delivered. So a home leaves a frozen broker as soon as before
+when a gate is near, and within 50 s otherwise. A home whose sparse beacon is overdue goes back to the first subject, which also covers a
+cell that passes to an older concentrator. The clearing's own beacons remain, so this gains nothing in the two figures of the aim.
+
+**The key exchange.** Debian 12's Python can't name X25519, so a home takes its system's first choice. Brokers now offer no P-384, which
+costs such a home one more round trip. The list names the post-quantum exchange, so that none loses it, and that needs NATS 2.12.
+
+## What gained nothing
+
+| | |
+|---|---|
+| Encoding the announcement once for all the `Begin`s | 0.51 µs against 0.55 |
+| `GOMAXPROCS=1` | 0.76 ms before the gate against 0.93, and 1.0 after it against 0.9, in slower clearings |
+| `GOGC=400` | A tenth less CPU, for 150 kB more a home |
+| The proofs' way to the auditor | It is 1% of a concentrator, so I left it |
+
+## The distance from the roofline
+
+The rooflines are estimates: a message's share of the system calls and TLS, its seal, and its codec.
+
+| | now | roofline | what is between |
+|---|---|---|---|
+| a concentrator, a `Begin` out | 10 µs | 4 | twenty calls of Python |
+| a concentrator, a `HandIn` in | 15 µs | 6 | likewise |
+| a concentrator, a pass | about 0.3 ms | 0.04 | the cell's bookkeeping, and six or more messages where 2.5 would do |
+| a broker, a message | about 40 µs | 13 | two goroutines are woken for each, and touch a connection that is cold |
+
+A cell's 2,500 `Begin`s and bids spend 63 ms on this way, against 85 before. One flat loop, or a native one, could save up to 38 ms more.
+It would need a second copy of the rules for sessions and budgets, so I did not build it.
+
+No setting that I tried makes a message much cheaper, and an interval has about 25 for each home. So the brokers alone stay over the aim until
+there are fewer: seeds that last, and fewer echoes and asks. Homes that dial their concentrator cost 1.8 times less in a prototype.
