@@ -10,11 +10,14 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.coordinator.stopwatch import MOST_STEPS, Stopwatch
+from hushgrid.protocol.device.jobs import FreezeBids
 from hushgrid.protocol.messages.times import CellTimes, Waited
 from hushgrid.protocol.phases import ClearingPhase
 from hushgrid_testbed.faults.injection import Faults
-from tests.protocol.street import AUDITOR, LEADER, Street, usual_rows
+from tests.protocol.street import A_HOME, ALL_IN, AUDITOR, LEADER, Street, usual_rows
 from tests.protocol.support import health, once_at, play_until
+
+STALL_S = 1.3
 
 
 def a_street(form="tree", **setup) -> Street:
@@ -29,6 +32,13 @@ def step_of(times, name):
     return next(step for step in times.steps if step.name == name)
 
 
+def stall(street: Street, host: int, interval: int) -> None:
+    """What the host sends waits until `STALL_S` after that gate."""
+    timetable, network = street.cluster.setup.timetable, street.cluster.network
+    gate_s = timetable.gate_at(interval) - timetable.gate_at(0) + 20.0
+    street.delay(host, lambda _: max(0.0, gate_s + STALL_S - network.now) * (network.now >= gate_s))
+
+
 def test_the_steps_follow_each_other_from_the_gate_to_the_last_act():
     street = a_street(intervals=2)
     times = times_of(street)[1]
@@ -40,6 +50,38 @@ def test_the_steps_follow_each_other_from_the_gate_to_the_last_act():
     assert street.clearing_s[1] < times.clearing_s == health(street.cluster).clearing_s[1] < 1
     assert step_of(times, "opening").auditor_requests >= 2
     assert {phase.name.lower() for phase in ClearingPhase} - {"decided"} <= STEPS.keys()
+
+
+@pytest.mark.parametrize("form", ["tree", "cells"])
+def test_they_name_a_host_that_stalls(form):
+    street = a_street(form, intervals=2)
+    stall(street, A_HOME, 1)
+    assert street.outcomes == [ALL_IN] * 2 and street.struck
+    times, cell = times_of(street)[1], street.fleet.cell_of(A_HOME)
+    cells = step_of(times, "summing").cells
+    wait = cells.slowest.times.waits[0]
+    assert (cells.slowest.cell, wait.host, wait.owed, wait.outcome) == (cell, A_HOME, "bid", "paid")
+    assert wait.until_s == pytest.approx(STALL_S, abs=0.1) and wait.silent_s > 1
+    assert cells.slowest.times.most_bids_s < 0.3 and cells.slowest.times.all_bids_s >= STALL_S
+    assert form == "tree" or cells.median.times.ended_s < 0.5
+    assert f"s for the bid of host {A_HOME}, which came" in Waterfall.of(times, {}).why
+
+
+def test_they_tell_a_slow_disk_from_silence():
+    street = a_street()
+    street.slow_job(A_HOME, FreezeBids, STALL_S)
+    wait = step_of(times_of(street)[0], "summing").cells.slowest.times.waits[0]
+    assert (wait.host, wait.outcome) == (A_HOME, "paid") and wait.silent_s < 0.2 < STALL_S < wait.until_s
+
+
+def test_they_name_a_dead_host_and_then_the_neighbour_whose_keys_came_last():
+    street = a_street()
+    street.silence_at_the_gate(A_HOME)
+    cell = step_of(times_of(street)[0], "summing").cells.slowest.times
+    dead, last = cell.waits[0], cell.waits[-1]
+    assert (dead.host, dead.outcome, last.owed, last.outcome) == (A_HOME, "left_out", "keys", "paid")
+    assert (cell.plans, cell.repairs, cell.left_out) == (1, 1, 1)
+    assert cell.most_bids_s < cell.all_bids_s < cell.all_rows_s < cell.seals_s <= cell.ended_s
 
 
 def test_a_slow_auditor_shows_in_the_step_that_waited_for_it():

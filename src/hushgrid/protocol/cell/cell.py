@@ -487,6 +487,7 @@ class Cell:
         return self._summing
 
     def _sum(self, request: m.Sum) -> Work[m.Summed]:
+        asked_at = self._context.now()
         while (
             cell := next((each for each in self._fleets if each.version == request.version), None)
         ) is None:
@@ -499,7 +500,7 @@ class Cell:
         yield from until(lambda: not self._is_settling() and returning.is_over())
         self._spread_directory()  # only a host that has been sent it can be invited
         summing = self._summing_of(request.announce.interval, cell)
-        return (yield from summing.sum(request, self.delivery.orders.offset_s))
+        return (yield from summing.sum(request, self.delivery.orders.offset_s, asked_at))
 
     def _is_expected_back(self, host: int) -> bool:
         """With intervals back to back, the gate would have waited for one that went just after it."""

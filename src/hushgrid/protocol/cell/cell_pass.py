@@ -25,6 +25,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience, Turnout, Verdict, turnout
 from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.grace import Grace
+from hushgrid.protocol.cell.pass_times import Owed, PassTimes
 from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, Pace, is_a_crowd
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
@@ -74,6 +75,7 @@ class CellPass:
         setting: Setting,
         grace: Grace,
         is_saving: Callable[[int], bool],
+        times: PassTimes,
     ) -> None:
         self.setting = setting
         self.present = set(setting.hosts)
@@ -92,6 +94,7 @@ class CellPass:
         self._roster = roster
         self._grace = grace
         self._is_saving = is_saving
+        self._times = times
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
@@ -121,13 +124,16 @@ class CellPass:
         self._debtors.have_been_asked(self.present)
         self._begin(self._in_order_of_beginning())
         self._not_begun = set(self.present)
+        self._times.begin_a_plan()
         return (yield from self.add_up(hurry_at))
 
     def add_up(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
         """Doing it again mends a total that has been damaged since, and a replica that lacks the proofs."""
         while (yield from self._collect(hurry_at)):
+            self._times.reach("all_rows_s")
             total = self._total()
             seals = yield from self.book.seals(total.participants, one_by_one=self._examination is not None)
+            self._times.reach("seals_s")
             false = self._false_rows(total, seals)
             if self._name_the_liars(false, seals):
                 continue
@@ -144,7 +150,8 @@ class CellPass:
         """Returns True once nothing is owed, or False once the pass is not worth finishing."""
         checked_at = self._context.now()
         while not self._are_too_many(self.lost, hurry_at):
-            has_all_bids = self.present <= self.book.members.keys()
+            if has_all_bids := self.present <= self.book.members.keys():
+                self._times.reach("all_bids_s")
             if has_all_bids or self._context.now() >= checked_at + timeouts.CHECK_PROOFS_EVERY_S:
                 checked_at = self._context.now()
                 self._check_proofs()
@@ -154,9 +161,11 @@ class CellPass:
             self._debtors.spare_s = min(self.setting.pace.spare_s, timeouts.SPARE_SHARE * left_s)
             queued = len(owing - self.tally.owing_branch)
             to_ask, absent = self._debtors.review(owing, self.present, queued, self._near)
+            self._times.follow(owing, self._owed_by, self._debtors.silent_s)
             silent = self._not_worth_a_wait(absent, hurry_at)
             self.overdue.update(host for host in silent if absent[host] == "overdue")
             lost = sorted({*silent} | (owing & self._gone.keys()))
+            self._times.leave_out(lost)
             for host in lost:
                 self._lose(host, self._gone.get(host, "silent"))
             self._ask([host for host in to_ask if host in self.present])
@@ -217,6 +226,7 @@ class CellPass:
         owing = self.present - self.book.members.keys()
         if not self._branches_are_due and turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL:
             self._branches_are_due = True
+            self._times.reach("most_bids_s")
             self._debtors.expect(tally.owing_branch - owing)
         owing.update(
             tally.owing_branch if self._branches_are_due else (),
@@ -225,6 +235,16 @@ class CellPass:
             tally.owing_cuts,
         )
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
+
+    def _owed_by(self, host: int) -> Owed:
+        """Returns the first of a debtor's debts."""
+        if host not in self.book.members:
+            return "bid"
+        if host in self.tally.owing_row:
+            return "row"
+        if host in self.tally.owing_keys:
+            return "keys"
+        return "evidence" if self._examination else "branch"
 
     def _ask(self, hosts: list[int]) -> None:
         self._begin(sorted(self._not_begun.intersection(hosts)))

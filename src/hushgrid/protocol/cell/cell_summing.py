@@ -20,6 +20,7 @@ from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_gossip import CellGossip
 from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
 from hushgrid.protocol.cell.grace import Grace
+from hushgrid.protocol.cell.pass_times import PassTimes
 from hushgrid.protocol.cell.patience import Pace, is_a_crowd
 from hushgrid.protocol.cell.planner import Planner
 from hushgrid.protocol.cell.roster import Roster
@@ -34,6 +35,9 @@ _SMALL_SUPPLY = 1 / 8
 
 
 class CellSumming:
+    _times: PassTimes
+    """It is there from the first request."""
+
     def __init__(
         self,
         context: Context,
@@ -92,7 +96,7 @@ class CellSumming:
         if self._announce:
             self.planner.faltered.add(host)
 
-    def sum(self, request: m.Sum, offset_s: float) -> Work[m.Summed]:
+    def sum(self, request: m.Sum, offset_s: float, asked_at: float) -> Work[m.Summed]:
         """`offset_s` is that of the market's time, in which the request is dated."""
         began_at, hurry_at = self._context.now(), request.hurry_at - offset_s
         self.roster.obey(request)
@@ -104,7 +108,9 @@ class CellSumming:
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
             self.current = self._result = self._best = None
-            self._grace.begin_a_pass(request.announce.gate_closed_at - offset_s + self._settings.deadline_s)
+            gate_at = request.announce.gate_closed_at - offset_s
+            self._times = PassTimes(self._context.now, gate_at, asked_at, self.fleet.host_numbers)
+            self._grace.begin_a_pass(gate_at + self._settings.deadline_s)
         self._grace.given_s = 0.0
         missed = {*self.fleet.host[np.isin(self.fleet.agent_numbers, request.generators_missed)].tolist()}
         yield from self._grace.await_the_missing(self._missing, self.planner.ready, missed)
@@ -162,7 +168,13 @@ class CellSumming:
             setting = yield from self.planner.plan(request, self._own(self._history.given_up))
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(
-                self._context, self._membership, self.roster, setting, self._grace, self._is_saving
+                self._context,
+                self._membership,
+                self.roster,
+                setting,
+                self._grace,
+                self._is_saving,
+                self._times,
             )
             self._attendance.expect_an_answer()
             self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
@@ -251,6 +263,7 @@ class CellSumming:
             ),
             took_s=round(took_s, 3),
             liars={self.fleet.host_numbers[h]: why for h, why in complaints.items() if why in m.PROVEN},
+            times=self._times.report(),
         )
 
 
