@@ -175,3 +175,17 @@ def test_a_successor_finishes_the_interval_with_one_opened_look(moment, looks_fi
     assert len({record.coordinator for record in cluster.ledger.records}) == 2
     assert [each.interval for each in looks_in(cluster)].count(1) == looks_fixed
     assert logged(caplog, "pass", "interval").count(1) == sums
+
+
+@pytest.mark.slow
+def test_a_look_waits_for_no_far_home(caplog):
+    class Far(Relay):
+        def send(self, peers, message):
+            cluster.network.after(0.6, lambda: self.world.send(peers, message))
+
+    def wrap(peer, world, build):
+        return build(Far(world) if peer.role == "host" and peer.number % 20 == 1 else world)
+
+    cluster = cluster_of(hosts=HOMES, wrap=wrap)
+    assert played(cluster) == [1, 1, 1] and max(logged(caplog, "look", "summed_s")) < 0.3
+    assert [each.homes for each in looks_in(cluster)] == [HOMES // 10 - 1] * INTERVALS

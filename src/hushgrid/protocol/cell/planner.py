@@ -92,7 +92,7 @@ class Planner:
             self.without_cover = _among(is_bare & ~is_cut_off)
             stepped_over = sorted(fleet.carrying - _among(present & ~is_cut_off))
             may_differ = stepped_over != self.preparation.stepped_over or self.preparation.has_seen_a_restart
-            if not (preparations_left and self.without_cover and may_differ):
+            if request.prompt_only or not (preparations_left and self.without_cover and may_differ):
                 break
             yield from self._prepare_again(stepped_over)
         self.faltered |= _among(is_bare & is_cut_off)
@@ -105,6 +105,9 @@ class Planner:
         if ready and request.announce.consensus == "tree":
             is_near = _is_usual([extra_trips_s[host] for host in ready])
             is_prompt[[*ready]] = is_near & _is_usual([each.saving_s or 0.0 for each in ready.values()])
+        if request.prompt_only:
+            present &= is_prompt
+            present[[*were_left_out]] = False
         plan = make_plan(edges, present & ~is_bare, roster.homes(), is_prompt, cover_in(fleet))
         return Setting(
             announce=request.announce,
