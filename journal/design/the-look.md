@@ -66,6 +66,8 @@ The aim is the slowest interval, so 22 prices are cheaper than one miss. These h
 
 - **A fixed limit of 2 s.** In the first run of 50,000 homes, on a machine with a load of 70, four looks of five ran out. Each then cost its 2 s and a second pass of 6 to 10 s.
   A look is worth most when passes are slow, so it now has half of the last clearing's time.
+  In the next run, at a load of 50 to 90, six looks of seven placed the window, through jumps from 63 to 9,865 and down to −42. Those six were summed once.
+  Their openings took 0.08 to 0.13 s. Their cells took 1.9 to 3.9 s, and 12 s in the first interval, against 6 to 24 s for the pass. That machine was too busy to show the gain in time.
 - **Trusting a host that has just restarted.** It can't say that its disk is slow, and counted as prompt. With 2% churn and 1% slow disks, 5,000 homes hold one on average, and it takes 1.5 s. Such hosts now sit out, unless they are many.
 - **Ignoring a look whose window is over half the grid.** In the inelastic market at 50,000 homes, that kept two passes in 267 of 288 intervals, with 861 prices in all. One pass of 1,258 costs the servers about the same CPU
   by their unit costs, and has one set of waits. So the rule went. The two were not timed against each other.

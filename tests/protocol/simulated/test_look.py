@@ -12,7 +12,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.auditor.log import LookFixed
-from hushgrid_testbed.faults.injection import Relay
+from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import GENERATORS, HARD_MARKETS
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -189,3 +189,21 @@ def test_a_look_waits_for_no_far_home(caplog):
     cluster = cluster_of(hosts=HOMES, wrap=wrap)
     assert played(cluster) == [1, 1, 1] and max(logged(caplog, "look", "summed_s")) < 0.3
     assert [each.homes for each in looks_in(cluster)] == [HOMES // 10 - 1] * INTERVALS
+
+
+@pytest.mark.slow
+def test_nor_for_a_slow_disk_whose_host_has_restarted_and_forgotten_that(monkeypatch, caplog):
+    monkeypatch.setattr(looks, "ONE_CELL_IN", 2)
+    cluster = cluster_of(hosts=HOMES, cells=2, faults=Faults(1, slow_disks=0.03))
+    for host in sorted(cluster._slow_disks):
+        cluster.network.after(PERIOD_S + 15, lambda host=host: cluster.kill(host, down_s=1.0))
+    assert played(cluster) == [1, 1, 1]
+    assert max(logged(caplog, field="took_s")[1:]) < 0.3  # the first shows whose disks are slow
+
+
+def test_a_far_host_of_many_homes_is_in_the_look(monkeypatch, caplog):
+    monkeypatch.setattr(looks, "ONE_CELL_IN", 2)
+    cluster = cluster_of(cells=2)
+    cluster.network.extra_delay_s = {Peer("host", host): 0.15 for host in (1, 2, 11, 12)}
+    assert played(cluster) == [1, 1, 1]
+    assert [each.homes for each in looks_in(cluster)] == [HOMES // 2] * INTERVALS

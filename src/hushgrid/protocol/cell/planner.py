@@ -24,6 +24,7 @@ from hushgrid.protocol.work import Work, sleep
 
 _PREPARATIONS = 3
 """For one plan. A host may show itself to be cut off only once the absent have been stepped over."""
+_FEW_UNTRIED = 0.125
 
 
 class Planner:
@@ -106,7 +107,7 @@ class Planner:
             is_near = _is_usual([extra_trips_s[host] for host in ready])
             is_prompt[[*ready]] = is_near & _is_usual([each.saving_s or 0.0 for each in ready.values()])
         if request.prompt_only:
-            present &= is_prompt
+            present &= (is_prompt & ~_with_an_untried_disk(ready, fleet.hosts)) | (fleet.host_sizes > 1)
             present[[*were_left_out]] = False
         plan = make_plan(edges, present & ~is_bare, roster.homes(), is_prompt, cover_in(fleet))
         return Setting(
@@ -152,6 +153,12 @@ class Planner:
 def _is_usual(times_s: list[float]) -> Flags:
     """Returns the times that don't stand out. The limit grows when the whole cell is slow."""
     return np.array(times_s) < timeouts.PROMPT_S + 3 * float(np.quantile(times_s, 0.75, method="lower"))
+
+
+def _with_an_untried_disk(ready: dict[int, m.Ready], hosts: int) -> Flags:
+    """Returns the hosts that have restarted, and can't say how slow their disks are, if they are few."""
+    untried = [host for host, each in ready.items() if each.saving_s is None]
+    return np.isin(np.arange(hosts), untried if len(untried) < _FEW_UNTRIED * len(ready) else [])
 
 
 def _between(hosts: Flags, edges: Edges) -> int:
