@@ -28,6 +28,11 @@ gets any grace. No campaign called an event, so it could not see a supplier's ca
 - **Two lists of a supplier's at one gate** were first modelled one after the other. Only the later counts, by design.
 - **A campaign with events** lost an order and a price at a rotation. The campaign had revoked the old key as stolen, which voids its posts.
 
+## What it found
+
+- After the auditor's log is lost, a generator that had bid refuses the second token, and the record says `shortage`. `test_second_token.py` scripts it.
+- A healthy home can be left out of a real surplus, whose size is then false. That took a broker's freeze in a second pass, or heavy loss.
+
 ## Why `--plain` and `chaos --grid` are switches
 
 The default rules refuse many intervals of a harsh story, which then test no price. `--plain` keeps those, and the stories of pinned seeds.
