@@ -3,7 +3,7 @@
 ## The problem
 
 The aim was 0.5 ms of CPU a home from the gate to the last act, for brokers and concentrator together, and 0.3 ms before the gate.
-A run of 5,000 homes under the swarm took 1.6 ms and 1.0 to 1.2 ms. **The aim is not met.** This entry says what was cut, and where the rest is.
+A run of 5,000 homes under the swarm took 1.6 to 1.8 ms and 1.05 ms. **The aim is not met.** This entry says what was cut, and where the rest is.
 
     python -m benchmarks.field --swarm --homes 5000 --intervals 4 --period-s 28 --idle-s 0
     python -m benchmarks.transport.cell_wire
@@ -41,9 +41,22 @@ In a real interval of 300 s that is 6 ms, or more than all the home's messages a
 | Two threads for a broker, against one for each of 32 cores. From the gate to the last act | 1.46 ms | 0.90 ms |
 | The guard lists a quiet server less often. The lists' share of a broker, and the collector's | 14% and 13% | 6% and 9% |
 | Sparse beacons. Those that a home gets in 300 s, counted on a virtual clock | 60 | 17 |
-| A concentrator collects its garbage between gates. Pauses of 20 ms or more in a pass | 0.8 | none expected |
+| Those two together: a broker between gates, for a home and a second | 26 µs | 10 µs |
+| A concentrator collects its garbage between gates. Pauses, of 20 to 80 ms, in six preparations and ten passes | 10 | 0 |
+| The same. A concentrator's memory for a home | 94 kB | 67 kB |
 
 The testbed had been setting two threads already, so that row is a gain for deployments, and for no benchmark.
+I could not tell on that machine whether four threads would end a pass sooner. Nor did I time the key exchange by itself.
+
+All of it together, side by side, with a period of 80 s and timers around the concentrator's main calls. Both had two threads.
+At that load both runs left out about 20 healthy homes in one interval, and so failed `check`.
+
+| ms a home, before and after | the 15 s before the gate | a pass | from the gate to the last act | a whole interval |
+|---|---|---|---|---|
+| brokers | 0.74, 0.57 | 0.49, 0.41 | 1.00, 0.90 | 3.37, 2.36 |
+| concentrators | 0.31, 0.27 | 0.42, 0.36 | 0.82, 0.72 | 1.48, 1.38 |
+
+From a cell's first `Begin` until it had nine tenths of its bids, its concentrator used 0.47 s of CPU before and 0.40 s after, at the median.
 
 **The way in and out.** A host's message no longer passes the relay of heads, the directory's gate or the check for a suspension, which runs
 only if there is an answer to send. The budget's two system calls became one a millisecond, and can only err against the sender, by a
@@ -85,10 +98,11 @@ The rooflines are estimates: a message's share of the system calls and TLS, its 
 |---|---|---|---|
 | a concentrator, a `Begin` out | 10 µs | 4 | twenty calls of Python |
 | a concentrator, a `HandIn` in | 15 µs | 6 | likewise |
-| a concentrator, a pass | about 0.3 ms | 0.04 | the cell's bookkeeping, and six or more messages where 2.5 would do |
+| a concentrator, a pass | 0.36 ms | 0.04 | the cell's bookkeeping, and six or more messages where 2.5 would do |
 | a broker, a message | about 40 µs | 13 | two goroutines are woken for each, and touch a connection that is cold |
 
-A cell's 2,500 `Begin`s and bids spend 63 ms on this way, against 85 before. One flat loop, or a native one, could save up to 38 ms more.
+A cell's 2,500 `Begin`s and bids spend 63 ms on this way, against 85 before. In a whole run, with longer ladders and cold caches, it is
+about twice that. One flat loop, or a native one, could save up to 38 ms more.
 It would need a second copy of the rules for sessions and budgets, so I did not build it.
 
 No setting that I tried makes a message much cheaper, and an interval has about 25 for each home. So the brokers alone stay over the aim until
