@@ -1,56 +1,43 @@
 """When hosts are late in answering a record, so that it is worth sending again.
 
-Let t be the time by which a third of them have replied. The missing are *late* from 1.5 t plus a tenth of the
-patience. So when everything is slow, t grows and no copy adds to the queue.
+The missing are *late* once nearly all have replied, and a quarter of that time more has passed. So when
+everything is slow, no copy adds to the queue. While a crowd is missing, they are late only once no reply has
+come for a patience. Each later round comes when the time since the broadcast has doubled.
 
-Hosts that have all waited in one queue reply in a rush, and then a long t is no reason to wait long for the
-rest. So once two thirds have replied, the half t is no more than the replies' *spread*:
-twice the time that the second third took. Once nine tenths of a crowd have replied, the rest get a quarter
-of that time more.
+A *laggard* is known to be far, or to have a slow disk. Its silence would tell of a loss too late, so it gets
+its copies at once, and counts for nothing here.
 """
 
-import math
 from collections.abc import Collection
 
 from hushgrid.protocol import timeouts
 
+_FEW_HOSTS = 2
+_CROWD_SHARE = 1 / 8
+_SHARE_FOR_THE_LAST = 1 / 4
+
 
 class Wait:
-    def __init__(self, now: float, hosts: Collection[int], patience_s: float) -> None:
+    def __init__(
+        self, now: float, hosts: Collection[int], laggards: Collection[int], patience_s: float
+    ) -> None:
         self.missing = set(hosts)
         self.patience_s = patience_s
-        self.crowd_heard_at = -math.inf
-        """The last reply that left a crowd of hosts missing."""
-        self._third_s: float | None = None
-        """t, once it is known."""
-        self._began_at = self._heard_at = now
-        self._spread_s = self._nearly_all_at = math.inf
-        self._replies = 0
+        self._prompt = self.missing.difference(laggards)
+        """Those of the missing that are no laggards."""
+        self._most_for_few = min(max(_FEW_HOSTS, _CROWD_SHARE * len(self._prompt)), len(self._prompt) - 1)
+        self._began_at = now
+        self.late_at = now + patience_s
+        self.is_a_crowd = True
 
     def heard(self, host: int, now: float) -> None:
         """Takes the reply of a host that is missing."""
         self.missing.remove(host)
-        self._replies += 1
-        self._heard_at, took_s = now, now - self._began_at
-        if len(self.missing) > timeouts.CROWD:
-            self.crowd_heard_at = now
-        if self._replies > max(timeouts.CROWD, 9 * len(self.missing)):
-            self._nearly_all_at = min(self._nearly_all_at, now + took_s / 4)
-        if self._third_s is None:
-            self._third_s = took_s if 2 * self._replies >= len(self.missing) else None
-        elif self._spread_s == math.inf and self._replies >= 2 * len(self.missing):
-            self._spread_s = max(2 * (took_s - self._third_s), self.patience_s / 2)
+        if self.is_a_crowd:
+            self._prompt.discard(host)
+            self.is_a_crowd = len(self._prompt) > max(0, self._most_for_few)
+            for_the_last_s = min(_SHARE_FOR_THE_LAST * (now - self._began_at), self.patience_s)
+            self.late_at = now + (self.patience_s if self.is_a_crowd else for_the_last_s)
 
-    def pause_s(self, now: float) -> float:
-        """Returns the least time between two copies. A crowd that is late may share a slow machine."""
-        is_a_crowd = len(self.missing) > timeouts.CROWD
-        return min((now - self._began_at) / 2, timeouts.LONGEST_RESEND_S) if is_a_crowd else 0.0
-
-    def late_at(self) -> float:
-        """If no third replies, the missing are late once there has been no reply for a while."""
-        if self._third_s is None:
-            queue_s = timeouts.QUEUE_S_A_HOST * max(0, len(self.missing) - timeouts.CROWD)
-            return self._heard_at + self.patience_s + queue_s
-        stragglers_s = min(self._third_s / 2, self.patience_s, self._spread_s)
-        late_s = self._third_s + stragglers_s + self.patience_s / timeouts.ROUNDS_IN_A_PATIENCE
-        return min(self._began_at + late_s, self._nearly_all_at)
+    def next_round_at(self, now: float) -> float:
+        return now + min(now - self._began_at, timeouts.LONGEST_RESEND_S)

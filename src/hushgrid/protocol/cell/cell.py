@@ -8,6 +8,7 @@ import math
 import random
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 
 from hushgrid.fleet.fleet import Fleet, runs_of_ascending
 from hushgrid.fleet.names import Peer
@@ -15,11 +16,12 @@ from hushgrid.fleet.wiring import peers
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
+from hushgrid.protocol.cell.cell_pass import CellPass
 from hushgrid.protocol.cell.cell_summing import CellSumming
 from hushgrid.protocol.cell.delivery import Delivery, Standing
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords, Trace
-from hushgrid.protocol.cell.masses import MassesToSpread
+from hushgrid.protocol.cell.masses import Chains, MassesToSpread
 from hushgrid.protocol.cell.proof_book import newest_cell
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.step_poll import StepPoll
@@ -188,7 +190,8 @@ class Cell:
             self._has_heard_enough, self._health = True, None
         has_time = self._work is None
         stands_s = timeouts.HEALTH_EVERY_S if self._is_stirred and has_time else timeouts.HEALTH_STANDS_S
-        if with_health and (self._health is None or now >= self._health_at + stands_s):
+        is_due = now >= self._health_at + stands_s and not self.delivery.is_under_way()
+        if with_health and (self._health is None or is_due):
             self._health, self._health_at, self._is_stirred = self.health(), now, False
         is_awaited = (
             self._sample_due_at is not None and now < self._sample_due_at and self._attendance.awaits_any()
@@ -517,7 +520,7 @@ class Cell:
         if summing:
             self._note_complaints(summing.roster)
         if summing and (played := summing.current):
-            self._masses.choose(played.setting.announce.pass_id, self._numbers(summing.fleet, played.present))
+            self._masses.expect(played.setting.announce.pass_id, partial(self._chains, summing.fleet, played))
             for host in (
                 self._numbers(summing.fleet, played.overdue | (played.behind & played.lost))
                 & self.delivery.hosts.keys()
@@ -525,10 +528,27 @@ class Cell:
                 acted = self.delivery.hosts[host].acted
                 if acted < summing.interval or summing.fleet.own_host[host] not in played.behind:
                     self._stuck_at[host] = acted
+        lags_s = self._lags_s(summing) if summing else {}
         self._send_directory()  # it may name the key that has signed
-        audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request)}
+        audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request, lags_s)}
         give_up_at = self._context.now() + request.wait_s
         return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))
+
+    def _lags_s(self, summing: CellSumming) -> dict[int, float]:
+        """Returns, by host that is far or has a slow disk, how much later than others it will answer."""
+        preparation, numbers = summing.planner.preparation, summing.fleet.host_numbers
+        trips_s = preparation.extra_trips_s()
+        lags_s = {numbers[h]: trips_s[h] + (said.saving_s or 0.0) for h, said in preparation.ready.items()}
+        most_s = timeouts.A_HOMES_WORK_S
+        return {host: min(lag_s, most_s) for host, lag_s in lags_s.items() if lag_s > timeouts.PROMPT_S}
+
+    def _chains(self, cell: Fleet, played: CellPass) -> Chains:
+        numbers, roles = cell.host_numbers, played.setting.plan.roles
+        return {
+            numbers[host]: numbers[role.out[0]] if (role := roles.get(host)) and role.out else None
+            for host in played.present
+            if self.delivery.has_answered(numbers[host])
+        }
 
     def _note_complaints(self, roster: Roster) -> None:
         """Against the hosts that lost their place, or whose agents did. A restart clears all but a lie."""

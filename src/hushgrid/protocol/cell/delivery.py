@@ -8,7 +8,10 @@ setpoint, even by a leader that has been deposed without knowing.
 All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
 """
 
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import groupby
 
 import numpy as np
 
@@ -23,13 +26,15 @@ from hushgrid.protocol.receipts import RECEIPT_BYTES, unpack
 from hushgrid.protocol.record import MOST_LATE_ACTS, Record, parse_stored
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
-from hushgrid.protocol.step import Context
+from hushgrid.protocol.step import Context, Send
 from hushgrid.protocol.wait import Wait
 from hushgrid.protocol.world import Membership
 
 BATCH = m.RECORDS_AT_ONCE
 _KEEPERS = 3
-_SHARE_WORTH_COPIES = 0.1
+_COPIES_TO_A_LAGGARD = 4
+_COPIES_TO_THE_LATE = 3
+"""With 1% of messages lost, all copies to some home of 400,000 are lost once in 250 intervals."""
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 
 
@@ -81,6 +86,8 @@ class Delivery:
         self._may_lack_the_time: set[int] = set()
         self._wait: Wait | None = None
         """For the hosts that the newest record was broadcast to. Only those that are late get it again."""
+        self._records: _Records | None = None
+        """The last that were sent, with their excerpts."""
         self._broadcast_to = 0
         """The last of them, by its place among the hellos. One that has restarted since is not late."""
         self.acted_at = context.now()
@@ -146,7 +153,7 @@ class Delivery:
         return self._latest_offset_s
 
     def _count_clocks(self) -> None:
-        if self._clocks_counted:
+        if self._clocks_counted or (self._latest_offset_s is not None and self.is_under_way()):
             return
         sizes, agents = self.cell.sizes_of([*self.hosts]), self.cell.agent_count
         self._clock_offset_s = majority_offset_s([at.offset_s for at in self.hosts.values()], sizes, agents)
@@ -162,7 +169,7 @@ class Delivery:
         standing = self.hosts[host]
         if said.uptime_s < standing.said.uptime_s:
             return  # overtaken by a later one
-        had_wrong_clock = self.has_wrong_clock(host)
+        had_wrong_clock = self._period_s and self._disagrees(standing.gate_offset_s)
         self._note(host, said)
         if said.next_interval > standing.acted:
             standing.acted = said.next_interval
@@ -192,12 +199,12 @@ class Delivery:
         while self._may_lack_the_time and self._is_sure_of_the_time():
             standing = self.hosts.get(host := self._may_lack_the_time.pop())
             if standing and (standing.said.jump or self.has_wrong_clock(host)):
-                self._send_commit(host, [], False)
+                self._send_commits([host], [], False)
         now = self._context.now()
-        if now >= self._readings_checked_at + timeouts.CHECK_READINGS_EVERY_S and self._is_sure_of_the_time():
+        is_due = now >= self._readings_checked_at + timeouts.CHECK_READINGS_EVERY_S
+        if is_due and self._is_sure_of_the_time() and not self.is_under_way():
             self._readings_checked_at = now
-            for host in filter(self._needs_a_new_reading, self.hosts):
-                self._send_commit(host, [], False)
+            self._send_commits(filter(self._needs_a_new_reading, self.hosts), [], False)
 
     def _needs_a_new_reading(self, host: int) -> bool:
         """Of its clocks, which its answer gives. If the market's time has moved, ours may be slewing."""
@@ -312,31 +319,43 @@ class Delivery:
             )
         return self._may_lack_directory
 
-    def broadcast(self, deliver: m.Deliver) -> list[int]:
-        """A new record. Returns the hosts that it has gone to."""
-        records = _Records(deliver.records, self._membership.fleet, self.cell)
+    def broadcast(self, deliver: m.Deliver, lags_s: Mapping[int, float]) -> list[int]:
+        """Sends a new record, and returns the hosts that it has gone to.
+
+        `lags_s` says, by laggard, how much later than the others it will answer. They go first.
+        """
+        records, now = self._records_of(deliver), self._context.now()
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
-        self.acted_at, silence_s = self._context.now(), self.orders.settings.silence_s
-        self._broadcast_to = deliver.greeted
-        self._wait = Wait(self.acted_at, due, silence_s)
+        self.acted_at, self._broadcast_to = now, deliver.greeted
+        self._wait = Wait(now, due, lags_s, self.orders.settings.silence_s)
+        laggards, others = [h for h in due if h in lags_s], [h for h in due if h not in lags_s]
+        for hosts, copies in ((laggards, _COPIES_TO_A_LAGGARD), (others, 1)):
+            for bodies, run in records.by_bodies(hosts):
+                self._send_commits(run, bodies[-1:], deliver.newest, copies=copies)
         for host in due:
-            self.hosts[host].records_again = Resend()
-            self._send_records(host, records, records.last, deliver.newest)
+            standing = self.hosts[host]
+            standing.told = records.last + 1
+            standing.records_again = Resend(
+                now + timeouts.FIRST_RESEND_S * (host in lags_s) + lags_s.get(host, 0)
+            )
         return due
+
+    def is_under_way(self) -> bool:
+        """Returns whether the broadcast is still being answered. Nothing that can wait goes ahead of that."""
+        wait = self._wait
+        return bool(wait and wait.missing and self._context.now() < wait.late_at + timeouts.FIRST_RESEND_S)
 
     def has_had_its_time(self) -> bool:
         """Whether every host has answered the broadcast, or has been late for a patience."""
         wait = self._wait
-        return not (wait and wait.missing) or self._context.now() >= self._late_at(wait) + wait.patience_s
+        return not (wait and wait.missing) or self._context.now() >= wait.late_at + wait.patience_s
+
+    def has_answered(self, host: int) -> bool:
+        return host in self.hosts and not (self._wait and host in self._wait.missing)
 
     def is_silent(self, host: int) -> bool:
         """It has not answered the broadcast, and has had its time."""
         return self._wait is not None and host in self._wait.missing and self.has_had_its_time()
-
-    def _late_at(self, wait: Wait) -> float:
-        """Many that are missing while replies keep coming are in a queue, and copies would add to it."""
-        is_queue = len(wait.missing) > _SHARE_WORTH_COPIES * len(self.hosts)
-        return max(wait.late_at(), wait.crowd_heard_at + wait.patience_s if is_queue else 0.0)
 
     def wants_records_from(self) -> int | None:
         """For one batch. At least half of it is for the host that has waited longest."""
@@ -348,7 +367,7 @@ class Delivery:
     def catch_up(self, deliver: m.Deliver) -> None:
         if not (due := {h: at for h, at in self._due_for_records().items() if at.greeted <= deliver.greeted}):
             return
-        records = _Records(deliver.records, self._membership.fleet, self.cell)
+        records = self._records_of(deliver)
         for host, standing in due.items():
             if deliver.damaged_from is not None and deliver.damaged_from <= standing.acted < records.first:
                 self._send_records(host, records, records.first, deliver.newest, after_damage=True)
@@ -362,17 +381,19 @@ class Delivery:
 
     def _due_for_records(self) -> dict[int, Standing]:
         next_interval, now = self.orders.next_interval, self._context.now()
-        candidates = self._may_lack_records if next_interval == self._next_interval else self.hosts.keys()
-        lacking = {h: at for h in candidates if (at := self.hosts.get(h)) and at.acted < next_interval}
-        self._next_interval, self._may_lack_records = next_interval, set(lacking)
+        candidates = self._may_lack_records if next_interval == self._next_interval else {*self.hosts}
+        in_time = self._wait.missing if self._wait and now < self._wait.late_at else set()
+        lacking = {
+            h: at for h in candidates - in_time if (at := self.hosts.get(h)) and at.acted < next_interval
+        }
+        self._next_interval, self._may_lack_records = next_interval, (candidates & in_time).union(lacking)
         for host, standing in lacking.items():
             if standing.is_put_off and not self.has_wrong_clock(host):
                 standing.is_put_off, standing.records_again = False, Resend(now)
-        in_time = self._wait.missing if self._wait and now < self._late_at(self._wait) else ()
-        return {h: at for h, at in lacking.items() if now >= at.records_again.due_at and h not in in_time}
+        return {h: at for h, at in lacking.items() if now >= at.records_again.due_at}
 
     def _note(self, host: int, said: m.Acted) -> None:
-        standing = self.hosts[host]
+        standing, now = self.hosts[host], self._context.now()
         jump_s = (said.clock - standing.said.clock) - (said.uptime_s - standing.said.uptime_s)
         if abs(jump_s) > timeouts.READING_LAG_S:
             standing.clock = RemoteClock()  # its monotonic clock may have stood still
@@ -380,34 +401,49 @@ class Delivery:
             self._may_lack_the_time.add(host)
         standing.said = self._last_words[host] = said
         standing.version = max(standing.version, said.version)
-        said_at = standing.clock.hear(said.uptime_s, self._context.now(), said.is_behind)
-        standing.heard_at, standing.markets_offset_s = self._context.now(), self.orders.offset_s
+        said_at = standing.clock.hear(said.uptime_s, now, said.is_behind)
+        standing.heard_at, standing.markets_offset_s = now, self.orders.offset_s
         standing.offset_s, standing.gate_offset_s = said.clock - said_at, said.gate_clock - said_at
         self._clocks_counted = False
+
+    def _records_of(self, deliver: m.Deliver) -> "_Records":
+        if not (
+            self._records and self._records.cell is self.cell and self._records.bodies == deliver.records
+        ):
+            self._records = _Records(deliver.records, self._membership.fleet, self.cell)
+        return self._records
 
     def _send_records(
         self, host: int, records: "_Records", first: int, newest: bool, after_damage: bool = False
     ) -> None:
-        self._send_commit(host, records.for_host(host)[first - records.first :], newest, after_damage)
-        standing = self.hosts[host]
+        standing, now, wait = self.hosts[host], self._context.now(), self._wait
+        bodies, copies = records.for_host(host)[first - records.first :], 1
         standing.told = max(standing.told, records.last + 1)
-        now, wait = self._context.now(), self._wait
-        is_late = wait and host in wait.missing and standing.greeted <= self._broadcast_to
-        standing.records_again.sent(now + wait.pause_s(now) if wait and is_late else now)
+        if wait and host in wait.missing and standing.greeted <= self._broadcast_to:
+            is_worth_copies = len(bodies) == 1 and not (wait.is_a_crowd or self.has_had_its_time())
+            copies = _COPIES_TO_THE_LATE if is_worth_copies else 1
+            standing.records_again.due_at = wait.next_round_at(now)
+        else:
+            standing.records_again.sent(now)
+        self._send_commits([host], bodies, newest, after_damage, copies)
 
-    def _send_commit(self, host: int, bodies: list[bytes], newest: bool, after_damage: bool = False) -> None:
-        standing = self.hosts[host]
-        commit = m.Commit(
-            bodies,
-            newest,
-            standing.said.life,
-            self.time(),
-            standing.clock.at(self._context.now()),
-            after_damage,
-            standing.said.jump if self._is_sure_of_the_time() else 0,
-        )
-        copies = 2 if self.cell.size_of(host) > 1 else 1  # one loss would hold up all its agents
-        self._context.send([Peer("host", host)] * copies, commit)
+    def _send_commits(
+        self,
+        hosts: Iterable[int],
+        bodies: list[bytes],
+        newest: bool,
+        after_damage: bool = False,
+        copies: int = 1,
+    ) -> None:
+        """A host of several agents gets two at least, since one loss would hold them all up."""
+        now, is_sure, hosts = self._context.now(), self._is_sure_of_the_time(), [*hosts]
+        time, sends = now + self.orders.offset_s, self._context.step.send
+        for host, agents in zip(hosts, self.cell.sizes_of(hosts).tolist(), strict=True):
+            said, uptime_s = self.hosts[host].said, self.hosts[host].clock.at(now)
+            commit = m.Commit(
+                bodies, newest, said.life, time, uptime_s, after_damage, said.jump if is_sure else 0
+            )
+            sends.append(Send([Peer("host", host)] * (max(2, copies) if agents > 1 else copies), commit))
 
 
 class _Records:
@@ -417,6 +453,7 @@ class _Records:
     """
 
     def __init__(self, bodies: list[bytes], fleet: Fleet, cell: Fleet) -> None:
+        self.bodies, self.cell = bodies, cell
         self._fleet = fleet
         self._keepers = {cell.host_numbers[host] for host in np.flatnonzero(cell.host_sizes)[:_KEEPERS]}
         self.parsed: list[Record] = [parse_stored(body) for body in bodies]
@@ -424,8 +461,21 @@ class _Records:
         self._bodies: dict[tuple[int, int | None], bytes] = {(at, None): it for at, it in enumerate(bodies)}
         """By a record's place, and the leaf of its excerpt."""
 
+    def by_bodies(self, hosts: list[int]) -> list[tuple[list[bytes], list[int]]]:
+        """Returns the hosts in order, each run of them with the bodies that it gets."""
+        return [(bodies, [*run]) for bodies, run in groupby(hosts, self.for_host)]
+
+    @cached_property
+    def _for_the_cell(self) -> list[bytes] | None:
+        """Mostly one leaf of each record has all the agents of the cell."""
+        leaves = [record.leaf_of(self.cell.agent_numbers) for record in self.parsed]
+        is_one = self.cell.cell_number and None not in leaves
+        return [self._body(at, leaf) for at, leaf in enumerate(leaves)] if is_one else None
+
     def for_host(self, host: int) -> list[bytes]:
         """Each record has its own leaves, so a host that has changed cells may get another leaf of each."""
+        if self._for_the_cell and host in self.cell.own_host and host not in self._keepers:
+            return self._for_the_cell
         gets_excerpts = self._fleet.cell_of(host) and host not in self._keepers
         agents = self._fleet.ever_agents_of(host)
         leaves = (record.leaf_of(agents) if gets_excerpts else None for record in self.parsed)

@@ -1,6 +1,6 @@
 """How a host comes to hold the fleet's ratio, and works out the price from it. It outlives its pass.
 
-After gossip it holds one already. Otherwise a few hosts of each cell add up the cells' sealed masses and
+After gossip it holds one already. Otherwise some hosts of each cell are given the cells' sealed masses and
 weights, and each host passes on the first ratio that bears the record out. One that gets none asks its cell.
 
 The record's totals are proved, so a ratio that differs is the fault of whoever sent it. A device that gets
@@ -26,9 +26,7 @@ from hushgrid.protocol.record import Record
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
-_QUEUES = 2
-"""The ratio waits behind the record, and behind the answers to that."""
-PASSED_TO = 3
+PASSED_TO = 1
 """So many neighbours get it from a single home. Any other host gives it to all, as on imposed links."""
 
 
@@ -87,7 +85,7 @@ class OwnRatio:
 
 def comes_within_s(cell: Fleet) -> float:
     """Returns how long after the record a host waits for its neighbours' ratio, before it asks its cell."""
-    return timeouts.RATIO_COMES_WITHIN_S + _QUEUES * timeouts.QUEUE_S_A_HOST * cell.hosts
+    return timeouts.RATIO_COMES_WITHIN_S + timeouts.QUEUE_S_A_HOST * cell.hosts
 
 
 def price_of(record: Record, totals_kw: tuple[float, float], limits: Limits) -> float:
