@@ -9,7 +9,7 @@ from hushgrid.console.controls import post_of
 from hushgrid.console.events.ven import BY, Ven
 from hushgrid.console.settings import VenConfig, parse_http
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
-from hushgrid.market.controls import Change, Controls, Order
+from hushgrid.market.controls import Order
 from hushgrid.market.events import Call
 from hushgrid.market.outlook import HOUR
 from hushgrid.protocol.record import FIELDS
@@ -278,35 +278,6 @@ def test_the_calls_of_an_earlier_release_are_taken_over_with_an_operators_change
     assert rig.recorded(rig.event(3, 3000), rig.event(6, 3000)) == [(6, 7, 2000)]
 
 
-def with_an_older_auditor(patch):
-    patch.setattr("hushgrid.transport.deposits.Deposits.answers_to", lambda *_: [b""])
-
-
-def test_the_supplier_is_followed_by_plain_orders_until_the_auditor_is_upgraded(rig, monkeypatch):
-    with monkeypatch.context() as patch:
-        with_an_older_auditor(patch)
-        assert rig.recorded(rig.event(6, 3000, 3000), rig.event(9, 3000)) == [(6, 8, 3000), (9, 10, 3000)]
-        assert rig.recorded(rig.event(6, 3000, 2500)) == [(6, 8, 2500)]
-        events = rig.event(6, 3000), rig.event(9, 3000), rig.event(12, 3000)
-        assert rig.recorded(*events) == [(6, 7, 3000), (9, 10, 3000), (12, 13, 3000)]
-        assert rig.site.client(rig.board).delete(f"/api/events/{9 * HOUR}").is_success
-        orders = rig.site.posted().orders
-        assert rig.recorded(*events) == [(6, 7, 3000), (12, 13, 3000)]
-        assert rig.site.posted().orders == orders and not rig.alarm
-        assert rig.site.ledger.head().controls.supplier is None
-    assert rig.recorded(*events[:2]) == [(6, 7, 3000)]
-    assert rig.site.ledger.head().controls.supplier and not rig.alarm
-
-
-def test_a_change_that_only_a_list_can_make_waits_for_that_with_an_alarm(rig, monkeypatch):
-    shorter = rig.event(6, 3000, step_s=5400)
-    with monkeypatch.context() as patch:
-        with_an_older_auditor(patch)
-        assert rig.recorded(rig.event(6, 3000, 3000)) == rig.recorded(shorter) == [(6, 8, 3000)]
-        assert "until the auditor is upgraded" in rig.alarm
-    assert rig.recorded(shorter) == [(6, 7, 3000)] and not rig.alarm
-
-
 def test_a_record_has_the_suppliers_requests_in_a_further_field_and_is_exported_whole(rig):
     rig.recorded(rig.event(6, 3000))
     record = rig.site.ledger.head()
@@ -364,17 +335,3 @@ def test_a_full_page_that_ignores_skip_withdraws_nothing_and_says_why(rig, monke
     page = [rig.event(hour, 0.3, kind="PRICE") for hour in range(50)]
     monkeypatch.setattr(rig.ven._supplier, "_page", lambda *_: page)
     assert rig.recorded() == [(6, 7, 3000)] and "ignores `skip`" in rig.alarm
-
-
-def test_a_leader_that_skips_lists_is_not_flooded_with_them(rig):
-    rig.vtn.events = [event := rig.event(6, 3000)]
-    rig.site.report(leading=False)
-    for number in range(1, 9):
-        rig.site.refresh(rig.board)
-        rig.ven.poll()
-        skipped = Change(number, BY, rig.site.posted().orders[-1].at, "")
-        rig.site.commit(controls=Controls((skipped,), (), None))
-    assert len(rig.site.posted().orders) == 2
-    rig.site.report(leading=True)
-    rig.site.refresh(rig.board)
-    assert rig.recorded(event) == [(6, 7, 3000)]

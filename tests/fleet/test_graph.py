@@ -3,7 +3,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from hushgrid.fleet.fleet import Protocols
 from hushgrid.fleet.graph import BACKUPS, LAYERS, draw_edges
 from hushgrid.fleet.wiring import Wiring, host_edges
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -78,12 +77,6 @@ def test_in_a_fleet_that_has_grown_it_has_a_short_list_of_earlier_homes_for_each
         edges = draw_edges(fleet, np.flatnonzero(draw.random(399) < share))
         neighbours |= {*edges.dst[(edges.src == 399) & (edges.dst >= 400 // 3)].tolist()}
     assert LAYERS < len(neighbours) <= LAYERS * (1 + BACKUPS)
-
-
-def test_under_the_first_protocol_a_batch_adds_no_edge_that_the_last_release_lacks():
-    fleet = fleet_of([1] * 512, cohort=(np.arange(512) >= 4).astype(np.int32))
-    assert len(draw_edges(fleet, range(4, 512)).src) == 4 * LAYERS
-    assert not len(draw_edges(replace(fleet, protocols=Protocols()), range(4, 512)).src)
 
 
 def test_imposed_links_are_the_only_ones_used():

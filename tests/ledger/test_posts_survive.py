@@ -70,16 +70,6 @@ def test_a_console_on_an_empty_disk_reads_back_the_auditors_prices(site):
     assert asyncio.run(current_posts(board)).wholesale_price(5) == 300
 
 
-def test_an_auditor_that_hung_up_as_an_older_release_does_is_asked_again_at_the_gate(site, monkeypatch):
-    site.lose_disk(COORDINATOR)
-    leader = site.store()
-    with monkeypatch.context() as patch:
-        patch.setattr(site, "_answers_to", lambda _: [b""])
-        leader.posts.deposit(1.0)
-        assert not Posted.from_bytes(leader.notice("grid")).price_posts.auditor_takes_marks
-    assert Posted.from_bytes(leader.notice("grid")).wholesale_price(5) == 300
-
-
 def test_a_backup_from_before_a_change_of_key_brings_them_back_by_itself(site):
     backup = site.back_up()
     site.change_key()

@@ -8,12 +8,11 @@ import msgspec
 import pytest
 
 from hushgrid.market.connection import Terms
-from hushgrid.market.controls import REFUSED, AtGate, Controls, Order, Posted
+from hushgrid.market.controls import REFUSED, Controls, Order, Posted
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Programme, event_at, to_come
 from hushgrid.market.following import follow
 from hushgrid.market.outlook import HOUR
-from hushgrid.market.price_marks import PricePosts
 from hushgrid.market.requests import Listing, Request
 from hushgrid.market.timetable import Timetable
 
@@ -228,16 +227,3 @@ def test_the_auditor_allows_any_lists_and_orders_at_one_gate_and_no_order_is_und
             market.lists(0, *listed.values())
             assert market.events == ordered
         market.interval += chance.randrange(5)
-
-
-def test_an_auditor_of_the_last_release_is_shown_no_field_that_it_refuses():
-    order = Order("the supplier", 1.0, listing=Listing((ask("a", 1, 1),), GUARD_KW))
-    posted = Posted((order,), price_posts=PricePosts((), 0, auditor_takes_marks=False))
-    gate = posted.at_gate(0, TERMS, 100.0, AtGate(), None, EventRules(Programme(300.0, 5, 4), TIMETABLE))
-    assert gate.controls is None
-
-
-@pytest.mark.parametrize("terms", [None, Terms(0.0, 0.0), TERMS])
-def test_the_leader_knows_of_such_an_auditor_on_an_island_too(terms):
-    posted = Posted(price_posts=PricePosts((), 0, auditor_takes_marks=False))
-    assert posted.at_gate(0, terms, 100.0, AtGate(), None).auditor_is_older

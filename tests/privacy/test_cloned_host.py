@@ -4,14 +4,12 @@ from dataclasses import replace
 from unittest.mock import patch
 
 import numpy as np
-import pytest
 
-from hushgrid.fleet.fleet import NEW_PROTOCOLS, Protocols
 from hushgrid.proof import UNITS_PER_KW
 from hushgrid_testbed.attack.active import match
 from hushgrid_testbed.attack.active.homes import model_bids
 from hushgrid_testbed.attack.active.strategies import on_grid
-from tests.privacy.support import HomeRead, still_open
+from tests.privacy.support import HomeRead
 
 
 def sent_by_a_copy(share):
@@ -31,12 +29,8 @@ def sent_by_a_copy(share):
     return found
 
 
-@pytest.mark.parametrize(
-    "protocols", [NEW_PROTOCOLS, pytest.param(Protocols(), marks=still_open("protocol 10 has no salts"))]
-)
-def test_two_bids_never_go_under_one_seal(monkeypatch, protocols):
+def test_two_bids_never_go_under_one_seal():
     """The operator can take the masks off either row, by calling the home absent."""
-    monkeypatch.setattr("hushgrid_testbed.simulator.cluster.NEW_PROTOCOLS", protocols)
     (announce, bid, sealed), (again, other_bid, other_sealed) = map(sent_by_a_copy, (1.0, 0.5))
     assert announce == again and abs(bid - other_bid).max() > 0.1 * UNITS_PER_KW
     if (sealed - other_sealed == bid - other_bid).all():

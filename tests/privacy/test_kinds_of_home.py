@@ -11,7 +11,7 @@ from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.traits import traits_of
-from hushgrid.fleet.fleet import NEW_PROTOCOLS, LoweredShare, Protocols
+from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.terms import HomeTerms
 from hushgrid.market.traits import Traits
 from hushgrid.proof import Row
@@ -28,7 +28,7 @@ from tests.protocol.support import steady
 
 MIN_HOMES, VICTIM = 400, 10
 AGENT = np.arange(602, dtype=np.int32)
-RULES = {"min_homes": MIN_HOMES, "protocols": NEW_PROTOCOLS}
+RULES = {"min_homes": MIN_HOMES}
 FLEET = dataclasses.replace(fleet_of(600, min_share=0.75), hosts=len(AGENT), host=AGENT, **RULES)
 EVERYONE, A_FIFTH = FLEET.active, AGENT % 5 == 0
 THE_VICTIM_ALONE = ~A_FIFTH | (AGENT == VICTIM)
@@ -107,8 +107,6 @@ def test_nor_without_the_others_whose_envelopes_leave_them_room():
     limits_kw = np.where(A_FIFTH, 11.0, 2.0)
     fleet = dataclasses.replace(FLEET, terms=(HomeTerms(1).with_envelopes(limits_kw, limits_kw),))
     assert Market(np.full(len(AGENT), HOUSE), fleet).refusal(THE_VICTIM_ALONE) == REFUSED
-    may_go_back = dataclasses.replace(fleet, protocols=Protocols())  # 0.3.0 can't read a refusal
-    assert Market(np.full(len(AGENT), HOUSE), may_go_back).refusal(THE_VICTIM_ALONE) is None
 
 
 def test_the_operators_own_homes_cannot_take_their_place_by_claiming_that_kind():

@@ -1,4 +1,4 @@
-"""A coordinator tells a replica that takes no posts from one that is down."""
+"""A coordinator takes no hang-up for a replica's answer."""
 
 import socketserver
 import threading
@@ -12,8 +12,8 @@ from hushgrid.transport.deposits import Deposits
 from tests.transport.support import config_of, provision_small
 
 
-@pytest.mark.parametrize(("is_up", "answers"), [(True, [b""]), (False, [])])
-def test_only_a_hang_up_by_a_running_replica_counts_as_an_older_releases(tmp_path, is_up, answers):
+@pytest.mark.parametrize("is_up", [True, False])
+def test_a_hang_up_is_no_answer(tmp_path, is_up):
     made = provision_small(tmp_path)
     replica = Signer.from_files(config_of(made, Peer("auditor", 0))).identity()
 
@@ -33,4 +33,4 @@ def test_only_a_hang_up_by_a_running_replica_counts_as_an_older_releases(tmp_pat
         signer = Signer.from_files(config := config_of(made, Peer("coordinator", 0), dial=dial))
         got = [*Deposits(config, signer.identity, signer.directory).answers_to(b"posts", 60)]
         server.shutdown()
-    assert got == answers
+    assert got == []

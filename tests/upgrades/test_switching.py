@@ -1,9 +1,13 @@
 """`hushgrid enroll DIR protocol`, with no market running."""
 
+import shutil
+from unittest import mock
+
 import pytest
 
 from hushgrid.authority.register import Register
 from hushgrid.fleet.fleet import PROTOCOL
+from hushgrid.system.errors import BadInput
 from tests.authority.enrolled import Enrolled, hushgrid
 from tests.support import eventually, free_port
 
@@ -75,9 +79,12 @@ def test_no_cell_is_switched_to_a_protocol_that_the_auditor_does_not_speak(board
     assert spoken(board, 1) == [PROTOCOL] * 4
 
 
-ON_THE_LAST_PROTOCOL = (
-    "import sys, hushgrid.protocol.releases as releases; releases.SPOKEN = releases.SPOKEN[:1]; "
-    "from hushgrid.cli.main import main; sys.exit(main())"
+ON_THE_NEXT_RELEASE = (
+    "-c",
+    (
+        f"import sys, hushgrid.protocol.releases as releases; releases.SPOKEN = {PROTOCOL, NEXT}; "
+        "from hushgrid.cli.main import main; sys.exit(main())"
+    ),
 )
 
 
@@ -85,9 +92,9 @@ ON_THE_LAST_PROTOCOL = (
 @pytest.mark.parametrize(
     ("server", "broker"), [("coordinator-0", True), ("coordinator-0", False), ("concentrator-0", True)]
 )
-def test_nor_to_one_that_a_server_of_the_operators_may_not_speak(tmp_path, server, broker):
+def test_nor_to_one_that_a_server_of_the_operators_may_not_speak(tmp_path, monkeypatch, server, broker):
     def switch():
-        return hushgrid("enroll", market.grid, "protocol", PROTOCOL, "--cells", "all")
+        return hushgrid("enroll", market.grid, "protocol", NEXT, "--cells", "all")
 
     def start(name, **how):
         def calls():
@@ -98,20 +105,37 @@ def test_nor_to_one_that_a_server_of_the_operators_may_not_speak(tmp_path, serve
         market.run(name, name.split("-")[0], "node.toml", **how)
         eventually(lambda: calls() > before)
 
+    monkeypatch.setattr("hushgrid.protocol.releases.SPOKEN", (PROTOCOL, NEXT))
     with Enrolled(tmp_path, 1, "--period-s", 86_400, broker=broker) as market:
         if server == "concentrator-0":
             market.enroll(f"concentrator --address 127.0.0.1:{free_port()}")
             market.hand_out()
-        market.start("auditor-0")
+        market.run("auditor-0", "auditor", "node.toml", program=ON_THE_NEXT_RELEASE)
         eventually(lambda: "using the log" in (market.machine("auditor-0") / "log").read_text())
-        market.enroll(f"protocol {PROTOCOL - 1} --cells all")  # going back waits for nobody
         if server == "concentrator-0":
-            start("coordinator-0")
+            start("coordinator-0", program=ON_THE_NEXT_RELEASE)
         assert f"nothing was signed, because {server} has not called" in switch()[1]
-        start(server, program=("-c", ON_THE_LAST_PROTOCOL))
-        assert f"protocol {PROTOCOL - 1}, and not {PROTOCOL}" in switch()[1]
-        market.stop(server)
-        assert f"nothing was signed, because {server} spoke protocol {PROTOCOL - 1}" in switch()[1]
-        assert spoken(market, 9) == [PROTOCOL - 1]
         start(server)
-        assert switch()[0] == 0 and spoken(market, 9) == [PROTOCOL]
+        assert f"nothing was signed, because {server}" in (said := switch()[1]) and str(NEXT) in said
+        market.stop(server)
+        assert f"nothing was signed, because {server} did not speak protocol {NEXT}" in switch()[1]
+        assert spoken(market, 9) == [PROTOCOL]
+        start(server, program=ON_THE_NEXT_RELEASE)
+        assert switch()[0] == 0 and spoken(market, 9) == [NEXT]
+        market.stop(server)
+        market.enroll(f"protocol {PROTOCOL} --cells all")  # going back waits for nobody
+        assert spoken(market, 9) == [PROTOCOL]
+
+
+def test_a_market_that_has_kept_the_last_protocol_opens_but_no_server_starts_until_it_switches(board):
+    def membership(name):
+        shutil.copy(board.grid / "directory.signed", board.machine(name))
+        return board.membership(name)
+
+    with mock.patch("hushgrid.protocol.releases.SPOKEN", (PROTOCOL - 1, PROTOCOL)):
+        board.enroll(f"protocol {PROTOCOL - 1} --cells 2")
+    for server in ("auditor-0", "coordinator-0"):
+        with pytest.raises(BadInput, match=f"speak protocol {PROTOCOL - 1}.*protocol {PROTOCOL} --cells all"):
+            membership(server)
+    assert f"Protocol {PROTOCOL}: cells 0-3" in board.enroll(f"protocol {PROTOCOL} --cells all")
+    assert membership("auditor-0")

@@ -63,7 +63,7 @@ class Members:
     revoked_before: Mapping[int, int] = field(default_factory=dict)
     next_keys: tuple[OtherKey, ...] = ()
     joined: tuple[Issued, ...] = ()
-    protocols: Protocols = Protocols()  # noqa: RUF009
+    protocols: Protocols = NEW_PROTOCOLS
 
     @classmethod
     def new(cls, hosts: range, host: Ints, generator: Flags, rating_kw: Floats, fees: int) -> Self:
@@ -79,7 +79,7 @@ class Members:
 
     @classmethod
     def nobody(cls, fees: int) -> Self:
-        return cls(np.zeros(0, HOST), np.zeros(0, AGENT), np.zeros((0, fees, 2)), protocols=NEW_PROTOCOLS)
+        return cls(np.zeros(0, HOST), np.zeros(0, AGENT), np.zeros((0, fees, 2)))
 
     @classmethod
     def of(cls, roll: Roll, keys: Keys, fees: Sequence[Fee]) -> Self:

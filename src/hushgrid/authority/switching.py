@@ -58,7 +58,7 @@ def _require_upgraded_callers(deployment: Deployment, running: dict[Peer, Softwa
             )
         if min(heard) < protocol:
             raise BadInput(
-                f"nothing was signed, because {name} spoke protocol {min(heard)}, and not {protocol}, when "
+                f"nothing was signed, because {name} did not speak protocol {protocol} when "
                 "it last called the auditor. Start it on the new release: see docs/upgrades.md"
             )
 

@@ -24,9 +24,7 @@ PRIVATE_HOMES = 3000
 """The smallest fleet in which a week of totals is measured to keep each home's consumption private."""
 
 PROTOCOL = 11
-"""The pass that a new deployment speaks."""
-FIRST_PROTOCOL = 10
-"""The pass of 0.3.0. It has the same frames, but no `consensus.salts`."""
+"""The pass that this release speaks."""
 
 
 class LoweredShare(NamedTuple):
@@ -41,11 +39,14 @@ class LoweredShare(NamedTuple):
 
 
 class Protocols(NamedTuple):
-    """The pass that a cell speaks from an interval on, and the one that it speaks until then."""
+    """The pass that a cell speaks from an interval on, and the one that it speaks until then.
 
-    current: int = FIRST_PROTOCOL
+    The defaults are those of the stored format.
+    """
+
+    current: int = 10
     first_interval: int = 0
-    before: int = FIRST_PROTOCOL
+    before: int = 10
 
     def at(self, interval: int) -> int:
         return self.current if interval >= self.first_interval else self.before
@@ -99,7 +100,7 @@ class Fleet:
     """By the name of a kind of home: how many there are, as far as the board has signed that."""
     programme: Programme | None = None
     calendar: Calendar = Calendar()  # noqa: RUF009
-    protocols: Protocols = Protocols()  # noqa: RUF009
+    protocols: Protocols = NEW_PROTOCOLS
     signed_hashes: bytes = b""
     """Those of the signed charter and roll that a cell came from."""
 

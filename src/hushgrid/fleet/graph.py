@@ -23,7 +23,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from hushgrid.fleet.fleet import FIRST_PROTOCOL, Fleet
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags, Index, Ints
 
 LAYERS = 6
@@ -107,13 +107,12 @@ def _ring_edges(fleet: Fleet, taking_part: Flags) -> Iterator[tuple[Index, Index
 
 
 def _eras(fleet: Fleet) -> list[Flags]:
-    """Returns the active agents, and then those of each earlier era. The first protocol knows none."""
+    """Returns the active agents, and then those of each earlier era."""
     ends = [fleet.agents]
-    if fleet.protocols.current > FIRST_PROTOCOL:
-        so_far = np.cumsum(fleet.active)
-        lasts = np.flatnonzero(np.diff(fleet.cohort))
-        while len(lasts := lasts[_GROWTH_AN_ERA * so_far[lasts] < so_far[: ends[-1]].max(initial=0)]):
-            ends.append(int(lasts[-1]) + 1)
+    so_far = np.cumsum(fleet.active)
+    lasts = np.flatnonzero(np.diff(fleet.cohort))
+    while len(lasts := lasts[_GROWTH_AN_ERA * so_far[lasts] < so_far[: ends[-1]].max(initial=0)]):
+        ends.append(int(lasts[-1]) + 1)
     eras = (fleet.active & (np.arange(fleet.agents) < end) for end in ends)
     return [era for era in eras if era.any()]
 

@@ -89,8 +89,6 @@ class Posts:
         """The posts in force that a replica has said that it holds."""
         self._auditors_offset_s: float | None = None
         """From the monotonic clock to the middle replica's."""
-        self.auditor_seems_older = False
-        """A replica runs and takes no posts, as one of release 0.3.0. That refuses a record with a mark."""
         self._timetable = config.timetable
         self._lock = threading.Lock()
         self._seen: tuple[Signed, ...] = ()
@@ -103,10 +101,7 @@ class Posts:
 
     def for_the_leader(self, data: bytes) -> Posted:
         """Returns what is in force if the store holds `data`, and what a record's mark is made from."""
-        posted = self._view(data, self._kept()).posted
-        if self.auditor_seems_older and posted.price_posts:
-            return replace(posted, price_posts=replace(posted.price_posts, auditor_takes_marks=False))
-        return posted
+        return self._view(data, self._kept()).posted
 
     def sifted(self, data: bytes) -> Stored:
         """Returns what the store should hold, if it holds `data`."""
@@ -174,8 +169,6 @@ class Posts:
                 break
         if offsets_s and with_every_replica:
             self._auditors_offset_s = statistics.median_low(offsets_s)
-        if not all(answers) or len(answers) == len(self._auditor.replicas()):
-            self.auditor_seems_older = not all(answers)
         self._has_heard = self._has_heard or bool(answers)
         return is_kept
 

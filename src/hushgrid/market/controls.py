@@ -175,8 +175,6 @@ class AtGate(msgspec.Struct, frozen=True):
     price_mark: PriceMark | None = None
     lacks_its_price: bool = False
     """A confirmed price may have been lost, so the interval must not be cleared."""
-    auditor_is_older: bool = False
-    """It runs release 0.3.0, which signs no record that has further fields."""
 
     @property
     def generators_out(self) -> tuple[int, ...]:
@@ -330,11 +328,9 @@ class Posted(msgspec.Struct, frozen=True):
 
         `last` is from the record before, and `scheduled_kw` is its net power, or None if it is stale.
         """
-        auditor_is_older = self.price_posts is not None and not self.price_posts.auditor_takes_marks
-        posted = self._without_lists() if auditor_is_older and not _step_of(last.controls).followed else self
-        controls = posted.controls_after(last.controls, terms, interval, rules)
+        controls = self.controls_after(last.controls, terms, interval, rules)
         if terms is None:
-            return AtGate(None, controls, auditor_is_older=auditor_is_older)
+            return AtGate(None, controls)
         price = self.wholesale_price(interval)
         reading = self.reading if self.reading and self.reading.interval == interval - 1 else None
         bid = next_bid(
@@ -345,14 +341,10 @@ class Posted(msgspec.Struct, frozen=True):
             scheduled_kw,
         )
         if self.price_posts is None or terms.island:
-            return AtGate(bid, controls, auditor_is_older=auditor_is_older)
+            return AtGate(bid, controls)
         mark = self.price_posts.mark_after(last.price_mark, interval)
         lacks_its_price = self.price_posts.lacks(last.price_mark, interval)
-        return AtGate(bid, controls, mark, lacks_its_price, auditor_is_older)
-
-    def _without_lists(self) -> Self:
-        """A supplier's list would give the record a further field. A VEN then posts plain orders instead."""
-        return msgspec.structs.replace(self, orders=tuple(each for each in self.orders if not each.listing))
+        return AtGate(bid, controls, mark, lacks_its_price)
 
 
 def _applied(

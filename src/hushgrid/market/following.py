@@ -8,7 +8,6 @@ and its event keeps what it had.
 """
 
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from typing import NamedTuple
 
 from hushgrid.market.event_rules import EventRules, Events
@@ -16,7 +15,6 @@ from hushgrid.market.events import Call, Event, to_come
 from hushgrid.market.requests import INHERITED, Caps, Followed, Listing, Request, asked_by, runs_of, since
 
 Requests = frozenset[Request]
-PlainOrder = tuple[Call | None, int | None]
 """A call, or else the first interval of an event to cancel."""
 
 
@@ -110,32 +108,6 @@ def follow(listing: Listing, gate: Gate) -> Step:
                 reasons |= dict.fromkeys(attempt, str(error))
     refused = (edit for edit in edits if made.get(edit) != edit.new)
     return step._replace(refusals=tuple(_refusal(edit, reasons[edit]) for edit in refused))
-
-
-def plain_orders(wanted: Events, gate: Gate) -> tuple[list[PlainOrder], bool]:
-    """Returns the calls and cancellations that lead towards those events, and whether they get there.
-
-    An event is cancelled only if all that takes its hours can be called.
-    """
-    step, orders = gate.base, list[PlainOrder]()
-    new = _calls_in(wanted, gate.interval)
-    gone = [
-        call for call in _calls_in(step.events, gate.interval) if call[:2] not in {each[:2] for each in new}
-    ]
-    groups: list[list[PlainOrder]] = [
-        [(None, old.first), *((call, None) for call in new if call.first < old.end and old.first < call.end)]
-        for old in gone
-    ]
-    groups.sort(key=len)  # a withdrawal may make room for the others
-    groups += [[(call, None)] for call in new]
-    for group in groups:
-        with suppress(ValueError):
-            after = step
-            for call, cancel in group:
-                after = ordered(after, call, cancel, gate)
-            if after != step:
-                step, orders = after, [*orders, *group]
-    return orders, set(_calls_in(step.events, gate.interval)) == set(new)
 
 
 def _calls_in(events: Events, interval: int) -> list[Call]:

@@ -67,17 +67,13 @@ class PricePosts(msgspec.Struct, frozen=True):
 
     posts: tuple[Stretch, ...]
     stolen_keys: int
-    auditor_takes_marks: bool = True
-    """If it does not, a record has a mark only where a loss would otherwise be forgotten."""
 
     def mark_after(self, last: PriceMark | None, interval: int) -> PriceMark | None:
         """Returns the mark of that interval's record. `last` is that of the record before."""
         pieces = self._pieces(last, interval + 1)
         is_lost = any(each.held < each.marked for each in pieces)
         stretches = joined(Stretch(each.first, each.end, max(each.held, each.marked)) for each in pieces)
-        if is_lost or (stretches and self.auditor_takes_marks):
-            return PriceMark.of(stretches, self.stolen_keys, is_lost)
-        return None
+        return PriceMark.of(stretches, self.stolen_keys, is_lost) if stretches else None
 
     def lost(self, mark: PriceMark | None, interval: int) -> list[Stretch]:
         """Returns what that mark names, from that interval on, and has been neither kept nor posted again."""

@@ -5,11 +5,11 @@ from collections.abc import Collection, Mapping
 
 import msgspec
 
-from hushgrid.fleet.fleet import FIRST_PROTOCOL, PROTOCOL, Fleet
+from hushgrid.fleet.fleet import PROTOCOL, Fleet
 from hushgrid.protocol.messages import Hello, Releases
 from hushgrid.system.release import RELEASE
 
-SPOKEN = tuple(range(FIRST_PROTOCOL, PROTOCOL + 1))
+SPOKEN: tuple[int, ...] = (PROTOCOL,)
 """The protocols of the passes that this release can run."""
 _MOST_COUNTED = 8  # a host may name any release, and each becomes a label of a metric
 
@@ -45,6 +45,18 @@ def protocol_problem(cell: Fleet, interval: int) -> str | None:
     return (
         f"its software, release {RELEASE}, is too {age} for its cell, which bids by protocol {protocol}. "
         f"{advice}. Until then it gets the prices, but its devices get no setpoints"
+    )
+
+
+def why_it_cannot_serve(fleet: Fleet) -> str | None:
+    """Returns what a server of this release says, as it refuses a market that has kept an older protocol."""
+    oldest = min(fleet.cell(cell).protocols.current for cell in fleet.cells)
+    if oldest >= min(SPOKEN):
+        return None
+    return (
+        f"it has cells that speak protocol {oldest}, which release {RELEASE} does not. Go back to the last "
+        f"release, and have the board run `hushgrid enroll DIR protocol {min(SPOKEN)} --cells all`. Upgrade "
+        "once `hushgrid status` shows that they have switched. If they have, copy a newer directory here"
     )
 
 

@@ -6,7 +6,6 @@ A call has one byte before its TLS handshake, as one for a worker has: see `hand
 
 import asyncio
 import socket
-import ssl
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -43,16 +42,13 @@ class Deposits:
         return {peer: self._config.dial.get(peer_name(peer), at) for peer, at in listed.items()}
 
     def answers_to(self, frame: bytes, within_s: float) -> Iterator[bytes]:
-        """Calls every replica at once, and yields the answers that come in time.
-
-        The answer of a release that takes no such calls is empty.
-        """
+        """Calls every replica at once, and yields the answers that come in time."""
         answers: SimpleQueue[bytes | None] = SimpleQueue()
         replicas, until = self.replicas(), monotonic() + within_s
 
         def call(peer: Peer) -> None:
             try:
-                answers.put(self._answer_of(peer, replicas[peer], frame))
+                answers.put(self._call(peer, replicas[peer], frame))
             except (OSError, ValueError, BadInput):
                 answers.put(None)
 
@@ -63,21 +59,6 @@ class Deposits:
                 if (answer := answers.get(timeout=max(0.0, until - monotonic()))) is not None:
                     yield answer
 
-    def _answer_of(self, peer: Peer, address: str, frame: bytes) -> bytes:
-        """Release 0.3.0 hangs up, but so does a proxy whose replica is down. Only the first speaks TLS."""
-        if answer := self._call(peer, address, frame):
-            return answer
-        self._shake_hands(address)
-        return self._call(peer, address, frame)  # it may have started just now
-
-    def _shake_hands(self, address: str) -> None:
-        """Raises unless a node of this market is there. It shows no key, so it replaces no link."""
-        authorities = b"".join(self._identity().dialling.get_ca_certs(binary_form=True))
-        context = ssl.create_default_context(cadata=authorities)
-        context.check_hostname = False
-        with self._connected(address) as plain:
-            context.wrap_socket(plain).close()
-
     @contextmanager
     def _connected(self, address: str) -> Iterator[socket.socket]:
         with asyncio.run(tcp.connect(address)) as plain:
@@ -86,15 +67,10 @@ class Deposits:
             yield plain
 
     def _call(self, peer: Peer, address: str, frame: bytes) -> bytes:
-        """Returns nothing if the other end hangs up before the handshake."""
         context = self._identity().dialling
         with self._connected(address) as plain:
             plain.sendall(FIRST_BYTE)
-            try:
-                sealed = context.wrap_socket(plain)
-            except (ssl.SSLError, ConnectionError):
-                return b""
-            with sealed, sealed.makefile("rb") as stream:
+            with context.wrap_socket(plain) as sealed, sealed.makefile("rb") as stream:
                 credential = read_credential(sealed.getpeercert() or {})
                 if credential.peer != peer or objection(self._directory(), credential):
                     raise ValueError(f"{peer_name(peer)} is not at {address}")

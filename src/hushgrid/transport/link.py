@@ -18,7 +18,6 @@ import time
 from collections import deque
 from typing import Protocol
 
-from hushgrid.fleet.fleet import FIRST_PROTOCOL
 from hushgrid.fleet.identity import HOLDS_RECORDS, SPEAKS, is_the_authority, read_credential
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
@@ -94,9 +93,9 @@ class Link:
 
     @property
     def newest_protocol(self) -> int:
-        """Returns the newest that both ends speak. A server of release 0.3.0 names none."""
+        """Returns the newest that both ends speak, or zero if they share none."""
         number = (self._tls.selected_alpn_protocol() or "").partition(SPEAKS)[2]
-        return int(number or FIRST_PROTOCOL)
+        return int(number or 0)
 
     def was_used_within(self, seconds: float) -> bool:
         """Returns whether the peer is still connected, and has sent frames so lately, read or not."""

@@ -42,7 +42,7 @@ from hushgrid.fleet.exchange import ExchangeKey
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import CERTIFICATE_FILE, KEY_FILE, Identity
 from hushgrid.fleet.names import Peer, peer_name
-from hushgrid.protocol.releases import SPOKEN
+from hushgrid.protocol.releases import SPOKEN, why_it_cannot_serve
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch
 from hushgrid.system.kept_file import KeptFile
@@ -128,6 +128,8 @@ class FileMembership(ListedKeys):
         self._offer = Offer(config.data_dir, self.read_genuine)
         if self.directory.address(config.peer) is None:
             raise BadInput(f"{config.directory}: it does not list {peer_name(config.peer)}; get a newer one")
+        if config.role != "host" and (why := why_it_cannot_serve(self.directory.fleet)):
+            raise BadInput(f"{config.directory}: {why}")
         if self.directory.format == 1 and self.directory.revoked:
             log.warning("the directory is too old to say which keys are revoked; get a newer one")
         if (

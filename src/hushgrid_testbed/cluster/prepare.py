@@ -20,7 +20,7 @@ from hushgrid.authority.cells import CELLS_A_PAIR, LARGEST_CELL
 from hushgrid.console.settings import HttpConfig, mint_token, split_listen
 from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.directory import CELL_HOSTS
-from hushgrid.fleet.fleet import NEW_PROTOCOLS, Fleet
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.terms import HomeTerms
@@ -273,7 +273,6 @@ def _fleet(scenario: Scenario, host: Index) -> Fleet:
         rating_kw=scenario.rating_kw,
         min_share=scenario.settings.min_share,
         terms=(HomeTerms(version=1).with_envelopes(*scenario.envelopes_kw),),
-        protocols=NEW_PROTOCOLS,
         programme=PROGRAMME if scenario.grid else None,
     )
     return with_kinds_counted(fleet) if fleet.min_share else fleet

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from hushgrid.fleet.fleet import NEW_PROTOCOLS, Fleet
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
 from hushgrid.market.own_prices import OwnPrices
@@ -60,7 +60,6 @@ def make_fleet(
         "active": np.ones(len(host), np.bool_),
         "cohort": np.zeros(len(host), np.int32),
         "min_homes": 1,
-        "protocols": NEW_PROTOCOLS,
         "rating_kw": np.full(len(host), MAX_AGENT_KW),
     }
     placed = {"hosts": int(host.max()) + 1, "host": host.astype(np.int32), "generator": generator}

@@ -68,11 +68,10 @@ def test_a_word_that_will_be_shown_can_hold_nothing_else(word):
         m.decode(m.encode(replace(example(m.Hello), release=word)), from_a_host=True)
 
 
-def test_only_the_frames_of_a_pass_take_the_number_of_a_new_protocol(monkeypatch):
-    monkeypatch.setattr("hushgrid.fleet.fleet.FIRST_PROTOCOL", 77)
+def test_only_the_frames_of_a_pass_take_the_number_of_a_new_protocol():
     spec = importlib.util.find_spec("hushgrid.protocol.messages.frames")
     later = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(later)
+    exec(spec.loader.get_source(spec.name).replace("IN_A_PASS = 10", "IN_A_PASS = 77"), vars(later))
     assert [m.decode(later.encode(example(kind))) for kind in FROZEN_KINDS] == [
         *map(as_received, FROZEN_KINDS)
     ]

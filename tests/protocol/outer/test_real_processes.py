@@ -3,7 +3,7 @@
 import httpx
 import pytest
 
-from hushgrid.fleet.fleet import FIRST_PROTOCOL, PROTOCOL
+from hushgrid.fleet.fleet import PROTOCOL
 from hushgrid.system.release import RELEASE
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.devices.support import listening
@@ -23,8 +23,8 @@ devices.base.preset = "evcc"
 def release(number, *spoken):
     """Returns Python's arguments for the command line of a release that speaks these protocols."""
     return "-c", (
-        "import hushgrid.fleet.fleet as fleet, hushgrid.system.release as release\n"
-        f"release.RELEASE, fleet.FIRST_PROTOCOL, fleet.PROTOCOL = {number!r}, {spoken[0]}, {spoken[-1]}\n"
+        f"import hushgrid.system.release as release; release.RELEASE = {number!r}\n"
+        f"import hushgrid.protocol.releases as releases; releases.SPOKEN = {spoken}\n"
         "from hushgrid.cli.main import main\n"
         "main()"
     )
@@ -37,7 +37,7 @@ def test_status_counts_releases_and_a_host_of_another_pass_sits_out_until_it_goe
             return hushgrid("status", grid.machine(COORDINATOR) / "node.toml")[1]
 
         grid.start("broker-0", "auditor-0", COORDINATOR, "host-0", "host-1")
-        grid.run("host-2", "host", "node.toml", program=release("98.0.0", FIRST_PROTOCOL, PROTOCOL))
+        grid.run("host-2", "host", "node.toml", program=release("98.0.0", PROTOCOL, PROTOCOL + 1))
         grid.run("host-3", "host", "node.toml", program=release("99.0.0", PROTOCOL + 1))
         expected = f"2 on {RELEASE}", "1 on 98.0.0", "1 on 99.0.0", "unlike 1 of its hosts"
         eventually(lambda: all(map(status().__contains__, expected)))

@@ -13,7 +13,6 @@ from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Order, Posted
 from hushgrid.market.events import Call, Programme
 from hushgrid.market.outlook import HOUR
-from hushgrid.market.price_marks import PricePosts
 from hushgrid.protocol import messages as m
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.last_told import LastTold
@@ -31,9 +30,9 @@ HOME = Peer("host", 1)
 LEADER = Peer("coordinator", 0)
 
 
-def post(cluster, **fields):
+def post(cluster):
     order = Order("ana", 1.0, call=Call(0, HOUR, 500.0, 500.0))
-    cluster.ledger.notices["grid"] = Posted((order,), **fields).to_bytes()
+    cluster.ledger.notices["grid"] = Posted((order,)).to_bytes()
 
 
 def in_an_event(fails="after acting", **setup):
@@ -88,14 +87,16 @@ def test_one_that_got_the_record_too_late_is_not():
     assert not paid_for(in_an_event(fails="before appending"))
 
 
-def test_its_claim_waits_for_an_older_auditor_and_outlasts_restarts():
+def test_its_claim_waits_for_its_turn_and_outlasts_restarts(monkeypatch):
     cluster = in_an_event()
-    post(cluster, price_posts=PricePosts((), 0, auditor_takes_marks=False))
-    play_until(cluster, 3.5 * PERIOD_S)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            "hushgrid.protocol.coordinator.late_receipts.LateReceipts.for_the_record", lambda *_: ()
+        )
+        play_until(cluster, 3.5 * PERIOD_S)
     assert not any(record.late_acts for record in cluster.ledger.records)
     for peer in HOME, LEADER:
         cluster.kill(peer, down_s=2)
-    post(cluster)
     assert paid_for(cluster)
 
 

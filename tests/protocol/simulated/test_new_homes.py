@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.console.problems.market import participation_problems
-from hushgrid.fleet.fleet import Protocols
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.newcomers import newcomers
 from hushgrid.protocol.record import pack_agents
@@ -84,14 +83,6 @@ def test_nor_if_they_outnumber_the_others(monkeypatch, new, batch):
     cluster = with_a_batch(monkeypatch, 14, new, batch=batch)
     play_until(cluster, 60)
     assert reasons(cluster) == [None] * 2
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts of 0.3.0 must draw the same graph")
-def test_not_even_under_the_first_protocol(monkeypatch):
-    cluster = with_a_batch(monkeypatch, 14, 200, fleet={"protocols": Protocols()})
-    play_until(cluster, 60)
-    assert reasons(cluster)[1] != "too_little_cover"
 
 
 @pytest.mark.slow

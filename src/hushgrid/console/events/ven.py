@@ -24,7 +24,7 @@ from hushgrid.console.settings import VenConfig
 from hushgrid.market.controls import Order, Posted, terms_in_force
 from hushgrid.market.event_rules import MOST_DAYS_AHEAD, Events
 from hushgrid.market.events import to_come
-from hushgrid.market.following import Gate, Refusal, follow, plain_orders
+from hushgrid.market.following import Gate, Refusal, follow
 from hushgrid.market.outlook import DAY
 from hushgrid.market.posts import Post
 from hushgrid.market.requests import (
@@ -38,8 +38,6 @@ from hushgrid.market.requests import (
     since,
 )
 from hushgrid.protocol.ledger import Unavailable
-from hushgrid.protocol.record import Record
-from hushgrid.protocol.timeouts import POST_STANDS_S
 from hushgrid.system.errors import BadInput
 
 BY = "the supplier"
@@ -122,24 +120,13 @@ class Ven:
             listing, names, failures = self._read(listed, reading)
             step = follow(replace(listing, inherited=inherited), gate)
         is_news = (step.events, step.followed) != (events, (followed or Followed()).since(gate.interval))
-        orders = []
-        if is_news and not followed and self._auditor_is_older():
-            plain, are_enough = plain_orders(step.events, gate)
-            orders = [Order(BY, 0.0, call=call, cancel=cancel) for call, cancel in plain]
-            failures += [] if are_enough else ["a change to its events waits until the auditor is upgraded"]
-        elif is_news and not self._would_be_skipped(seen, head):
-            orders = [Order(BY, 0.0, listing=replace(listing, inherited=inherited))]
-        # An event also seems withdrawn if it moves to an earlier page in mid-reading.
-        if orders and self._read(self._supplier.events(), reading).listing != listing:
-            return [*failures, "its events changed while they were being read"]
-        for order in orders:
-            seen = _own(self._post(replace(order, at=board.records.clock.now()), seen))
+        if is_news:
+            # An event also seems withdrawn if it moves to an earlier page in mid-reading.
+            if self._read(self._supplier.events(), reading).listing != listing:
+                return [*failures, "its events changed while they were being read"]
+            listing = replace(listing, inherited=inherited)
+            self._post(Order(BY, board.records.clock.now(), listing=listing), seen)
         return [*dict.fromkeys(_refused(each, names) for each in step.refusals), *failures]
-
-    def _auditor_is_older(self) -> bool:
-        """One of release 0.3.0 signs no record that says what has been followed."""
-        self._board.posts.deposit(POST_STANDS_S / 4, with_every_replica=True)
-        return self._board.posts.auditor_seems_older
 
     def _listed_elsewhere(self, followed: Followed) -> frozenset[str]:
         """A mistyped `program_id` empties the list, though the supplier has withdrawn nothing."""
@@ -147,18 +134,6 @@ class Ven:
             return frozenset()
         listed = {_source(str(event.get("id"))) for event in self._supplier.events_of_any_program()}
         return frozenset(listed.intersection(each.source for each in followed.requests))
-
-    def _would_be_skipped(self, own: list[Order], head: Record | None) -> bool:
-        """A leader of release 0.3.0 skips lists, and many would push its own calls out of the newest orders.
-
-        So the pause doubles after each that was skipped, unless this coordinator leads.
-        """
-        board, recorded = self._board, head.controls if head else None
-        if recorded is None or recorded.supplier or ((live := board.live_report) and live.health.leading):
-            return False
-        skipped = [each.at for each in own if each.listing and each.at <= recorded.changes[-1].at]
-        pause_s = board.event_rules.period_s * (2 ** len(skipped) - 2)
-        return len(skipped) > 1 and bool(board.records.clock.now() < skipped[-1] + pause_s)
 
     def _units(self) -> Units | None:
         """Returns the units that the program gives, or None if it can't be read now."""
@@ -194,7 +169,7 @@ class Ven:
         kept = tuple(each for each in needed if each.source not in unread)
         return _Fetched(Listing(kept, float(self._config.guard_kw), tuple(sorted(unread))), names, failures)
 
-    def _post(self, order: Order, seen: list[Order]) -> Posted:
+    def _post(self, order: Order, seen: list[Order]) -> None:
         board = self._board
         head = board.reader.head()
 
@@ -205,7 +180,6 @@ class Ven:
 
         board.posted = posted = board.posts.add(make, board.records.clock.now)
         board.orders.accept(posted.orders[-1])
-        return posted
 
 
 def start_ven(board: Board | None, config: VenConfig, path: Path) -> None:

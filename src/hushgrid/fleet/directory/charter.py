@@ -10,7 +10,7 @@ from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import parts
 from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, Count
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
-from hushgrid.fleet.fleet import FIRST_PROTOCOL, LoweredShare
+from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.events import Programme
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.addresses import parse_address
@@ -99,8 +99,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     record_keys: tuple[tuple[RecordKey, ...], ...] = ()
     """By coordinator: every key that it has had, oldest first, so that old records still verify."""
     auditor: AuditorListing = AuditorListing()
-    protocols: tuple[Count, ...] = (FIRST_PROTOCOL,)
-    """That with which the market began. It binds no roll, or one cell's switch would reach every home."""
+    protocols: tuple[Count, ...] = (10,)
+    """The format has it, and nothing reads it. Each roll names the protocol of its own cell."""
     revoked: tuple[int, ...] = ()
     """Serial numbers of certificates, ascending, but for those of hosts that are in a roll."""
     revoked_before: tuple[tuple[str, int], ...] = ()

@@ -22,7 +22,7 @@ from hushgrid.fleet.directory.parts import (
     unpack_floats,
 )
 from hushgrid.fleet.exchange import KEY_BYTES
-from hushgrid.fleet.fleet import Fleet, Part, Protocols
+from hushgrid.fleet.fleet import NEW_PROTOCOLS, Fleet, Part, Protocols
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
 from hushgrid.system.addresses import parse_address
@@ -72,7 +72,7 @@ class Roll:
     addresses: tuple[str, ...] = ()
     """By place in `hosts`. Empty if none has an address."""
     brokers: tuple[str, ...] = ()
-    protocols: Protocols = Protocols()  # noqa: RUF009
+    protocols: Protocols = NEW_PROTOCOLS
     envelopes: tuple[Envelopes, ...] = ()
     """Oldest first."""
     links: Index | None = None

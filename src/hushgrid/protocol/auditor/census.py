@@ -20,7 +20,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from numpy.typing import NDArray
 
-from hushgrid.fleet.fleet import FIRST_PROTOCOL, PRIVATE_HOMES, Fleet
+from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
 from hushgrid.market.terms import ROOM_TO_HIDE_KW
 from hushgrid.market.traits import KINDS, Traits
 from hushgrid.market.units import Flags, Floats
@@ -108,14 +108,9 @@ def _number_of_a_kind(known: int, signed: float | None, rarest: float) -> float:
     return known if signed is None else min(known, max(signed, rarest))
 
 
-def is_taken_in(fleet: Fleet, interval: int) -> bool:
-    """A board that has chosen a smaller fleet has given up this rule, unless it has counted the kinds.
-
-    Under the first protocol no home tells its kind, and 0.3.0 must be able to read the log.
-    """
-    protocols = (fleet.cell(cell).protocols.at(interval) for cell in fleet.cells)
-    is_wanted = fleet.min_homes >= PRIVATE_HOMES or bool(fleet.homes_with)
-    return is_wanted and max(protocols) > FIRST_PROTOCOL
+def is_taken_in(fleet: Fleet) -> bool:
+    """A board that has chosen a smaller fleet has given up this rule, unless it has counted the kinds."""
+    return fleet.min_homes >= PRIVATE_HOMES or bool(fleet.homes_with)
 
 
 def _draws(secret: bytes, purpose: bytes, count: int) -> Floats:

@@ -171,7 +171,7 @@ def take_census(
     """Rule 8. Returns the census to log with a new set, or None if the set must be logged as refused."""
     if log.has_refused_a_set:
         raise Refused("too_few_of_a_kind")
-    if not census.is_taken_in(fleet, log.interval):
+    if not census.is_taken_in(fleet):
         return b""
     taken = census.Census.after(log.census, said, fleet, secret)
     yet_to_run = new_homes(fleet, log.begun.counted) & ~participants

@@ -13,7 +13,6 @@ from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.consensus.plan import Role
 from hushgrid.consensus.salts import salt_of
 from hushgrid.fleet.exchange import public_half
-from hushgrid.fleet.fleet import FIRST_PROTOCOL
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import peers
@@ -150,7 +149,7 @@ class DevicePass:
         if proving.error or not members.all:
             raise _SitsOut("lacks_cover" if lacks_cover else "no_bids")
         salt = b""
-        if members.homes and fleet.protocols.at(self.announce.interval) > FIRST_PROTOCOL:
+        if members.homes:
             salt = salt_of(self._proofs, proving.result()[0].input, frozen.traits, secrets[0], seal_key)
         rows = [
             proved.input

@@ -8,7 +8,6 @@ from typing import get_args
 
 import msgspec
 
-from hushgrid.fleet.fleet import FIRST_PROTOCOL
 from hushgrid.protocol.messages.clocks import AskClock, Clock
 from hushgrid.protocol.messages.commit import AskTime, AuditReply, AuditRequest, EndTerm, Time
 from hushgrid.protocol.messages.fields import Count, Malformed, OtherVersion
@@ -21,6 +20,7 @@ from hushgrid.protocol.messages.steps import AskSteps, Steps
 from hushgrid.system.later_additions import Tagged, decode_known
 
 OUTER = 10
+IN_A_PASS = 10
 BetweenServers = (
     Orders
     | CellStates
@@ -41,9 +41,7 @@ Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps | AskCl
 SentByHosts = OuterFromHosts | PassFromHosts | Steps | AskClock | Clock
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
-_NUMBERS_BY_KIND = {
-    kind: FIRST_PROTOCOL if issubclass(kind, PassMessage) else OUTER for kind in get_args(Message)
-}
+_NUMBERS_BY_KIND = {kind: IN_A_PASS if issubclass(kind, PassMessage) else OUTER for kind in get_args(Message)}
 """The number that its frames start with."""
 _NUMBERS = {kind.__struct_config__.tag: number for kind, number in _NUMBERS_BY_KIND.items()}
 _encoder = msgspec.msgpack.Encoder()

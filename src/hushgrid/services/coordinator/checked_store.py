@@ -45,7 +45,7 @@ class CheckedStore:
 
         After that it can only have what another console took, and the store has lost a moment ago.
         """
-        if self.posts.may_lack_some or self.posts.auditor_seems_older:
+        if self.posts.may_lack_some:
             self.posts.deposit(_LONGEST_WAIT_S, with_every_replica=True)
         elif len(self._directory().charter.coordinators) > 1:
             self.posts.deposit(self._last_look_s, with_every_replica=True)

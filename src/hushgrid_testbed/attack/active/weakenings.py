@@ -42,7 +42,7 @@ class Weakening(NamedTuple):
     hosts: int | None = None
     """By default each agent has its own."""
     unsalted: bool = False
-    """Salts would stop its attack too, so hosts go without them, as under protocol 10."""
+    """Salts would stop its attack too, so hosts go without them."""
 
 
 def _instead(owner: object, name: str, other: object) -> Patch:
