@@ -18,6 +18,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A review of the prepared pass](prepared-pass-review.md) | Lies tried against it on real processes | |
 | [Where a clearing's time goes](speed-of-the-pass.md) | The bottlenecks at 50,000 homes | |
 | [One sync an interval, from the gate on](one-sync.md) | Taking a slow disk off the second pass, and what its note guards | |
+| [Delivering a record in one far trip](delivery.md) | Copies for far homes, one rule for repeats, and one ratio a home | |
 | [The published two-scalar method, and why hushgrid does not use it](two-scalar-method.md) | The simpler method that hushgrid descends from, built and measured | |
 | [The neighbour graph](graph.md) | Rings that give six edges each way | in part, by [prepared-pass.md](prepared-pass.md) |
 | [How masking and ratio consensus interact](masking-and-ratio-consensus.md) | What large masks cost gossip | in part, by [prepared-pass.md](prepared-pass.md) |

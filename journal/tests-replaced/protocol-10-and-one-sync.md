@@ -11,3 +11,4 @@
 | `test_later_additions.py`: only a pass's frames take a new number | The same | The same test, which changes the constant in `frames.py` |
 | `test_old_setpoints.py`: a journal that can't be read left the home with no setpoint | An old setpoint is not kept fresh | The same fault. The home now follows the new record, since its passes are in memory, and the test checks that it is that record |
 | `test_wait.py`: the third, the spread and the rush | A lost record is sent again soon, a queue gets no copies, and one host can't move the time | The new `test_wait.py`, for the new rule |
+| `test_faults_together.py`: a slow disk that is still saving the last record made the clearing take over 4 s | It keeps its place, and the fault did strike | The same story. It has one sync fewer, so over 3 s shows that the fault struck |
