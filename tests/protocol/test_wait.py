@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from benchmarks.clearing.delivery import FAR_S, HOMES, play
-from hushgrid.protocol.wait import Wait
+from hushgrid.protocol.cell.wait import Wait
 
 
 def late_after_s(replies_s, laggards=()):

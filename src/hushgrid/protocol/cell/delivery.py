@@ -20,6 +20,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.wait import Wait
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
 from hushgrid.protocol.late_acts import in_turn
 from hushgrid.protocol.receipts import RECEIPT_BYTES, unpack
@@ -27,7 +28,6 @@ from hushgrid.protocol.record import MOST_LATE_ACTS, Record, parse_stored
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context, Send
-from hushgrid.protocol.wait import Wait
 from hushgrid.protocol.world import Membership
 
 BATCH = m.RECORDS_AT_ONCE

@@ -11,9 +11,8 @@ its copies at once, and counts for nothing here.
 from collections.abc import Collection
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.closing import Turnout, turnout
 
-_FEW_HOSTS = 2
-_CROWD_SHARE = 1 / 8
 _SHARE_FOR_THE_LAST = 1 / 4
 
 
@@ -25,7 +24,7 @@ class Wait:
         self.patience_s = patience_s
         self._prompt = self.missing.difference(laggards)
         """Those of the missing that are no laggards."""
-        self._most_for_few = min(max(_FEW_HOSTS, _CROWD_SHARE * len(self._prompt)), len(self._prompt) - 1)
+        self._prompt_at_first = len(self._prompt)
         self._began_at = now
         self.late_at = now + patience_s
         self.is_a_crowd = True
@@ -35,7 +34,7 @@ class Wait:
         self.missing.remove(host)
         if self.is_a_crowd:
             self._prompt.discard(host)
-            self.is_a_crowd = len(self._prompt) > max(0, self._most_for_few)
+            self.is_a_crowd = turnout(len(self._prompt), self._prompt_at_first) is not Turnout.NEARLY_ALL
             for_the_last_s = min(_SHARE_FOR_THE_LAST * (now - self._began_at), self.patience_s)
             self.late_at = now + (self.patience_s if self.is_a_crowd else for_the_last_s)
 
