@@ -12,7 +12,7 @@ back there was a third: the home saved its own price just as the next gate close
 |---|---|
 | The bid is on disk before it counts, so a restart gives the same bid and the same setpoint | Unchanged |
 | The host knows that its bid went into the record's pass | The signed record lists who is left out. A life remembers its passes, and a later life takes the interval's note for all of them |
-| Agents that the pass's directory lacked get no setpoint | A pass with other agents is noted by itself. A later life also leaves out whoever is retired by then |
+| Agents that the pass's directory lacked get no setpoint | A pass with other agents is noted by itself. A later life goes by the agents that the record lists. It first went by its newest directory, and the simulator found a participant that was retired just after its pass and got no setpoint |
 | A host that lost its disk and bid again does not follow an earlier pass's record | A first note stands for later passes only if it is of pass 1, or blank |
 | The record's prices are on the ladder | A restarted host can't check that for a pass that it did not note. The auditor still does |
 | At most 20 passes an interval | A restart forgets those that were not noted. The operator can't cause one |

@@ -1,5 +1,6 @@
 """A home's disk syncs its bid once an interval, from the gate on, however many passes there are."""
 
+import dataclasses
 from collections import Counter
 
 import numpy as np
@@ -12,6 +13,8 @@ from hushgrid.market.bids import Row
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.frozen import Frozen
+from hushgrid.protocol.device.judged import as_recalled, judge, passes_from_bytes
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.audit import audit
@@ -140,3 +143,22 @@ def test_a_home_that_has_lost_power_with_a_blank_note_bids_under_no_other_token(
     tell(m.Begin(1, announce, answers[-1].exchange, Role(), b"", 0.0))
     network.run_until(lambda: False, network.now + 5.0)
     assert [each for each in answers if isinstance(each, m.InPlan)] == [m.Refusal(1, "missed_the_gate")]
+
+
+@pytest.mark.parametrize("was_in_the_pass", [True, False])
+def test_after_a_restart_the_record_says_whether_a_retired_agent_was_in_its_pass(
+    monkeypatch, was_in_the_pass
+):
+    town = Town(monkeypatch)
+    town.cluster.run()
+    fleet, record, disk = (
+        town.cluster.setup.fleet,
+        town.cluster.ledger.records[LAST],
+        town.cluster.disks[SLOW],
+    )
+    since = dataclasses.replace(fleet, active=np.arange(fleet.agents) < HOMES)
+    if not was_in_the_pass:
+        record = record.with_lists(dataclasses.replace(record.lists, enrolled=np.array([0, HOMES])))
+    frozen = Frozen.from_bytes(LAST, disk.read("bids", LAST))
+    judged = judge(record, frozen, as_recalled(passes_from_bytes(disk.read("passes", LAST))), since)
+    assert judged.joined.without_outsiders(frozen.sound).agent.tolist() == [HOMES] * was_in_the_pass

@@ -9,6 +9,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
+from hushgrid.protocol.agent_lists import are_in
 from hushgrid.protocol.contradiction import contradiction
 from hushgrid.protocol.device.frozen import Frozen, past
 from hushgrid.protocol.device.generator_lines import at_its_prices, on_their_lines
@@ -78,15 +79,10 @@ def announcements(passes: list[NotedPass]) -> list[Announce]:
     return [each.announce for each in passes if each.announce]
 
 
-def as_recalled(saved: list[NotedPass], fleet: Fleet) -> list[NotedPass]:
-    """Returns all that an earlier life may have joined, which is more than it saved.
-
-    The signed record says whether a bid went into its pass. But it does not list agents that were retired.
-    """
-    if not (saved and saved[0].stands_for(saved[0])):
-        return saved
-    retired = fleet.agent_numbers[~fleet.active].tolist()
-    return [*saved, NotedPass(None, [*saved[0].retired, *retired], saved[0].enrolled_below)]
+def as_recalled(saved: list[NotedPass]) -> list[NotedPass]:
+    """Returns all that an earlier life may have joined, which is more than it saved."""
+    is_open = saved and saved[0].stands_for(saved[0])
+    return [*saved, saved[0]._replace(announce=None)] if is_open else saved
 
 
 class Judged(NamedTuple):
@@ -124,12 +120,19 @@ def judge(record: Record, frozen: Frozen | None, passes: list[NotedPass], fleet:
     if record.status != "fresh" or frozen is None:
         return Judged(record, frozen, None, None)
     named = (each for each in passes if each.announce and each.announce.pass_id == record.pass_id)
-    blank = (each for each in reversed(passes) if each.announce is None)
+    blank = (_as_listed(each, record, frozen) for each in passes if each.announce is None)
     joined = next(named, None) or next(blank, None)
     fault = contradiction(record, joined.announce, fleet.limits) if joined else None
     if not fault and not _lines_are_true(record, frozen, joined, fleet):
         fault = "wrong_generator"
     return Judged(record, frozen, joined, fault)
+
+
+def _as_listed(blank: NotedPass, record: Record, frozen: Frozen) -> NotedPass:
+    """Only the record can say which agents its pass's directory had. Any may have been retired since."""
+    agents = np.unique(frozen.whole.agent)
+    unlisted = agents[~are_in(record.lists.enrolled, agents)] if record.lists else agents[:0]
+    return blank._replace(retired=[*blank.retired, *unlisted.tolist()])
 
 
 def _lines_are_true(record: Record, frozen: Frozen, joined: NotedPass | None, fleet: Fleet) -> bool:

@@ -184,7 +184,7 @@ class Bidding:
         """Returns those that the interval's bids may have gone into."""
         if interval in self._joined:
             return self._joined[interval]
-        return as_recalled(self._saved_passes(interval), self._membership.fleet)
+        return as_recalled(self._saved_passes(interval))
 
     def read_for_holding(self, interval: int, agents: Index, head: Record | None) -> Frozen:
         """Returns the bids as they stand, unfrozen. If they can't be read, every agent's is unsound.
