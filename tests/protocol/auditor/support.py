@@ -139,6 +139,11 @@ class Replica:
         else:
             self.step(Done(job, result, None))
 
+    def about_to_append(self, request) -> None:
+        self.receive(request)
+        while not isinstance(self.jobs[0], AppendToLog):
+            self.do_a_job()
+
     def finish(self):
         """The last thing that it sends."""
         while self.jobs:

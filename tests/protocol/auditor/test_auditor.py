@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.auditor.jobs import AppendToLog
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.protocol.record import pack_flags, unpack_flags
 from hushgrid.protocol.step import Disconnected, Done
@@ -68,8 +67,7 @@ def test_intervals_only_rise_even_if_the_clock_goes_back(timetable):
 
 def test_an_auditor_that_was_paused_past_the_deadline_does_not_answer():
     auditor, announce = begun()
-    auditor.receive(auditor.opening(announce, EVERYONE))
-    auditor.do_a_job()
+    auditor.about_to_append(auditor.opening(announce, EVERYONE))
     auditor.clock.time += 241
     assert refused(auditor.finish()) == "outside_its_time"
 
@@ -80,9 +78,7 @@ def test_an_auditor_that_was_paused_past_the_deadline_does_not_answer():
 def test_nothing_is_answered_before_it_is_in_the_log():
     auditor, announce = begun()
     auditor.sent.clear()
-    auditor.receive(auditor.opening(announce, EVERYONE))
-    auditor.do_a_job()
-    assert isinstance(auditor.jobs[0], AppendToLog)
+    auditor.about_to_append(auditor.opening(announce, EVERYONE))
     assert not auditor.sent
     auditor.log.down_until = auditor.clock.time + 1
     assert refused(auditor.finish()) == "log_unavailable"
@@ -92,8 +88,7 @@ def test_nothing_is_answered_before_it_is_in_the_log():
 
 def test_an_append_whose_answer_was_lost_still_binds():
     auditor, announce = begun()
-    auditor.receive(auditor.opening(announce, EVERYONE))
-    auditor.do_a_job()
+    auditor.about_to_append(auditor.opening(announce, EVERYONE))
     job = auditor.jobs.popleft()
     auditor.log.append(job.after, job.entries)
     auditor.step(Done(job, None, Unavailable("no answer")))
@@ -219,8 +214,7 @@ def test_an_opened_pass_keeps_its_directory_although_a_newer_one_lacks_one_of_it
 def test_also_if_the_directory_arrives_while_the_opening_is_being_logged():
     twin, announce = begun()
     auditor, _ = begun()
-    auditor.receive(auditor.opening(announce, EVERYONE))
-    auditor.do_a_job()
+    auditor.about_to_append(auditor.opening(announce, EVERYONE))
     auditor.fleet = fleet_of(200, version=2, gone=[7])
     assert auditor.finish() == twin.open(announce, EVERYONE)
 

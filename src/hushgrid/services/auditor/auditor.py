@@ -40,6 +40,7 @@ class Auditor(Driver):
         machine = AuditorMachine(world, membership, keys, timetable, day_ahead, recall, workers)
         self.proofs = machine.proofs
         self.note_log = machine.note_log
+        self.is_serving = machine.is_serving
         self.interval_in_progress = machine.interval_in_progress
         super().__init__(world, membership, machine, self._run_job)
 

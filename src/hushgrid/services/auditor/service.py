@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import threading
-from collections.abc import Callable
 from concurrent.futures import Future
 
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
@@ -59,7 +58,7 @@ def serve(config: AuditorConfig) -> None:
             runtime,
             mirror.read,
         )
-        runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log, auditor.note_log).look)
+        runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log, auditor).look)
         runtime.use_workers(keys, auditor.proofs)
         runtime.run(auditor, auditor.interval_in_progress)
 
@@ -71,18 +70,18 @@ class _Upkeep:
     at once, and not when the next gate has closed. An etcd member that has gone is also noticed meanwhile.
     """
 
-    def __init__(self, world: World, audit_log: AuditLog, note: Callable[[Newest], None]) -> None:
+    def __init__(self, world: World, audit_log: AuditLog, auditor: Auditor) -> None:
         self._world = world
         self._audit_log = audit_log
-        self._note = note
+        self._auditor = auditor
         self._reading: Future[Newest | None] | None = None
         self._away = False
         self._created_at: float | None = None
 
     def look(self) -> None:
-        if self._reading is None or self._reading.done():
+        if (self._reading is None or self._reading.done()) and not self._auditor.is_serving():
             if self._reading and not self._reading.exception() and (newest := self._reading.result()):
-                self._note(newest)
+                self._auditor.note_log(newest)
             self._reading = self._world.submit(self._read)
 
     def _read(self) -> Newest | None:
