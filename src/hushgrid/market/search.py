@@ -176,6 +176,15 @@ class Search:
                 return float(self._grid[between[len(between) // 2]])
         return None
 
+    def other_end(self, blurred_left: int) -> float | None:
+        """Returns a price to open together with `next_blurred`, to save a round trip.
+
+        A window that has been moved hardly ever misses, so its second end would be opened next anyway.
+        """
+        unproven = self._unproven_ends()
+        is_due = self.has_moved and not self._blurred.kw and min(len(unproven), blurred_left) > 1
+        return float(self._grid[unproven[1]]) if is_due else None
+
     def opened_blurred(self, price: float, total_kw: float) -> None:
         cell = int(np.searchsorted(self._grid, price))
         self._blurred.kw[cell] = total_kw + float(self._connection_kw[cell])

@@ -285,8 +285,10 @@ def _open_pass(
     totals_kw, blurred_kw = dict[float, float](), dict[float, float]()
     crossing, start = search.crossing(), budgets.fixed_search_from(audit.log.begun)
     while (price := search.next_blurred(audit.left(exact=False))) is not None:
-        blurred_kw[price] = audit.open(price, exact=False)
-        search.opened_blurred(price, blurred_kw[price])
+        also = search.other_end(audit.left(exact=False))
+        for each in [price] if also is None else [price, also]:
+            blurred_kw[each] = audit.open(each, exact=False)
+            search.opened_blurred(each, blurred_kw[each])
     while search.is_proven and (price := crossing.next_price(audit.left(exact=True), start)) is not None:
         totals_kw[price] = audit.open(price, exact=True)
         crossing.opened(price, totals_kw[price])

@@ -7,6 +7,7 @@ from operator import sub
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.masks import SECRET_ROUNDS, SecretEdge, edge_number, hash_of
 from hushgrid.consensus.members import members_of, seal_of
@@ -115,7 +116,8 @@ def _granted(entries: Sequence[Entry]) -> list[tuple[m.AskOpening, int]]:
     for entry in sorted(entries, key=lambda entry: entry.at):
         if isinstance(opening := entry.message, m.Opening):
             ask = asks[opening.nonce]
-            granted[ask.column, ask.exact] = ask, int.from_bytes(opening.total, "little", signed=True)
+            for column, seals in zip(ask.columns, opening.totals, strict=False):
+                granted[column, ask.exact] = replace(ask, column=column, also=None), seals
     return [*granted.values()]
 
 

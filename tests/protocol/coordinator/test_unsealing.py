@@ -1,11 +1,13 @@
 """The openings that a leader asks for, held against the auditor's own rules."""
 
 import itertools
+import math
 
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hushgrid.market.search import Search, blur_kw
 from hushgrid.proof import UNITS_PER_KW
@@ -35,14 +37,14 @@ def summed(auditor, search, number, crossing_at, kw_a_cell):
     )
 
 
-def unseal(auditor, sealed, search, dies_after=None):
+def unseal(auditor, sealed, search, dies_after=math.inf):
     """What a leader asks for, none of which may be refused, and what it finds."""
     unsealing, asked = Unsealing(FLEET, sealed, search, auditor.standing()), []
-    while len(asked) != dies_after and (request := unsealing.next_request(0)):
+    while len(asked) < dies_after and (request := unsealing.next_request(0)):
         reply = auditor.ask(request)
         assert not refused(reply)
         unsealing.enter(request, reply)
-        asked.append((request.column, request.exact))
+        asked += [(column, request.exact) for column in request.columns]
     return asked, unsealing.finding()
 
 
@@ -78,3 +80,21 @@ def test_a_successor_finishes_the_exact_pass_although_its_own_directory_means_a_
     assert [exact for _, exact in asked] == [False, False, True]
     _, finding = unseal(auditor, sealed, new_search(homes=10 * HOMES))
     assert finding.price_hi == GRID[1000]
+
+
+@pytest.mark.parametrize(
+    ("has_moved", "is_older", "sizes"),
+    [(True, False, [2, 1, 1, 1]), (False, False, [1] * 5), (True, True, [1] * 5)],
+    ids=["a moved window", "a first guess", "an auditor that opens one column"],
+)
+def test_both_ends_of_a_window_are_opened_at_once_only_if_it_will_hardly_miss(has_moved, is_older, sizes):
+    auditor, search, answered = Replica(FLEET), new_search(), []
+    search.has_moved = has_moved
+    unsealing = Unsealing(FLEET, summed(auditor, search, 1, 1000, 1000.0), search, auditor.standing())
+    while request := unsealing.next_request(0):
+        reply = auditor.ask(replace(request, also=None) if is_older else request)
+        unsealing.enter(request, reply)
+        answered.append(len(reply.totals))
+    assert answered == sizes
+    assert [each.exact for each in auditor.standing().openings] == [False, False, True, True, True]
+    assert unsealing.finding().price_hi == GRID[1000]

@@ -1,4 +1,4 @@
-"""Having one pass's totals opened by the auditor, a column at a time, until they show where the price is.
+"""Having one pass's totals opened by the auditor, column by column, until they show where the price is.
 
 First come blurred openings. Only if those prove that the window has the price is the pass opened exactly.
 At the two prices that it ends on, the auditor proves its seals. A false opening elsewhere can only make the
@@ -43,7 +43,7 @@ class Unsealing:
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, sealed.bound_kw, sealed.operator.bid)
         self._crossing = search.crossing()
-        self._used = [each.exact for each in standing.openings]
+        self._used = {*standing.openings}
         self._fixed_search_from = standing.fixed_search_from
         self._repeats = deque(
             each
@@ -58,19 +58,23 @@ class Unsealing:
         if [*map(zlib.crc32, self.sealed.rows)] != self._checksums:
             log.error("the sealed totals have changed in memory; test this machine")
             return None
-        opening = self._repeats.popleft() if self._repeats else self._new_opening()
-        if opening is None:
-            return None
-        announce, inputs = self.sealed.announce, digest_of_inputs(self.sealed.inputs)
-        column = announce.probes.index(opening.price)
-        return m.AskOpening(
-            nonce, announce.interval, announce, self.sealed.participants, column, opening.exact, inputs
-        )
+        if self._repeats:
+            repeat = self._repeats.popleft()
+            return self._ask(nonce, repeat.price, repeat.exact)
+        exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
+        left = rules.openings_left([each.exact for each in self._used], self._fleet.limits, exact)
+        if exact:
+            price, also = self._crossing.next_price(left, self._fixed_search_from), None
+        else:
+            price, also = self._search.next_blurred(left), self._search.other_end(left)
+        return None if price is None else self._ask(nonce, price, exact, also)
 
     def enter(self, asked: m.AskOpening, opening: m.Opening) -> None:
-        seals = int.from_bytes(opening.total, "little", signed=True)
         opened = self._crossing.opened if asked.exact else self._search.opened_blurred
-        opened(asked.announce.probes[asked.column], to_kw(self.sealed.total(asked.column) - seals))
+        for column, seals in zip(asked.columns, opening.totals, strict=False):
+            price = asked.announce.probes[column]
+            self._used.add(m.OpenedPrice(asked.announce.number, price, asked.exact))
+            opened(price, to_kw(self.sealed.total(column) - seals))
 
     def finding(self) -> Bracket | Imbalance | None:
         return self._crossing.finding()
@@ -139,14 +143,8 @@ class Unsealing:
         is_of_an_event = controls and event_at(controls.events, self.sealed.announce.interval - 1)
         return self._fleet.home_count >= PRIVATE_HOMES and not is_of_an_event
 
-    def _new_opening(self) -> m.OpenedPrice | None:
-        exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
-        left = rules.openings_left(self._used, self._fleet.limits, exact)
-        if exact:
-            price = self._crossing.next_price(left, self._fixed_search_from)
-        else:
-            price = self._search.next_blurred(left)
-        if price is None:
-            return None
-        self._used.append(exact)
-        return m.OpenedPrice(self.sealed.announce.number, price, exact)
+    def _ask(self, nonce: int, price: float, exact: bool, also: float | None = None) -> m.AskOpening:
+        announce, inputs = self.sealed.announce, digest_of_inputs(self.sealed.inputs)
+        about = nonce, announce.interval, announce, self.sealed.participants
+        second = None if also is None else announce.probes.index(also)
+        return m.AskOpening(*about, announce.probes.index(price), exact, inputs, second)

@@ -148,10 +148,11 @@ class Judge:
 
     def _from_answer(self, request: m.AuditRequest, reply: m.AuditReply) -> Iterator[Equation]:
         if isinstance(request, m.AskOpening) and isinstance(reply, m.Opening):
-            self._opened[request.announce.digest].add(request.column)
+            self._opened[request.announce.digest].update(request.columns)
             if request.exact:
-                self._exact[request.announce.digest, bytes(request.participants)].add(request.column)
-            yield self._from_opening(request, int.from_bytes(reply.total, "little", signed=True))
+                self._exact[request.announce.digest, bytes(request.participants)].update(request.columns)
+            for column, total in zip(request.columns, reply.totals, strict=True):
+                yield self._from_opening(request, column, total)
         elif isinstance(request, m.AskLook) and isinstance(reply, m.LookOpenings):
             self._opened[request.announce.digest].update(request.columns)
             for column, total in zip(request.columns, reply.totals, strict=True):
@@ -167,12 +168,12 @@ class Judge:
             except Rejected as error:
                 raise Unexplained("the auditor showed other seals than the set's") from error
 
-    def _from_opening(self, request: m.AskOpening, total: int) -> Equation:
+    def _from_opening(self, request: m.AskOpening, column: int, total: int) -> Equation:
         """A weakened auditor may have gone by either directory."""
         most = 0 if request.exact else blur_kw(self._truth.fleet.home_count) * UNITS_PER_KW
         for fleet in self._truth.fleets.values():
             rows = self._seals_of(fleet, pass_context.of_the_fleet(request.announce), request.participants)
-            seals = {member: row.cell(request.column) for member, row in rows.items()}
+            seals = {member: row.cell(column) for member, row in rows.items()}
             if abs(blur := total - sum(seals.values())) <= most:
                 hidden = [(_SEAL, seal) for member, seal in seals.items() if self._honest[member.number]]
                 hidden += [(_BLUR, blur)] if blur else []

@@ -118,7 +118,9 @@ def _score(game: Game) -> Score:
         read_with_keys=len(judged(auditors_keys=True).read_exactly),
         last_digits=len(judged(ignoring_blurs=True).right_after_the_point),
         narrowed_by=honest - (verdict.smallest_group or honest),
-        openings=len({(ask.announce.digest, ask.participants, ask.column, ask.exact) for ask in openings}),
+        openings=len(
+            {(ask.announce.digest, ask.participants, at, ask.exact) for ask in openings for at in ask.columns}
+        ),
         generator_prices=len({ask.announce.probes[column] for ask in generators for column in ask.columns}),
         records=len(records),
         unrecorded=sum(_unrecorded(game, parse_record(each), openings) for each in records),
