@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.ledger import etcd, renewal
-from hushgrid.ledger.gateway import Gateway, client_context, http_client
+from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.protocol.ledger import Conflict, Unavailable
 from hushgrid.system.config import load_table
@@ -53,6 +53,23 @@ def test_a_leader_whose_large_packets_are_dropped_loses_the_lead_before_it_has_t
         eventually(holed.lead)
         monkeypatch.setattr(holed._gateway, "_post", if_small)
         eventually(lambda: [holed.lead(), heir.lead()] == [False, True])
+
+
+@pytest.mark.parametrize(("own_is", "then_asked"), [("up", "own"), ("down", "third")])
+def test_a_coordinator_goes_back_to_its_own_member_once_a_second_has_confirmed_a_change(own_is, then_asked):
+    asked = []
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        asked.append(request.url.host)
+        if (request.url.host, own_is) == ("own", "down"):
+            raise httpx.ConnectError("refused")
+        return httpx.Response(200, json={"kvs": [{"value": encoded(b"new")}]})
+
+    members = ["http://own", "http://second", "http://third"]
+    with closing(etcd.EtcdReader(httpx.Client(transport=httpx.MockTransport(answer)), members, "")) as reader:
+        assert reader.notice() == b"new" and len(set(asked)) > 1
+        asked.clear()
+        assert reader.notice() == b"new" and asked == [then_asked]
 
 
 @pytest.mark.parametrize("write_s", [0.9, 1.9])

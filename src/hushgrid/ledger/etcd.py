@@ -138,7 +138,7 @@ class EtcdReader(EtcdStore):
         the damaged member alone, which would then confirm records that the others do not hold.
         A value that is not intact is passed over, and is given only if no member has a better one.
         """
-        before = self._agreed.get(key)
+        before, is_its_own = self._agreed.get(key), False
         damaged: list[Any] = []
         for _ in range(2 * self._members):
             (found,) = self._gateway.call("kv/range", {"key": key}).get("kvs", [{}])
@@ -146,9 +146,11 @@ class EtcdReader(EtcdStore):
                 if damaged:
                     log.warning("an etcd member's copy of %r is damaged", base64.b64decode(key))
                 self._agreed[key] = found
+                if is_its_own:  # or each later call would cross to another site and back
+                    self._gateway.go_back()
                 return found
             if is_intact(value_of(found)):
-                before = found
+                before, is_its_own = found, self._gateway.is_at_its_own
             else:
                 damaged.append(found)
             self._gateway.pass_over()

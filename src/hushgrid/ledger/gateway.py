@@ -83,7 +83,8 @@ class Gateway:
     def __init__(self, client: httpx.Client, endpoints: Sequence[str], first: int = 0) -> None:
         self._client = client
         self.endpoints = [url.rstrip("/") for url in endpoints]
-        self._preferred = first % len(endpoints)
+        self._own = self._preferred = first % len(endpoints)
+        """Its own member is the one that it asks at first, which should be at its site."""
         self._write_patience_s = 0.0
         self.connection: object = None
         """The one that brought the last answer."""
@@ -165,6 +166,14 @@ class Gateway:
     def pass_over(self) -> None:
         """Asks another member next time."""
         self._preferred = (self._preferred + 1) % len(self.endpoints)
+
+    @property
+    def is_at_its_own(self) -> bool:
+        return self._preferred == self._own
+
+    def go_back(self) -> None:
+        """Asks its own member next time."""
+        self._preferred = self._own
 
     def _post(self, url: str, body: bytes, timeout_s: float) -> Any:
         return self._answer_in(self._client.post(url, content=body, timeout=timeout_s))
