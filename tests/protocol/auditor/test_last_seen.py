@@ -93,3 +93,11 @@ def test_a_renewal_holds_up_no_clearing_and_soon_learns_that_the_term_has_ended(
 def test_a_new_term_and_a_signed_head_always_rest_on_a_read(asked):
     auditor, _, _ = opened()
     assert jobs_for(auditor, asked)[0] == "ReadLog"
+
+
+def test_a_replica_tells_the_leader_if_it_has_lost_sight_of_the_log():
+    auditor, _, renewal = opened()
+    auditor.clock.time += 1
+    assert auditor.ask(renewal).may_sign
+    auditor.log.breaks += 1
+    assert not auditor.ask(renewal).may_sign

@@ -180,3 +180,29 @@ def test_a_dropped_request_leaves_nothing_for_the_next_interval(refused):
     link.ask(replace(REQUEST, nonce=2))
     link.receive(0, replace(STANDING, nonce=2))
     assert link.take(m.AuditStanding).nonce == 2
+
+
+def asked_after(*renewals: tuple[int, bool] | None) -> list[int]:
+    """Returns whom a clearing asks. A renewal is its first answer's replica and `may_sign`, or a new link."""
+    link, for_terms = Link(0, 1, 2), Link(0, 1, 2)
+    for renewal in renewals:
+        if renewal is None:
+            for_terms.note_link(2, is_up=True)
+        else:
+            for_terms.ask(m.AskTerm(1, 0, 7))
+            for_terms.receive(renewal[0], m.Term(1, 7, None, 0, False, may_sign=renewal[1]))
+    link.prefer_the_quickest(for_terms)
+    link.ask(REQUEST)
+    return link.sent()
+
+
+def test_a_clearing_turns_to_the_replica_that_is_steadily_quicker():
+    assert asked_after(*[(2, True)] * 16) == [2]
+    assert asked_after(*[(1, True), (2, True), (2, True)] * 6) == [2]
+    assert asked_after(*[(2, True)] * 15) == [0]
+    assert asked_after(*[(2, True)] * 15, (0, True), (2, True)) == [0]
+
+
+@pytest.mark.parametrize("last", [(2, False), None], ids=["it has lost sight of the log", "it has restarted"])
+def test_a_clearing_never_turns_to_a_replica_that_might_end_the_term(last):
+    assert asked_after(*[(2, True)] * 16, last) == [0]

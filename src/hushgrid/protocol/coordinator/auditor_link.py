@@ -5,6 +5,7 @@ that none takes the leader to be silent. Repeating is safe: the auditor answers 
 """
 
 import math
+from collections import deque
 from typing import TypeVar
 
 from hushgrid.fleet.names import Peer
@@ -27,6 +28,7 @@ _MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
 """Another replica may answer otherwise, or this one a moment later."""
 ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn", "unwitnessed")
 """The auditor serves another leader, or a record may exist that this one lacks."""
+_RENEWALS_COMPARED = 16
 _ADVICE: dict[str, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
@@ -57,6 +59,8 @@ class AuditorLink:
         self.requests = 0
         """How many it has been given."""
         self._preferred = 0
+        self._quickest: deque[int] = deque(maxlen=_RENEWALS_COMPARED)
+        """The first to answer each of the last renewals of a term, while all of those could have signed."""
         self._request: m.AuditRequest | None = None
         """Until it is answered."""
         self._reply: m.AuditReply | None = None
@@ -135,6 +139,15 @@ class AuditorLink:
         """The replica that last answered lacks some proofs, which another may have."""
         self._preferred = min(self.replicas, key=lambda each: (each <= self._preferred, each), default=0)
 
+    def prefer_the_quickest(self, for_terms: "AuditorLink") -> None:
+        """Changes replica if its own has been the first to answer none of the last renewals of the term.
+
+        Those go to all, and cost a trip to the replica and one to its log's quorum, as an opening does.
+        """
+        quickest = for_terms._quickest
+        if len(quickest) == _RENEWALS_COMPARED and self._preferred not in quickest:
+            self._preferred = max(quickest, key=quickest.count)
+
     def drop(self) -> None:
         """Nobody waits for the answer any more."""
         self._request = self._reply = None
@@ -143,6 +156,7 @@ class AuditorLink:
         """Each term starts by sending its directory, which a replica answers with any newer one."""
         self.drop()
         self._versions_sent.clear()
+        self._quickest.clear()
 
     def tick(self) -> None:
         if self.stale_reason or not self.replicas:
@@ -172,6 +186,7 @@ class AuditorLink:
 
     def note_link(self, replica: int, is_up: bool) -> None:
         self._versions_sent.pop(replica, None)
+        self._quickest.clear()
         self.replicas = self.replicas | {replica} if is_up else self.replicas - {replica}
         self._again = Resend()
 
@@ -192,6 +207,10 @@ class AuditorLink:
             self._refusal = None
             if isinstance(reply, m.Countersignature):
                 self.day_ahead = reply.day_ahead
+            elif isinstance(reply, m.Term) and reply.may_sign:
+                self._quickest.append(replica)
+            else:
+                self._quickest.clear()
         self._request = None
         self._reply = reply
         self._preferred = replica

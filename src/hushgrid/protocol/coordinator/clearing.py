@@ -68,6 +68,7 @@ class Clearing:
         self._resources = resources
         self._context = resources.context
         self._auditor = resources.auditor
+        self._auditor.prefer_the_quickest(resources.auditor_for_terms)
         self._term = term
         self._record_of = record_of
         self._search = _search_after(gate)

@@ -77,6 +77,8 @@ class Term(BaseMessage, frozen=True, tag="Term"):
     """So many have been in no set, and don't count towards `min_share` yet."""
     new_hosts: Annotated[list[Count], msgspec.Meta(max_length=1 << 12)] = []
     """Those of the sample that have only such homes. None is named while the log may be an old copy."""
+    may_sign: bool = False
+    """This replica has kept sight of the log, so a leader that turns to it keeps its term."""
 
 
 class EndTerm(BaseMessage, frozen=True, tag="EndTerm"):
