@@ -1,9 +1,9 @@
 """The log as a replica last read or wrote it, and which requests need not read it again.
 
 An append succeeds only if the log is still as it was seen, so it proves all that a read before it would have.
-Between sites each costs a round trip. So a request is first decided on what was last seen, and the log is read
-only if that leads to a refusal or a repeat. Two answers need neither, since they allow nothing: the sums of
-cells whose proofs are all here, and the renewal of a term while this replica is serving its holder.
+Between sites each costs a round trip. So a request is first decided on what was last seen, and the log is
+read only if that leads to a refusal or a repeat. Two answers need neither, since they allow nothing: the sums
+of cells whose proofs are all here, and the renewal of a term while this replica is serving its holder.
 """
 
 from typing import NamedTuple
