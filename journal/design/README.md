@@ -55,6 +55,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Where the auditor keeps its log](auditor-log.md) | Pages, replicas and damage | |
 | [What the auditor's log can show](auditor-warnings.md) | Warnings that are seldom false | |
 | [The auditor's workers](auditors-workers.md) | Checking proofs on many cores | |
+| [Fewer trips between the last total and the record](trips-to-the-auditor.md) | No read before a write, and the quickest replica | |
 | [Slow attacks: what a week of totals gives away](slow-attacks.md) | Regression on many intervals' totals | |
 | [Attacks on the prepared pass](attacks-on-the-pass.md) | What coalitions learn from today's messages | |
 | [Seals, and an auditor with no leader](seals.md) | Why only the auditor can open a total | in part, by [one-exact-set.md](one-exact-set.md) and [prepared-pass.md](prepared-pass.md) |

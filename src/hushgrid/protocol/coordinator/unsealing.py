@@ -58,16 +58,15 @@ class Unsealing:
         if [*map(zlib.crc32, self.sealed.rows)] != self._checksums:
             log.error("the sealed totals have changed in memory; test this machine")
             return None
-        if self._repeats:
-            repeat = self._repeats.popleft()
-            return self._ask(nonce, repeat.price, repeat.exact)
-        exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
-        left = rules.openings_left([each.exact for each in self._used], self._fleet.limits, exact)
-        if exact:
-            price, also = self._crossing.next_price(left, self._fixed_search_from), None
-        else:
-            price, also = self._search.next_blurred(left), self._search.other_end(left)
-        return None if price is None else self._ask(nonce, price, exact, also)
+        is_a_repeat = bool(self._repeats)
+        opening = self._repeats.popleft() if is_a_repeat else self._new_opening()
+        if opening is None:
+            return None
+        announce, inputs = self.sealed.announce, digest_of_inputs(self.sealed.inputs)
+        other_end = None if is_a_repeat or opening.exact else self._search.other_end(self._left(exact=False))
+        also = None if other_end is None else announce.probes.index(other_end)
+        about = nonce, announce.interval, announce, self.sealed.participants
+        return m.AskOpening(*about, announce.probes.index(opening.price), opening.exact, inputs, also)
 
     def enter(self, asked: m.AskOpening, opening: m.Opening) -> None:
         opened = self._crossing.opened if asked.exact else self._search.opened_blurred
@@ -143,8 +142,13 @@ class Unsealing:
         is_of_an_event = controls and event_at(controls.events, self.sealed.announce.interval - 1)
         return self._fleet.home_count >= PRIVATE_HOMES and not is_of_an_event
 
-    def _ask(self, nonce: int, price: float, exact: bool, also: float | None = None) -> m.AskOpening:
-        announce, inputs = self.sealed.announce, digest_of_inputs(self.sealed.inputs)
-        about = nonce, announce.interval, announce, self.sealed.participants
-        second = None if also is None else announce.probes.index(also)
-        return m.AskOpening(*about, announce.probes.index(price), exact, inputs, second)
+    def _new_opening(self) -> m.OpenedPrice | None:
+        exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
+        if exact:
+            price = self._crossing.next_price(self._left(exact), self._fixed_search_from)
+        else:
+            price = self._search.next_blurred(self._left(exact))
+        return None if price is None else m.OpenedPrice(self.sealed.announce.number, price, exact)
+
+    def _left(self, exact: bool) -> int:
+        return rules.openings_left([each.exact for each in self._used], self._fleet.limits, exact)
