@@ -151,8 +151,8 @@ class Judge:
             self._opened[request.announce.digest].update(request.columns)
             if request.exact:
                 self._exact[request.announce.digest, bytes(request.participants)].update(request.columns)
-            for column, seals in zip(request.columns, reply.totals, strict=True):
-                yield self._from_opening(request, column, seals)
+            for column, opened in zip(request.columns, reply.totals, strict=True):
+                yield self._from_opening(request, column, opened)
         elif isinstance(request, m.AskLook) and isinstance(reply, m.LookOpenings):
             self._opened[request.announce.digest].update(request.columns)
             for column, total in zip(request.columns, reply.totals, strict=True):
