@@ -26,7 +26,7 @@ from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience, Turnout, Verdict
 from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.pass_times import Owed, PassTimes
-from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, Pace, is_a_crowd
+from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, USUAL, Pace, is_a_crowd
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.signing import is_signed_branch, was_signed_branch
@@ -64,6 +64,7 @@ class Setting:
     homes_needed: int
     were_left_out: set[int]
     """The last plan that they were in has waited for them in vain."""
+    is_a_look: bool
 
 
 class CellPass:
@@ -291,7 +292,7 @@ class CellPass:
         return self._patiences(host, is_bidding, is_bidding or owes_a_row, host in self.behind)
 
     def _patience(self, host: int, is_bidding: bool, is_sending: bool, is_behind: bool) -> Patience:
-        """A host has time for work only while it bids or is examined."""
+        """A host has time for work only while it bids or is examined. A look gives a home none."""
         setting, probes = self.setting, self.book.context.probes
         role = setting.plan.roles.get(host)
         if self._fleet.host_sizes.item(host) > 1:
@@ -303,7 +304,7 @@ class CellPass:
         usual = setting.pace.patience(
             self._fleet, host, weight, setting.extra_trips_s[host], probes, rows * is_sending
         )
-        if is_bidding and not is_behind:
+        if is_bidding and not is_behind and not (setting.is_a_look and weight == USUAL):
             return usual._replace(work_s=usual.work_s + 2 * timeouts.A_HOMES_WORK_S * self._is_saving(host))
         work_s = min(usual.work_s, setting.pace.spare_s) if self._examination else 0.0
         return usual._replace(work_s=max(usual.silence_s, work_s))

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.trips import Trips
 
 
 class History:
@@ -15,12 +16,14 @@ class History:
         """Those that a plan of this interval has lost."""
         self.still_silent: set[int] = set()
         """Those of them that were silent, and have not been ready since."""
+        self.trips = Trips()
         self._interval = 0
         self._adopting: dict[int, tuple[int, float]] = {}
         """By host: the newest version of the directory that it was sent, and until when that excuses it."""
 
     def begin(self, interval: int) -> None:
         if interval != self._interval:
+            self.trips.forget(self.lost)
             self.lost, self.still_silent = set(), set()
         self._interval = interval
 

@@ -8,7 +8,7 @@ from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience
 
 MAY_BE_LEFT_OUT = 0.005
 """Promise 5 allows this share of the homes, and no more."""
-_TRIPS = 1.25
+_TRIPS = 1.5
 
 # A host's *weight* is how many of a home's patiences it gets.
 USUAL = 1.0
@@ -48,7 +48,7 @@ class Pace(NamedTuple):
         is_large = agents > 1 or generators > 0
         work_s = min(timeouts.A_LARGE_HOSTS_WORK_S, self.spare_s) if is_large else timeouts.A_HOMES_WORK_S
         most_for_trips_s = max(work_s, timeouts.A_HOMES_WORK_S)
-        trip_s *= _TRIPS * trip_s < most_for_trips_s
+        trip_s *= trip_s + timeouts.A_HOMES_SILENCE < most_for_trips_s
         usual_s = timeouts.A_HOMES_SILENCE * self.silence_s
         for_trips_s = min(min(weight, MUCH_AT_STAKE) * _TRIPS * trip_s, most_for_trips_s)
         sending_s = rows * probes * timeouts.SENDING_S_A_PROBE

@@ -19,6 +19,7 @@ from hushgrid.protocol.cell.cell_pass import Setting
 from hushgrid.protocol.cell.patience import Pace
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.cell.trips import Trips
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 
@@ -29,10 +30,10 @@ _FEW_UNTRIED = 0.125
 
 class Planner:
     def __init__(
-        self, context: Context, roster: Roster, pace: Pace, is_up_to_date: Callable[[int], bool]
+        self, context: Context, roster: Roster, pace: Pace, trips: Trips, is_up_to_date: Callable[[int], bool]
     ) -> None:
         """`is_up_to_date` says whether a host is connected, and has the records and the directory."""
-        self.preparation = Preparation(context, roster.fleet, pace)
+        self.preparation = Preparation(context, roster.fleet, pace, trips)
         self.expected: set[int] = set()
         """The hosts that have been invited, and have not been waited for in vain since."""
         self.without_cover: set[int] = set()
@@ -45,6 +46,7 @@ class Planner:
         self._roster = roster
         self._fleet = roster.fleet
         self._pace = pace
+        self._trips = trips
         self._is_up_to_date = is_up_to_date
         self._ticked_at = -math.inf
         self._up_to_date: dict[int, bool] = {}
@@ -121,6 +123,7 @@ class Planner:
             homes=roster.homes(),
             homes_needed=request.homes_needed,
             were_left_out=were_left_out,
+            is_a_look=request.prompt_only,
         )
 
     def _await_the_seeds(self) -> Work[tuple[Flags, Edges, dict[int, bytes], Flags]]:
@@ -143,7 +146,7 @@ class Planner:
 
     def _prepare_again(self, stepped_over: list[int]) -> Work[None]:
         were_ready = self.ready()
-        self.preparation = Preparation(self._context, self._fleet, self._pace, stepped_over)
+        self.preparation = Preparation(self._context, self._fleet, self._pace, self._trips, stepped_over)
         self.tick(at_once=True)
         for host in self.preparation.invited - were_ready:
             self.preparation.doubt(host)

@@ -5,7 +5,6 @@ always has the hosts that a pass could begin with. Nothing here depends on a bid
 """
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import count
@@ -17,15 +16,19 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import Edges
 from hushgrid.fleet.wiring import host_edges, peers
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.closing import Patience
 from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.patience import MUCH_AT_STAKE, Pace
+from hushgrid.protocol.cell.trips import Trips
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
 
 class Preparation:
-    def __init__(self, context: Context, fleet: Fleet, pace: Pace, stepped_over: Sequence[int] = ()) -> None:
+    def __init__(
+        self, context: Context, fleet: Fleet, pace: Pace, trips: Trips, stepped_over: Sequence[int] = ()
+    ) -> None:
         self.number = context.nonce()
         self.stepped_over = [*stepped_over]
         self.edges = host_edges(fleet, stepped_over)
@@ -45,7 +48,8 @@ class Preparation:
         self._debtors = Debtors(context, fleet, pace.spare_s, self._patience)
         self._absent: set[int] = set()
         self._absent_asked_at = -math.inf
-        self._trips_s: dict[int, float] = {}
+        self._trips = trips
+        self._has_timed_again = False
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
         self._edges_of: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
         """By host: the place of each in `edges`, and its two ends."""
@@ -88,6 +92,11 @@ class Preparation:
         if self._context.now() >= self._absent_asked_at + self._pace.silence_s:
             self._absent_asked_at = self._context.now()
             to_ask += sorted(self._absent)
+        if not self._has_timed_again and self.ready and len(self.awaited) <= len(self.ready) / 8:
+            self._has_timed_again = True  # any queue has now gone
+            to_ask += [
+                host for host, trip_s in self.extra_trips_s().items() if trip_s > timeouts.PROMPT_S / 2
+            ]
         if to_ask:
             self._ask(to_ask, [])
         self._have_seeds_sent_again()
@@ -98,7 +107,7 @@ class Preparation:
         if message.preparation != self.number or host not in self.invited:
             return
         now = self._context.now()
-        self._trips_s[host] = min(self._trips_s.get(host, math.inf), max(0.0, now - message.asked_at))
+        self._trips.note(self._fleet.host_numbers[host], now - message.asked_at)
         if host not in self.ready or self.ready[host].exchange != message.exchange:
             self.changed_at = now
             self._lacking[host] = Resend()
@@ -115,8 +124,8 @@ class Preparation:
 
     def extra_trips_s(self) -> dict[int, float]:
         """Returns, by host, how much longer its round trip is than the usual one."""
-        usual_s = statistics.median_low(self._trips_s.values() or [0.0])
-        return {host: max(0.0, trip_s - usual_s) for host, trip_s in self._trips_s.items()}
+        hosts, numbers = [*self._exchanges], self._fleet.host_numbers
+        return dict(zip(hosts, self._trips.extra_s([numbers[host] for host in hosts]), strict=True))
 
     def agreed(self) -> tuple[Edges, dict[int, bytes]]:
         """Returns the edges whose two ends hold the same seed, and the hash of each one's."""

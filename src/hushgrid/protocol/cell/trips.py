@@ -1,0 +1,31 @@
+"""The round trips of a cell's hosts.
+
+They are timed while every host sends its seeds, so a queue may lengthen any one reading by more than a far
+host's distance. The least reading so far is therefore kept from one interval to the next.
+"""
+
+import math
+from collections.abc import Iterable
+
+_USUAL_QUANTILE = 0.1
+
+
+class Trips:
+    """Hosts have their numbers in the whole fleet."""
+
+    def __init__(self) -> None:
+        self._least_s: dict[int, float] = {}
+
+    def note(self, host: int, trip_s: float) -> None:
+        self._least_s[host] = min(self._least_s.get(host, math.inf), max(0.0, trip_s))
+
+    def forget(self, hosts: Iterable[int]) -> None:
+        """Their lines may have become slower."""
+        for host in hosts:
+            self._least_s.pop(host, None)
+
+    def extra_s(self, hosts: list[int]) -> list[float]:
+        """Returns how much longer the round trip of each is than that of the nearest of them."""
+        known_s = sorted(self._least_s[host] for host in hosts if host in self._least_s)
+        usual_s = known_s[int(_USUAL_QUANTILE * len(known_s))] if known_s else 0.0
+        return [max(0.0, self._least_s.get(host, 0.0) - usual_s) for host in hosts]
