@@ -72,8 +72,10 @@ What is left is one patience, and then a far neighbour's key, which takes 0.6 s.
   is small. Adding it on top of a large host's 1.5 s made a dead one cost 3.3 s on the whole grid.
 - **A patience of 1.5 s for generators, with grace alone after that.** A generator that stalls for 2 s in each round would be left out
   once its grace was spent, which moves the price. All generators now have 5 s, whatever their share of the supply.
-- **Giving a home twice its usual patience only if it had come back late.** It needs one more thing to remember, and differs from a
-  flat 0.8 s only in fleets of under 200.
+- **A flat 0.8 s for every host that was left out last time.** A large host that always needs 1 s was then out for good after one
+  hiccup. It now gets its usual patience back if it answered within 3 s.
+- **Taking round trips from this interval's seeds alone.** At 50,000 homes on one machine the seeds queue for longer than a far home's
+  0.6 s, so far homes looked near, and 5.3% of them were left out. The least reading is now kept, and a long one is taken again.
 - **Asking a far neighbour for a suspect's keys in advance** would hide its 0.6 s. It was not built, since it shows the key of an edge
   between two live homes.
 

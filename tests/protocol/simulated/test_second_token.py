@@ -1,7 +1,5 @@
 """A host refuses a second token in one interval. That may cost the interval, but gives no false answer."""
 
-import pytest
-
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.nemesis import Nemesis
@@ -11,7 +9,6 @@ from tests.protocol.support import once_at
 GENERATOR = Peer("host", 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generator is left out, as if it were down")
 def test_a_log_that_is_lost_when_only_a_generator_has_bid_gives_no_false_shortage():
     street, tokens = Street(homes=12, fleet={"min_share": 0.75}), []
     cluster = street.cluster
@@ -30,4 +27,4 @@ def test_a_log_that_is_lost_when_only_a_generator_has_bid_gives_no_false_shortag
     street.play()
     if len(set(tokens)) < 2:
         raise RuntimeError("no second token was given")
-    assert street.record.reason != "shortage"
+    assert street.record.reason == "auditor_refused"

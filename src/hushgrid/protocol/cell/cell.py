@@ -271,6 +271,8 @@ class Cell:
             self._summing.current.book.note_link(replica)
 
     def receive(self, host: int, message: HostMessage) -> None:
+        if isinstance(message, m.HandIn):
+            self._attendance.history.note_hand_in(host, self._context.now())
         if isinstance(message, m.Hello):
             self._is_stirred = True
             if self._trace:

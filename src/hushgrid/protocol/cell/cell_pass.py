@@ -26,7 +26,7 @@ from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience, Turnout, Verdict
 from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.pass_times import Owed, PassTimes
-from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, USUAL, Pace, is_a_crowd
+from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, USUAL, Missed, Pace, is_a_crowd
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.signing import is_signed_branch, was_signed_branch
@@ -62,7 +62,7 @@ class Setting:
     homes: Ints
     """By host: those that may take part."""
     homes_needed: int
-    were_left_out: set[int]
+    were_left_out: dict[int, Missed]
     """The last plan that they were in has waited for them in vain."""
     is_a_look: bool
 
@@ -300,7 +300,7 @@ class CellPass:
         else:  # on a thin line, its branch may get ahead of its proof, and of its row
             rows = 2 + (self.book.will_be_long(host) if is_bidding else 1)
         rows += len(role.children) if role and self._examination else 0
-        weight = setting.pace.weight(self._fleet, host, host in setting.were_left_out)
+        weight = setting.pace.weight(self._fleet, host, setting.were_left_out.get(host))
         usual = setting.pace.patience(
             self._fleet, host, weight, setting.extra_trips_s[host], probes, rows * is_sending
         )

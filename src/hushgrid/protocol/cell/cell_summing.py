@@ -165,7 +165,10 @@ class CellSumming:
         hurry_s = hurry_at - self._context.now()
         for runs_left in reversed(range(_RUNS)):
             yield from self._await_a_crowd(hurry_at)
-            setting = yield from self.planner.plan(request, self._own(self._history.given_up))
+            given_up, numbers = self._own(self._history.given_up), self.fleet.host_numbers
+            missed = {host: self._history.missed(numbers[host]) for host in given_up}
+            setting = yield from self.planner.plan(request, missed)
+            self._history.note_a_plan(self._numbers(setting.hosts), self._context.now())
             self.roster.welcome({*setting.plan.roles})
             self.current = played = CellPass(
                 self._context,
@@ -248,8 +251,14 @@ class CellSumming:
         with_homes = {*np.flatnonzero(self.roster.homes()).tolist()}
         return (self.roster.hosts() - self.current.present) | (with_homes - self.current.tally.inside)
 
+    def _with_another_token(self) -> int:
+        """A generator counts as the whole fleet, since the answer would be false without it."""
+        hosts = [host for host, why in self.roster.complaints.items() if why == "second_token"]
+        agents, homes = (int(each[hosts].sum()) for each in (self.fleet.host_sizes, self.fleet.host_homes))
+        return self._membership.fleet.agent_count if agents > homes else agents
+
     def _summed(self, took_s: float) -> m.Summed:
-        sizes, complaints = self.fleet.host_sizes, self.roster.complaints
+        complaints = self.roster.complaints
         bare = self.planner.without_cover | (self.current.bare if self.current else set())
         bare -= self.planner.faltered
         return m.Summed(
@@ -258,9 +267,7 @@ class CellSumming:
             has_failed=self._result is NoTotal.FAILED,
             without_cover=len(bare),
             uncovered=to_bitmap(np.isin(self.fleet.host, [*bare]) & self.fleet.homes),
-            with_another_token=int(
-                sizes[[h for h, why in complaints.items() if why == "second_token"]].sum()
-            ),
+            with_another_token=self._with_another_token(),
             took_s=round(took_s, 3),
             liars={self.fleet.host_numbers[h]: why for h, why in complaints.items() if why in m.PROVEN},
             times=self._times.report(),

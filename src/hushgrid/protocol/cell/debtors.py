@@ -59,8 +59,6 @@ class Debtors:
     def expect(self, hosts: Iterable[int]) -> None:
         """They owe something that they will give unasked if they can, so they are left for a moment."""
         debt = self._new_debt()
-        if not self._debts:
-            self._stepped_at = self._context.now()
         for host in hosts:
             silence_s, _, trip_s = self._patience(host)
             ask_at_s = self.clock.asking_s + min((silence_s - trip_s) / 4, timeouts.A_HOMES_SILENCE)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.patience import Missed
 from hushgrid.protocol.cell.trips import Trips
 
 
@@ -17,6 +18,9 @@ class History:
         self.still_silent: set[int] = set()
         """Those of them that were silent, and have not been ready since."""
         self.trips = Trips()
+        self._answered: set[int] = set()
+        """The hosts that answered their last plan within a few seconds."""
+        self._planned_at = 0.0
         self._interval = 0
         self._adopting: dict[int, tuple[int, float]] = {}
         """By host: the newest version of the directory that it was sent, and until when that excuses it."""
@@ -26,6 +30,18 @@ class History:
             self.trips.forget(self.lost)
             self.lost, self.still_silent = set(), set()
         self._interval = interval
+
+    def note_a_plan(self, hosts: set[int], now: float) -> None:
+        self._answered -= hosts
+        self._planned_at = now
+
+    def note_hand_in(self, host: int, now: float) -> None:
+        if now < self._planned_at + timeouts.A_HOMES_WORK_S:
+            self._answered.add(host)
+
+    def missed(self, host: int) -> Missed:
+        """Returns how a host that was given up has missed its last pass."""
+        return "narrowly" if host in self._answered else "wholly"
 
     def note_hello(self, host: int) -> None:
         self.given_up.discard(host)

@@ -1,6 +1,6 @@
 """How long the `closing` rule waits for a host. It follows from the directory, ladder and round trip."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import timeouts
@@ -8,7 +8,10 @@ from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience
 
 MAY_BE_LEFT_OUT = 0.005
 """Promise 5 allows this share of the homes, and no more."""
-_TRIPS = 1.5
+_TRIPS, _MOST_TRIPS = 1.5, 4.5
+
+Missed = Literal["narrowly", "wholly"]
+"""How a host missed its last pass: it answered within a few seconds, or did not."""
 
 # A host's *weight* is how many of a home's patiences it gets.
 USUAL = 1.0
@@ -27,14 +30,15 @@ class Pace(NamedTuple):
     homes: int
     """Of the whole fleet."""
 
-    def weight(self, cell: Fleet, host: int, was_left_out: bool) -> float:
+    def weight(self, cell: Fleet, host: int, missed: Missed | None) -> float:
         """Much is at stake with a host of several homes, and in a fleet that can't spare a single one."""
         agents = cell.host_sizes.item(host)
         if agents > cell.host_homes.item(host):
             return _MOVES_THE_PRICE
-        if was_left_out:
-            return _LEFT_OUT_LAST_TIME
-        return MUCH_AT_STAKE if agents > 1 or MAY_BE_LEFT_OUT * self.homes < 1 else USUAL
+        usual = MUCH_AT_STAKE if agents > 1 or MAY_BE_LEFT_OUT * self.homes < 1 else USUAL
+        if missed is None:
+            return usual
+        return _LEFT_OUT_LAST_TIME if missed == "wholly" else max(usual, _LEFT_OUT_LAST_TIME)
 
     def patience(
         self, cell: Fleet, host: int, weight: float, trip_s: float = 0.0, probes: int = 0, rows: int = 0
@@ -50,7 +54,7 @@ class Pace(NamedTuple):
         most_for_trips_s = max(work_s, timeouts.A_HOMES_WORK_S)
         trip_s *= trip_s + timeouts.A_HOMES_SILENCE < most_for_trips_s
         usual_s = timeouts.A_HOMES_SILENCE * self.silence_s
-        for_trips_s = min(min(weight, MUCH_AT_STAKE) * _TRIPS * trip_s, most_for_trips_s)
+        for_trips_s = min(min(weight * _TRIPS, _MOST_TRIPS) * trip_s, most_for_trips_s)
         sending_s = rows * probes * timeouts.SENDING_S_A_PROBE
         silence_s = max(sending_s + max(usual_s, for_trips_s), min(weight * usual_s, self.spare_s))
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)

@@ -16,7 +16,7 @@ from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import Setting
-from hushgrid.protocol.cell.patience import Pace
+from hushgrid.protocol.cell.patience import Missed, Pace
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.trips import Trips
@@ -86,7 +86,7 @@ class Planner:
         self.is_unreliable[[*back]] = False
         return bool(back)
 
-    def plan(self, request: m.Sum, were_left_out: set[int]) -> Work[Setting]:
+    def plan(self, request: m.Sum, were_left_out: dict[int, Missed]) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster
         is_cut_off = self.is_unreliable.copy()
         for preparations_left in reversed(range(_PREPARATIONS)):

@@ -148,7 +148,7 @@ class Preparation:
 
     def _patience(self, host: int) -> Patience:
         """Until a host has answered, it may be a far one."""
-        weight = max(MUCH_AT_STAKE, self._pace.weight(self._fleet, host, was_left_out=False))
+        weight = max(MUCH_AT_STAKE, self._pace.weight(self._fleet, host, missed=None))
         return self._pace.patience(self._fleet, host, weight)
 
     def _have_seeds_sent_again(self) -> None:

@@ -75,7 +75,9 @@ class Summed(BaseMessage, frozen=True, tag="Summed"):
     without_cover: Count = 0
     """The homes that sit out because too many of their neighbours are absent."""
     with_another_token: Count = 0
-    """The agents whose hosts have joined a pass of this interval under another token."""
+    """The agents whose hosts have joined a pass of this interval under another token, or all of the
+    fleet's if one is a generator.
+    """
     took_s: float = 0.0
     uncovered: ByAgent = b""
     """A bitmap of the homes `without_cover`."""
