@@ -25,3 +25,6 @@ A fourth, of a directory in mid-clearing, passed only because a pass is quicker.
 
 A model that did not write the change has reviewed it. It found that fourth test, two tests that had lost a child's side with the
 place `relay`, the bound on the clock, and that the weaker cases had been deleted. All are mended above. It found the rest as strict.
+
+After that review, the planted bug `no-grace` was given 30 seeds to show in, for 12. A generator now has 5 s even without grace, so
+the first seed that shows it is 14.
