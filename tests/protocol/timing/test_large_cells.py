@@ -88,3 +88,21 @@ def leaves_in_a_row(street: Street, count: int) -> list[int]:
         near = {other for host in row[:-1] for other in (host, *leaves[host].out, *leaves[host].into)}
         row.append(min(leaves.keys() & {*leaves[row[-1]].out, *leaves[row[-1]].into} - near))
     return row
+
+
+@pytest.mark.slow
+def test_a_far_home_takes_part_though_a_queue_has_made_the_near_ones_seem_as_far():
+    street, asked = Street(homes=200, first_gate_s=GATE_S, faults=Faults(delay_ms=10)), set()
+    network = street.cluster.network
+    street.delay(min(FAR), 0.6)
+    queued = {*range(30, 200)}
+    street.alter(LEADER, m.Prepare, lambda said: asked.add(network.now) or said)
+    street.delay(queued, lambda _: max(0.0, min(asked) + 0.55 - network.now), m.Ready)
+    assert street.outcome().left_out == set()
+
+
+@pytest.mark.slow
+def test_a_home_whose_line_becomes_far_is_left_out_once_at_most():
+    street = Street(homes=200, intervals=5, first_gate_s=GATE_S, faults=Faults(delay_ms=10))
+    street.delay(min(FAR), lambda _: 0.6 * (street.cluster.interval > 0))
+    assert sum(len(left_out) for _, left_out in street.outcomes) <= 1

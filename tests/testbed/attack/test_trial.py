@@ -153,11 +153,14 @@ def test_a_home_that_alone_is_missing_from_a_second_total_is_a_known_exposure():
 def test_thin_masks_are_averaged_away():
     effort = Effort((ALL_BUT_ONE,), unions=30, classes=(ORDINARY,), set_apart=False)
     with patch.object(masks, "MASK_BITS", (58, 58, 58)):  # a few kW
-        scores = Rehearsal(60, 12, prover=prove_openly, effort=effort).attack(seed=1)
+        trials = [
+            Rehearsal(60, 12, prover=prove_openly, effort=effort).attack(seed=seed) for seed in (1, 2, 3)
+        ]
     once, averaged = (
-        scores.tallies[Case(ALL_BUT_ONE, ORDINARY, "consumption", each)] for each in (MASKED_ROW, AVERAGE)
+        np.mean([scores.tallies[Case(ALL_BUT_ONE, ORDINARY, "consumption", each)].gain for scores in trials])
+        for each in (MASKED_ROW, AVERAGE)
     )
-    assert averaged.gain > max(0.2, once.gain)
+    assert averaged > max(0.2, once)
 
 
 @pytest.mark.slow

@@ -27,7 +27,7 @@ class History:
 
     def begin(self, interval: int) -> None:
         if interval != self._interval:
-            self.trips.forget(self.lost)
+            self.trips.doubt(self.lost)
             self.lost, self.still_silent = set(), set()
         self._interval = interval
 

@@ -5,7 +5,9 @@ host's distance. The least reading so far is therefore kept from one interval to
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Set
+
+from hushgrid.protocol import timeouts
 
 _USUAL_QUANTILE = 0.1
 
@@ -19,10 +21,10 @@ class Trips:
     def note(self, host: int, trip_s: float) -> None:
         self._least_s[host] = min(self._least_s.get(host, math.inf), max(0.0, trip_s))
 
-    def forget(self, hosts: Iterable[int]) -> None:
-        """Their lines may have become slower."""
-        for host in hosts:
-            self._least_s.pop(host, None)
+    def doubt(self, hosts: Set[int]) -> None:
+        """Their lines may have become slower. One reading is not trusted far, since a stall may be in it."""
+        for host in self._least_s.keys() & hosts:
+            self._least_s[host] += timeouts.A_HOMES_SILENCE
 
     def extra_s(self, hosts: list[int]) -> list[float]:
         """Returns how much longer the round trip of each is than that of the nearest of them."""
