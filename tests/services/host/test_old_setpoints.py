@@ -20,6 +20,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.services.host import timed_equipment
+from hushgrid.services.host.bidding import Bidding
 from hushgrid.services.host.file_gateway import FileGateway
 from hushgrid.services.host.timed_equipment import TimedEquipment
 from hushgrid_testbed.simulator.stores import VirtualJournal
@@ -113,10 +114,11 @@ def test_records_that_are_never_called_the_newest_do_not_keep_an_old_setpoint_fr
         assert street.acts[-1].stale_for.all() == bool(interval)
 
 
-def test_a_journal_that_cannot_be_read_does_not_keep_an_old_setpoint_fresh(street, monkeypatch):
-    def unreadable(*_):
-        raise OSError(errno.EMFILE, "Too many open files")
+def unreadable(*_):
+    raise OSError(errno.EMFILE, "Too many open files")
 
+
+def test_a_journal_that_cannot_be_read_does_not_keep_an_old_setpoint_fresh(street, monkeypatch):
     once_at(
         street.cluster, "after appending", 2, lambda: monkeypatch.setattr(VirtualJournal, "load", unreadable)
     )
@@ -124,6 +126,18 @@ def test_a_journal_that_cannot_be_read_does_not_keep_an_old_setpoint_fresh(stree
     told, record = street.acts[-1], street.cluster.ledger.records[1]
     assert (told.interval, told.hash, told.price) == (1, record.hash, record.price)
     assert street.stale_for(HOME) == {0}  # its bids and its passes are still in memory
+
+
+@pytest.mark.parametrize("has_its_bids", [True, False])
+def test_nor_does_it_in_a_host_that_has_joined_no_pass(street, monkeypatch, has_its_bids):
+    street.play_to(gate_s(1) - 1)
+    monkeypatch.setattr(Bidding, "note" if has_its_bids else "freeze", lambda *_: None)
+    once_at(
+        street.cluster, "after appending", 2, lambda: monkeypatch.setattr(VirtualJournal, "load", unreadable)
+    )
+    street.play_through(1)
+    assert (street.acts[-1].interval, street.acts[-1].hash) == (1, street.cluster.ledger.records[1].hash)
+    assert 0 not in street.stale_for(HOME)
 
 
 @pytest.mark.parametrize("error", [asyncio.CancelledError(), SystemExit(1)], ids=repr)
