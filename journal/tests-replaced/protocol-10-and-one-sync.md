@@ -12,3 +12,20 @@
 | `test_old_setpoints.py`: a journal that can't be read left the home with no setpoint | An old setpoint is not kept fresh | The same fault. The home now follows the new record, since its passes are in memory, and the test checks that it is that record |
 | `test_wait.py`: the third, the spread and the rush | A lost record is sent again soon, a queue gets no copies, and one host can't move the time | The new `test_wait.py`, for the new rule |
 | `test_faults_together.py`: a slow disk that is still saving the last record made the clearing take over 4 s | It keeps its place, and the fault did strike | The same story. It has one sync fewer, so over 3 s shows that the fault struck |
+
+## Review
+
+A model that wrote none of these changes compared the old tests with the new. It also read the tests that changed with the look, the
+times, the sparse beacons and the trips to the auditor.
+
+| row | verdict |
+|---|---|
+| A journal that can't be read | It was weaker: with the passes in memory, it reached neither handler of that error. `test_nor_does_it_in_a_host_that_has_joined_no_pass` fails without either |
+| `test_wait.py` | It pins the new rule as closely. A crowd's lost record is sent again later than before, as [the design](../design/delivery.md) says |
+| Those that have ended | They tested only protocol 10, or a node of 0.3.0 |
+| The others | As strict |
+| No row: four tests of `auditor/test_auditor.py` now run up to the append, and not for one job | As strict. A request may no longer read the log first |
+| No row: `test_a_beacon_may_have_more_fields` has its unknown field one place later | As strict |
+
+One rule of the check has changed since. An emulated home that crashes is kept down until its record. If that came after the next gate,
+the home was counted as healthy there, and as wrongly left out. Its fault now lasts until that gate's interval: see `test_gather.py`.

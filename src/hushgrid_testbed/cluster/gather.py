@@ -5,6 +5,7 @@ back. Hosts are read in parallel, each a few intervals at a time.
 """
 
 import os
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -86,7 +87,17 @@ def scenario_faults(run: RunFolder, records: Sequence[Record]) -> list[dict[str,
         for record in records
         if plan.liars
     ]
-    return lies + [line for host in range(plan.hosts) for line in read_lines(run.notes(host))]
+    noted = [line for host in range(plan.hosts) for line in read_lines(run.notes(host))]
+    return lies + ([_until_its_record(line, records) for line in noted] if plan.field else noted)
+
+
+def _until_its_record(fault: dict[str, Any], records: Sequence[Record]) -> dict[str, Any]:
+    """An emulated home that crashes is kept down until the record, which may come after the next gate."""
+    if fault["kind"] not in ("agent_crash", "host_kill") or fault["interval"] >= len(records):
+        return fault
+    back_at = records[fault["interval"]].committed_at
+    last = bisect_left(records, back_at, key=lambda record: record.gate_closed_at) - 1
+    return fault | {"until": last} if fault["at"] <= back_at and last > fault["interval"] else fault
 
 
 def _pool(in_processes: bool) -> Executor:
