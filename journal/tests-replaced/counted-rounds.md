@@ -30,3 +30,7 @@ After that review, the planted bug `no-grace` was given 30 seeds to show in, for
 the first seed that shows it is 14.
 `test_thin_masks_are_averaged_away`, a control of the attack, now holds the mean of seeds 1 to 3 to the same limit of 0.2. Seed 1
 alone gave 0.198 once the messages had changed. The three give 0.234 together, and gave 0.238 at e8a9c231.
+
+Another model that wrote none of it has read those two changes, and `five_homes.txt`. The control of the masks is as strict, and
+rests less on one seed. That of `no-grace` is *weaker*: a short campaign is now less likely to notice that grace has gone.
+The list of messages differs only by the echoes and the ratio's chain, as designed.
