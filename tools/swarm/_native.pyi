@@ -43,24 +43,21 @@ def say(seat: int, peer: int, packet: bytes, /) -> None: ...
 def send(seat: int, peer: int, frame: bytes, /) -> bool:
     """Returns whether there was a session to send it in."""
 
-def prove(
-    shape: tuple[int, int, bytes, bytes, bytes, bytes],
-    digest: bytes,
-    entry: bytes,
-    key: bytes,
-    kw: Floats,
-    portable: bool,
-    /,
-) -> tuple[bytes, bytes]:
-    """Returns the proof and the input row. See `bidding.py`."""
+def keep_portable(is_wanted: bool, /) -> None:
+    """Has it do without AVX-512, even where there is that."""
 
-def hide(
-    row: bytes,
-    pass_digest: bytes,
-    digest: bytes,
+def bid(
+    shape: tuple[int, int, bytes, bytes, bytes, bytes],
+    plan: tuple[bytes, bytes, bytes],
     entry: bytes,
-    seal_keys: list[bytes],
-    edges: list[tuple[bytes, int, int, bool]],
+    proving_key: bytes,
+    proof_secret: bytes,
+    seal_key: bytes,
+    edges: bytes,
+    host: int,
+    out: list[int],
+    into: list[int],
+    kw: Floats,
     /,
-) -> bytes:
-    """Adds each key's seal, and each edge's mask. An edge is its seed, number, layer, and if it is sent."""
+) -> tuple[bytes, bytes, bytes]:
+    """Returns the proof, the salt and the hidden row. See `bidding.py`."""

@@ -1,5 +1,6 @@
 """From a cell's bids at a ladder to one home's proof and hidden row."""
 
+import struct
 from collections.abc import Iterable
 from functools import lru_cache
 
@@ -7,13 +8,12 @@ import numpy as np
 
 from hushgrid.consensus.masks import SecretEdge
 from hushgrid.consensus.members import _name_of
-from hushgrid.consensus.salts import salt_of
+from hushgrid.consensus.plan import Role
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.market.bids import Bids
-from hushgrid.market.traits import Traits
 from hushgrid.market.units import Floats, Index
-from hushgrid.proof import Context, Row, curve
+from hushgrid.proof import Context, curve
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.emulated_proof import fixed_parts
 
@@ -21,6 +21,7 @@ from .compiled import native
 from .keys import Keys
 
 _NOBODY_IS_DOWN = to_bitmap(np.zeros(1, np.bool_))
+_EDGE = struct.Struct("<QB32s")
 
 
 def curves_kw(bids: Bids, homes: Index, ladder: Floats, fleet: Fleet) -> Floats:
@@ -41,25 +42,21 @@ class Prover:
 
     def __init__(self, context: Context, fleet: Fleet) -> None:
         self.context = context
-        self._name = _name_of(fleet)
+        self._plan = context.pass_digest, context.digest, _name_of(fleet)
 
-    def bid(
-        self, keys: Keys, bid_kw: Floats, sent: Iterable[SecretEdge], heard: Iterable[SecretEdge]
-    ) -> tuple[m.Bid, bytes]:
-        """Returns what a home hands in, and its row under its seal and the masks of these edges."""
-        context, member = self.context, keys.member
-        shape = _shape(len(bid_kw), member.roots_per_probe)
-        proof, row = native.prove(
-            shape, context.digest, member.entry, keys.proving_key, bid_kw, curve.PORTABLE
-        )
-        salt = salt_of(context, Row(row), Traits.NONE, keys.proof_secret, keys.seal_key)
-        seal_key = keys.seal_key + self._name
-        edges = [(edge.seed, edge.number, edge.layer, True) for edge in sent]
-        edges += [(edge.seed, edge.number, edge.layer, False) for edge in heard]
-        row = native.hide(
-            row, context.pass_digest, context.digest, member.entry, [seal_key, seal_key + salt], edges
-        )
+    def bid(self, keys: Keys, bid_kw: Floats, edges: bytes, host: int, role: Role) -> tuple[m.Bid, bytes]:
+        """Returns what a home hands in, and its row under its seal and the masks of its role's edges."""
+        member = keys.member
+        proof, salt, row = native.bid(
+            _shape(len(bid_kw), member.roots_per_probe), self._plan, member.entry, keys.proving_key,
+            keys.proof_secret, keys.seal_key, edges, host, role.out, role.into, bid_kw,
+        )  # fmt: skip
         return m.Bid(_NOBODY_IS_DOWN, [proof], salt=salt), row
+
+
+def packed(edges: Iterable[SecretEdge]) -> bytes:
+    """Returns the edges as a `Prover` takes them. Scattered objects would each have to come from memory."""
+    return b"".join([_EDGE.pack(edge.number, edge.layer, edge.seed) for edge in edges])
 
 
 @lru_cache(maxsize=8)

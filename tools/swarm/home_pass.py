@@ -8,22 +8,23 @@ from hushgrid.proof.curve import native as proofs
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.device.masking import Masking
-from hushgrid.protocol.device.seeds import Prepared
 from hushgrid.protocol.signing import sign_branch
 from hushgrid.protocol.world import Membership
 
 from .box import Box
-from .cell import Plan
+from .cell import Cell
 from .keys import Keys
+from .seeds import Exchange
 
 Send = Callable[[int, m.Message], None]
 
 
 class HomePass:
     def __init__(
-        self, box: Box, keys: Keys, send: Send, server: int, begin: m.Begin, plan: Plan, prepared: Prepared
+        self, box: Box, cell: Cell, keys: Keys, send: Send, server: int, begin: m.Begin, exchange: Exchange
     ) -> None:
         assert begin.role
+        plan = cell.plan(begin)
         self.plan = begin.plan
         self._box = box
         self._keys = keys
@@ -33,8 +34,10 @@ class HomePass:
         self._wait_s = begin.wait_s
         self._prover = plan.prover
         self._bid_kw = plan.bids_kw[keys.number]
-        self._prepared = prepared
-        self._host = prepared.wiring.host
+        self._exchange = exchange
+        self._edges = exchange.edges
+        self._fleet = cell.fleet
+        self._host = keys.host
         self._row: bytes | None = None
         self._branches: dict[int, m.Branch] = {}
         """By their first host: its children's, and then its own."""
@@ -72,9 +75,7 @@ class HomePass:
 
     def _bid(self) -> tuple[m.Bid, bytes]:
         """It is the same each time, so the few homes that are asked again need not make all keep theirs."""
-        role, prepared = self._role, self._prepared
-        sent, heard = map(prepared.sent.__getitem__, role.out), map(prepared.heard.__getitem__, role.into)
-        return self._prover.bid(self._keys, self._bid_kw, sent, heard)
+        return self._prover.bid(self._keys, self._bid_kw, self._edges, self._host, self._role)
 
     def _sum_if_due(self, bid: m.Bid | None = None) -> None:
         """A root may have its bid go with its branch."""
@@ -90,7 +91,7 @@ class HomePass:
         elif self._role.parent is None:
             self.answer(m.Ask(self.plan, 0, branches=[self._host]))
         else:
-            parent = self._prepared.wiring.fleet.host_numbers[self._role.parent]
+            parent = self._fleet.host_numbers[self._role.parent]
             self._send(parent, sign_branch(branch, context, cast(Membership, self._keys)))
         if self._is_examined:
             self._box.work_after(0.0, self._give_evidence)
@@ -104,7 +105,7 @@ class HomePass:
     @cached_property
     def _masking(self) -> Masking:
         """Most homes are never asked to show anything."""
-        return Masking(self._prover.context, self._prepared, self._role)
+        return Masking(self._prover.context, self._exchange.prepared(), self._role)
 
     # What it hears.
 

@@ -19,8 +19,8 @@ class Keys:
     """It has as much of a `Membership` as signing takes."""
 
     __slots__ = (
-        "_public", "_scalar", "certificate", "member", "number", "private", "proof_secret", "proving_key",
-        "seal_key", "token",
+        "_public", "_scalar", "certificate", "host", "member", "number", "private", "proof_secret",
+        "proving_key", "seal_key", "token",
     )  # fmt: skip
 
     def __init__(self, enrolled: Enrolled, directory: Directory) -> None:
@@ -28,7 +28,9 @@ class Keys:
         self.certificate, self.token = enrolled.certificate, enrolled.token
         key = Ed25519PrivateKey.from_private_bytes(enrolled.key)
         exchange, fleet = ExchangeKey(key), directory.fleet
-        member = members_of(fleet, fleet.own_host[self.number], exchange.public).homes
+        self.host = fleet.own_host[self.number]
+        """Its place in its cell."""
+        member = members_of(fleet, self.host, exchange.public).homes
         seal_key = exchange.seal_key(directory.auditor.exchange_key, self.number)
         assert member and seal_key
         self.member, self.seal_key = member, seal_key

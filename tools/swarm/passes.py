@@ -8,7 +8,6 @@ from typing import cast
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring
 from hushgrid.protocol import messages as m
-from hushgrid.protocol.device.seeds import SeedExchange
 from hushgrid.protocol.step import Context
 
 from .box import Box
@@ -16,6 +15,7 @@ from .cell import Cell
 from .home_pass import HomePass, Send
 from .keys import Keys
 from .peers import number_of, peer_of
+from .seeds import Exchange
 
 
 class _Context:
@@ -54,7 +54,7 @@ class Passes:
         self._cell = cell
         self._keys = keys
         self._send = send
-        self._exchanges: list[SeedExchange] = []
+        self._exchanges: list[Exchange] = []
         """Two at most, since a late `Prepare` may be for an earlier one."""
         self._early: dict[int, m.Seed] = {}
         """By the neighbour that is ahead of this home."""
@@ -67,7 +67,7 @@ class Passes:
         exchange = next((each for each in self._exchanges if each.preparation == prepare.preparation), None)
         if exchange is None:
             place = cast(Wiring, self._cell.place(self._keys.number, prepare.stepped_over))
-            exchange = SeedExchange(
+            exchange = Exchange(
                 cast(Context, _Context(self._send)), peer_of(server), prepare.preparation, place
             )
             self._exchanges = [*self._exchanges[-1:], exchange]
@@ -103,8 +103,7 @@ class Passes:
             self._leave()
             self._plans += (begin.plan,)
             del self._exchanges[: self._exchanges.index(exchange)]
-            plan, prepared = self._cell.plan(begin), exchange.prepared()
-            self._current = HomePass(self._box, self._keys, self._send, server, begin, plan, prepared)
+            self._current = HomePass(self._box, self._cell, self._keys, self._send, server, begin, exchange)
             early, self._early_branches = self._early_branches, ()
             for branch in early:
                 self.hear_branch(branch)

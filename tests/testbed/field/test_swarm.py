@@ -6,8 +6,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hushgrid.consensus.masks import SecretEdge
+from hushgrid.consensus.masks import SecretEdge, edge_number
 from hushgrid.consensus.members import seal_of
+from hushgrid.consensus.plan import Role
+from hushgrid.consensus.salts import salt_of
+from hushgrid.market.traits import Traits
 from hushgrid.proof import Context, Member, Row
 from hushgrid.proof.keys import key_pair
 from hushgrid.system.errors import BadInput
@@ -44,11 +47,12 @@ def test_its_homes_clear_among_the_products_own_and_come_back_from_crashes(tmp_p
 @pytest.mark.parametrize(("rating_kw", "first_kw"), [(100.0, 7.3), (20.0, -3.1), (500.0, 500.0)])
 @pytest.mark.parametrize("portable", [False, True])
 def test_its_proof_and_its_row_are_the_emulators_to_the_byte(
-    rating_kw: float, first_kw: float, portable: bool, monkeypatch: pytest.MonkeyPatch
+    rating_kw: float, first_kw: float, portable: bool
 ) -> None:
-    from tools.swarm.bidding import Prover  # importing it builds the native module
+    from tools.swarm.bidding import Prover, packed  # importing it builds the native module
+    from tools.swarm.compiled import native
 
-    monkeypatch.setattr("hushgrid.proof.curve.PORTABLE", portable)
+    native.keep_portable(portable)
     context = Context(b"announcement", tuple(map(float, range(40))), b"token", b"plan")
     fleet = SimpleNamespace(cell_number=2, version=7, digest=bytes(32))
     secret, seal_key = bytes(range(32)), bytes(range(1, 33))
@@ -57,11 +61,14 @@ def test_its_proof_and_its_row_are_the_emulators_to_the_byte(
         member=member, proving_key=key_pair(secret).private, proof_secret=secret, seal_key=seal_key
     )
     bid_kw = first_kw - np.linspace(-2, 5, 40).clip(0, 3)
-    edges = [SecretEdge(layer << 24 | 9, layer, bytes([layer]) * 32) for layer in range(6)]
+    numbers = [edge_number(9, 0), edge_number(9, 1), *(edge_number(src, 9) for src in range(1, 6))]
+    *edges, uncounted = [SecretEdge(each, layer, bytes([layer]) * 32) for layer, each in enumerate(numbers)]
+    role = Role(out=[0, 1], into=[1, 2, 3, 4])
 
-    bid, row = Prover(context, fleet).bid(keys, bid_kw, sent=edges[:2], heard=edges[2:])
+    bid, row = Prover(context, fleet).bid(keys, bid_kw, packed([uncounted, *edges]), 9, role)
 
     proved, masks = prove_openly(context, member, secret, bid_kw, b""), [each.mask(context) for each in edges]
+    assert bid.salt == salt_of(context, proved.input, Traits.NONE, secret, seal_key)
     sealed = proved.input + seal_of(context, fleet, member, seal_key, bid.salt)
     assert (bid.proofs, row) == ([proved.proof], Row.sum(40, [sealed, *masks[2:]], masks[:2]).data)
 

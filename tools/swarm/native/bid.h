@@ -1,5 +1,5 @@
 /* A home's proof and its hidden row, by the product's own arithmetic. A test holds them to the bytes of
- * `hushgrid_testbed.emulated_proof.prove_openly`, `hushgrid.proof.seal` and `SecretEdge.mask`. */
+ * `hushgrid_testbed.emulated_proof.prove_openly`, `salt_of`, `hushgrid.proof.seal` and `SecretEdge.mask`. */
 #pragma once
 #include <math.h>
 
@@ -7,7 +7,7 @@
 #include "multiples.h"
 #include "prover.h"
 
-enum { SEAL_BITS = 100, SECRET_ROUNDS = 3 };
+enum { SEAL_BITS = 100, SECRET_ROUNDS = 3, SALT_BYTES = 32 };
 static const int MASK_BITS[SECRET_ROUNDS] = {106, 104, 102};
 
 /* As `Member.entry`. */
@@ -17,11 +17,16 @@ typedef struct {
     u8 agents[HASH_BYTES];
 } member;
 
+/* As `bidding.packed` writes it. */
+typedef struct __attribute__((packed)) {
+    u64 number;
+    u8 layer, seed[KEY_BYTES];
+} edge;
+
 /* What all proofs of one shape share: see `emulated_proof.fixed_parts`. */
 typedef struct {
     shape shape;
     const u8 *on_falls, *on_roots, *draws, *base;
-    bool portable;
 } fixed_parts;
 
 /* As `round_bid`, but its time may depend on the bid. */
@@ -48,29 +53,41 @@ static const table *places_in(table **tables, const u8 *points, int index, int b
 }
 
 /* Every blinding is one, so each sum starts from B. */
-static void write_from_base(u8 out[POINT_BYTES], const fixed_parts *fixed, const step *steps, const step *end) {
+static point sum_from_base(const fixed_parts *fixed, const step *steps, const step *end) {
     addend base;
     point sum = IDENTITY;
     read_point(&base, fixed->base);
     add_addend(&sum, &base);
-    add_steps(&sum, steps, end, fixed->portable);
-    write_point(out, &sum);
+    add_steps(&sum, steps, end, is_portable);
+    return sum;
 }
 
-static void write_open_commitment(u8 out[POINT_BYTES], const fixed_parts *fixed, const witness *w, u64 rating) {
+static point open_commitment(const fixed_parts *fixed, const witness *w, u64 rating) {
     step steps[places_of(64) * w->shape.probes], *end = steps;
     for (int k = 0; k < w->shape.probes; k++) {
         u64 fall = fall_at(w, k), less = k ? 0 : rating, size = fall < less ? less - fall : fall - less;
         if (size) end = list_steps(end, places_in(of_falls, fixed->on_falls, k, 64), size, fall < less);
     }
-    write_from_base(out, fixed, steps, end);
+    return sum_from_base(fixed, steps, end);
 }
 
-static void write_open_t1(u8 out[POINT_BYTES], const fixed_parts *fixed, const witness *w) {
+static point open_t1(const fixed_parts *fixed, const witness *w) {
     step steps[places_of(32) * w->shape.roots], *end = steps;
     for (int j = 0; j < w->shape.roots; j++)
         if (root(w, j)) end = list_steps(end, places_in(of_roots, fixed->on_roots, j, 32), root(w, j), false);
-    write_from_base(out, fixed, steps, end);
+    return sum_from_base(fixed, steps, end);
+}
+
+static void write_scaled(u8 out[POINT_BYTES], const point *p, field by) {
+    field_write(out, field_mul(p->x, by));
+    field_write(out + POINT_BYTES / 2, field_mul(p->y, by));
+}
+
+/* As `write_point` twice, with one inversion. */
+static void write_both(u8 p_out[POINT_BYTES], point p, u8 q_out[POINT_BYTES], point q) {
+    field inverse = field_invert(field_mul(p.z, q.z));
+    write_scaled(p_out, &p, field_mul(inverse, q.z));
+    write_scaled(q_out, &q, field_mul(inverse, p.z));
 }
 
 /* Writes the proof, and the input row. The bid has a power for each probe, within the member's rating. */
@@ -81,9 +98,8 @@ static void prove_openly(u8 *proof, u8 *row, const fixed_parts *fixed, const u8 
     round_openly(roots, s, who, bid_kw);
     witness w = {*s, roots, fixed->draws};
 
-    write_open_commitment(proof + C_AT, fixed, &w, who->rating);
+    write_both(proof + C_AT, open_commitment(fixed, &w, who->rating), proof + T1_AT, open_t1(fixed, &w));
     sha256(state, PIECES({"C", 1}, {context, HASH_BYTES}, {who, sizeof *who}, {proof + C_AT, POINT_BYTES}));
-    write_open_t1(proof + T1_AT, fixed, &w);
     sha256(state, PIECES({"1", 1}, {state, HASH_BYTES}, {proof + T1_AT, POINT_BYTES}));
 
     scalar sums[TRIALS];
@@ -103,15 +119,39 @@ static void add_drawn(u8 *row, int probes, const u8 key[KEY_BYTES], int bits, bo
     add_row(row, drawn, probes, is_taken_off);
 }
 
+/* It is that of a home with no traits. */
+static void write_salt(u8 salt[SALT_BYTES], const u8 *input, int probes, const u8 pass[HASH_BYTES], piece own_secret,
+                       piece seal_key) {
+    u8 digest[HASH_BYTES], key[KEY_BYTES];
+    hmac(digest, own_secret.data, own_secret.size, PIECES({"salt", 4}, {pass, HASH_BYTES}, {input, CELL_BYTES * probes}));
+    hmac(key, seal_key.data, seal_key.size, PIECES({"salt", 4}, {pass, HASH_BYTES}));
+    seal_block(salt, key, load(digest, 15) << 8);
+}
+
 static void add_seal(u8 *row, int probes, const u8 pass[HASH_BYTES], const member *who, piece seal_key) {
     u8 key[KEY_BYTES];
     hmac(key, seal_key.data, seal_key.size, PIECES({"seal", 4}, {pass, HASH_BYTES}, {who, sizeof *who}));
     add_drawn(row, probes, key, SEAL_BITS, false);
 }
 
-static void add_mask(u8 *row, int probes, const u8 context[HASH_BYTES], piece seed, u64 edge, int layer, bool is_sender) {
-    u8 key[KEY_BYTES], round = layer % SECRET_ROUNDS;
-    hmac(key, seed.data, seed.size, PIECES({"edge", 4}, {context, HASH_BYTES}, {&edge, sizeof edge}));
-    hmac(key, key, sizeof key, PIECES({&round, 1}));
-    add_drawn(row, probes, key, MASK_BITS[round], is_sender);
+/* As `members.seal_of`: one seal under the key and the cell's name, and one under those and the salt. */
+static void add_seals(u8 *row, int probes, const u8 pass[HASH_BYTES], const member *who, piece seal_key, piece name,
+                      const u8 salt[SALT_BYTES]) {
+    u8 joined[seal_key.size + name.size + SALT_BYTES];
+    memcpy(mempcpy(mempcpy(joined, seal_key.data, seal_key.size), name.data, name.size), salt, SALT_BYTES);
+    add_seal(row, probes, pass, who, (piece){joined, sizeof joined - SALT_BYTES});
+    add_seal(row, probes, pass, who, (piece){joined, sizeof joined});
+}
+
+/* Returns false if none of the edges has that number. */
+static bool add_mask(u8 *row, int probes, const u8 context[HASH_BYTES], piece edges, u64 number, bool is_sender) {
+    for (const edge *e = edges.data; e < (const edge *)edges.data + edges.size / sizeof *e; e++) {
+        if (e->number != number) continue;
+        u8 key[KEY_BYTES], round = e->layer % SECRET_ROUNDS;
+        hmac(key, e->seed, sizeof e->seed, PIECES({"edge", 4}, {context, HASH_BYTES}, {&number, sizeof number}));
+        hmac(key, key, sizeof key, PIECES({&round, 1}));
+        add_drawn(row, probes, key, MASK_BITS[round], is_sender);
+        return true;
+    }
+    return false;
 }

@@ -1,10 +1,14 @@
-/* OpenSSL's hashes and ciphers. All homes share one context of each cipher, so a key takes only its bytes. */
+/* Hashes and ciphers. They are OpenSSL's, but for AES where `vaes.h` can run. No home keeps a cipher's state, so
+ * a key takes only its bytes. */
 #pragma once
 #define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init is several times faster to start than its successor */
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include "base.h"
+#ifdef __x86_64__
+#include "vaes.h"
+#endif
 
 enum { HASH_BYTES = 32, KEY_BYTES = 32, NONCE_BYTES = 12, TAG_BYTES = 16, HASH_BLOCK_BYTES = 64 };
 
@@ -41,38 +45,87 @@ static void hmac(u8 out[HASH_BYTES], const u8 *key, size_t key_size, const piece
     sha256(out, PIECES({pad, sizeof pad}, {inner, sizeof inner}));
 }
 
-static EVP_CIPHER_CTX *aes128_gcm, *aes256_gcm, *aes256_ctr;
+static bool is_portable; /* as `hushgrid.proof.curve.PORTABLE` */
+
+typedef struct {
+    int key_bytes;
+    EVP_CIPHER_CTX *ctr, *gcm;
+} cipher;
+
+static cipher aes128 = {16}, aes256 = {32};
 
 static void start_ciphers(void) {
-    EVP_EncryptInit_ex(aes128_gcm = EVP_CIPHER_CTX_new(), EVP_aes_128_gcm(), NULL, NULL, NULL);
-    EVP_EncryptInit_ex(aes256_gcm = EVP_CIPHER_CTX_new(), EVP_aes_256_gcm(), NULL, NULL, NULL);
-    EVP_EncryptInit_ex(aes256_ctr = EVP_CIPHER_CTX_new(), EVP_aes_256_ctr(), NULL, NULL, NULL);
+    EVP_EncryptInit_ex(aes128.gcm = EVP_CIPHER_CTX_new(), EVP_aes_128_gcm(), NULL, NULL, NULL);
+    EVP_EncryptInit_ex(aes256.gcm = EVP_CIPHER_CTX_new(), EVP_aes_256_gcm(), NULL, NULL, NULL);
+    EVP_EncryptInit_ex(aes128.ctr = EVP_CIPHER_CTX_new(), EVP_aes_128_ctr(), NULL, NULL, NULL);
+    EVP_EncryptInit_ex(aes256.ctr = EVP_CIPHER_CTX_new(), EVP_aes_256_ctr(), NULL, NULL, NULL);
+}
+
+/* Counter mode, in place. The counter's last 32 bits must not run over. */
+static void add_stream(const cipher *aes, const u8 *key, const void *counter, void *text, int size) {
+#ifdef VAES
+    if (!is_portable && has_vaes()) {
+        round_keys keys;
+        expand_key(&keys, key, aes->key_bytes);
+        return xor_stream(&keys, counter, text, size);
+    }
+#endif
+    EVP_EncryptInit_ex(aes->ctr, NULL, NULL, key, counter);
+    EVP_EncryptUpdate(aes->ctr, text, &size, text, size);
 }
 
 /* As `hushgrid.proof.curve.stream`. */
 static void stream(u8 *out, const u8 key[KEY_BYTES], int size) {
-    static const u8 first_block[16] = {[15] = 2};
-    memset(out, 0, size);
-    EVP_EncryptInit_ex(aes256_ctr, NULL, NULL, key, first_block);
-    EVP_EncryptUpdate(aes256_ctr, out, &size, out, size);
+    add_stream(&aes256, key, (u8[16]){[15] = 2}, memset(out, 0, size), size);
 }
 
-/* A packet is a header, its text and a tag. This encrypts the text in place, and writes the tag. */
-static void seal_packet(EVP_CIPHER_CTX *gcm, const u8 *key, const u8 *nonce, u8 *packet, int header, int text) {
-    int written;
-    EVP_EncryptInit_ex(gcm, NULL, NULL, key, nonce);
-    EVP_EncryptUpdate(gcm, NULL, &written, packet, header);
-    EVP_EncryptUpdate(gcm, packet + header, &written, packet + header, text);
-    EVP_EncryptFinal_ex(gcm, packet + header + text, &written);
-    EVP_CIPHER_CTX_ctrl(gcm, EVP_CTRL_AEAD_GET_TAG, TAG_BYTES, packet + header + text);
+static u128 encrypted_block(const u8 key[16], u128 plain) {
+    u128 out = 0;
+    add_stream(&aes128, key, &plain, &out, sizeof out);
+    return out;
 }
 
-/* Decrypts the text in place, and returns whether the tag is true. */
-static bool open_packet(EVP_CIPHER_CTX *gcm, const u8 *key, const u8 *nonce, u8 *packet, int header, int text) {
+static u128 byte_swapped(u128 n) { return (u128)__builtin_bswap64(n) << 64 | __builtin_bswap64(n >> 64); }
+
+/* AES-SIV of exactly one block, with no associated data (RFC 5297). */
+static void seal_block(u8 out[32], const u8 key[KEY_BYTES], u128 plain) {
+    u128 of_zero = byte_swapped(encrypted_block(key, 0)), subkey = byte_swapped(of_zero << 1 ^ (of_zero >> 127) * 0x87);
+    u128 tag = encrypted_block(key, plain ^ encrypted_block(key, subkey) ^ subkey);
+    u128 text = plain ^ encrypted_block(key + 16, tag & ~((u128)0x8000000080 << 64));
+    memcpy(mempcpy(out, &tag, sizeof tag), &text, sizeof text);
+}
+
+/* A packet is a header, its text and a tag. GCM seals or opens the text in place. Returns whether the tag is true. */
+static bool pass_through_gcm(const cipher *aes, bool seals, const u8 *key, const u8 *nonce, u8 *packet, int header,
+                             int text) {
+    u8 *tag = packet + header + text;
+#ifdef VAES
+    if (!is_portable && has_vaes()) {
+        round_keys keys;
+        u8 for_tag[16] = {[15] = 1}, for_text[16] = {[15] = 2}, true_tag[TAG_BYTES];
+        memcpy(for_tag, nonce, NONCE_BYTES);
+        memcpy(for_text, nonce, NONCE_BYTES);
+        expand_key(&keys, key, aes->key_bytes);
+        if (!seals) write_tag(true_tag, &keys, for_tag, packet, header, text);
+        xor_stream(&keys, for_text, packet + header, text);
+        if (seals) write_tag(tag, &keys, for_tag, packet, header, text);
+        return seals || !memcmp(tag, true_tag, TAG_BYTES);
+    }
+#endif
     int written;
-    EVP_DecryptInit_ex(gcm, NULL, NULL, key, nonce);
-    EVP_DecryptUpdate(gcm, NULL, &written, packet, header);
-    EVP_DecryptUpdate(gcm, packet + header, &written, packet + header, text);
-    EVP_CIPHER_CTX_ctrl(gcm, EVP_CTRL_AEAD_SET_TAG, TAG_BYTES, packet + header + text);
-    return EVP_DecryptFinal_ex(gcm, packet + header + text, &written) > 0;
+    EVP_CipherInit_ex(aes->gcm, NULL, NULL, key, nonce, seals);
+    EVP_CipherUpdate(aes->gcm, NULL, &written, packet, header);
+    EVP_CipherUpdate(aes->gcm, packet + header, &written, packet + header, text);
+    if (!seals) EVP_CIPHER_CTX_ctrl(aes->gcm, EVP_CTRL_AEAD_SET_TAG, TAG_BYTES, tag);
+    bool is_true = EVP_CipherFinal_ex(aes->gcm, tag, &written) > 0;
+    if (seals) EVP_CIPHER_CTX_ctrl(aes->gcm, EVP_CTRL_AEAD_GET_TAG, TAG_BYTES, tag);
+    return is_true;
+}
+
+static void seal_packet(const cipher *aes, const u8 *key, const u8 *nonce, u8 *packet, int header, int text) {
+    pass_through_gcm(aes, true, key, nonce, packet, header, text);
+}
+
+static bool open_packet(const cipher *aes, const u8 *key, const u8 *nonce, u8 *packet, int header, int text) {
+    return pass_through_gcm(aes, false, key, nonce, packet, header, text);
 }

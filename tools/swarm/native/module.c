@@ -255,40 +255,37 @@ static PyObject *py_poll(PyObject *self, PyObject *longest) {
 
 /* Bids */
 
-static PyObject *py_prove(PyObject *self, PyObject *args) {
-    int probes, each, portable;
-    piece on_falls, on_roots, draws, base, context, entry, key;
-    Py_buffer bid_kw;
-    if (!PyArg_ParseTuple(args, "(iiO&O&O&O&)O&O&O&y*p", &probes, &each, to_piece, &on_falls, to_piece, &on_roots, to_piece,
-                          &draws, to_piece, &base, to_piece, &context, to_piece, &entry, to_piece, &key, &bid_kw,
-                          &portable))
-        return NULL;
-    fixed_parts fixed = {shape_of(NULL, probes, each), on_falls.data, on_roots.data, draws.data, base.data, portable};
-    u8 proof[proof_bytes(&fixed.shape)], row[row_bytes(probes)];
-    prove_openly(proof, row, &fixed, context.data, entry.data, key.data, bid_kw.buf);
-    PyBuffer_Release(&bid_kw);
-    return Py_BuildValue("y#y#", proof, sizeof proof, row, sizeof row);
+static PyObject *py_keep_portable(PyObject *self, PyObject *is_wanted) {
+    is_portable = PyObject_IsTrue(is_wanted);
+    Py_RETURN_NONE;
 }
 
-static PyObject *py_hide(PyObject *self, PyObject *args) {
-    piece input, pass, context, entry, secret;
-    PyObject *seal_keys, *edges;
-    if (!PyArg_ParseTuple(args, "O&O&O&O&O!O!", to_piece, &input, to_piece, &pass, to_piece, &context, to_piece, &entry,
-                          &PyList_Type, &seal_keys, &PyList_Type, &edges))
+static PyObject *py_bid(PyObject *self, PyObject *args) {
+    int probes, each;
+    piece on_falls, on_roots, draws, base, pass, context, name, entry, key, own_secret, seal_key, edges;
+    unsigned long long host;
+    PyObject *out, *into;
+    Py_buffer bid_kw;
+    if (!PyArg_ParseTuple(args, "(iiO&O&O&O&)(O&O&O&)O&O&O&O&O&KO!O!y*", &probes, &each, to_piece, &on_falls, to_piece,
+                          &on_roots, to_piece, &draws, to_piece, &base, to_piece, &pass, to_piece, &context, to_piece,
+                          &name, to_piece, &entry, to_piece, &key, to_piece, &own_secret, to_piece, &seal_key, to_piece,
+                          &edges, &host, &PyList_Type, &out, &PyList_Type, &into, &bid_kw))
         return NULL;
-    int probes = (input.size - SCALAR_BYTES) / CELL_BYTES, layer, is_sender;
-    unsigned long long edge;
-    u8 row[input.size];
-    memcpy(row, input.data, input.size);
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(seal_keys); i++) {
-        if (!to_piece(PyList_GET_ITEM(seal_keys, i), &secret)) return NULL;
-        add_seal(row, probes, pass.data, entry.data, secret);
+    fixed_parts fixed = {shape_of(NULL, probes, each), on_falls.data, on_roots.data, draws.data, base.data};
+    u8 proof[proof_bytes(&fixed.shape)], row[row_bytes(probes)], salt[SALT_BYTES];
+    prove_openly(proof, row, &fixed, context.data, entry.data, key.data, bid_kw.buf);
+    PyBuffer_Release(&bid_kw);
+    write_salt(salt, row, probes, pass.data, own_secret, seal_key);
+    add_seals(row, probes, pass.data, entry.data, seal_key, name, salt);
+    for (int is_sender = 0; is_sender <= 1; is_sender++) {
+        PyObject *neighbours = is_sender ? out : into;
+        for (Py_ssize_t i = 0; i < PyList_GET_SIZE(neighbours); i++) {
+            u64 other = PyLong_AsLong(PyList_GET_ITEM(neighbours, i));
+            if (!add_mask(row, probes, context.data, edges, is_sender ? host << 24 | other : other << 24 | host, is_sender))
+                return PyErr_Format(PyExc_KeyError, "no seed is shared with neighbour %d", (int)other);
+        }
     }
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(edges); i++) {
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(edges, i), "O&Kip", to_piece, &secret, &edge, &layer, &is_sender)) return NULL;
-        add_mask(row, probes, context.data, secret, edge, layer, is_sender);
-    }
-    return PyBytes_FromStringAndSize((const char *)row, sizeof row);
+    return Py_BuildValue("y#y#y#", proof, sizeof proof, salt, sizeof salt, row, sizeof row);
 }
 
 #define TAKING_ONE(name) {#name, py_##name, METH_O, NULL}
@@ -298,7 +295,7 @@ static PyMethodDef functions[] = {
     TAKING_SEVERAL(start),       TAKING_SEVERAL(lay_line),   TAKING_SEVERAL(dial),        TAKING_SEVERAL(write),
     TAKING_ONE(hang_up),         TAKING_ONE(crash),          TAKING_SEVERAL(stall),       TAKING_ONE(quiet_since),
     TAKING_SEVERAL(add_session), TAKING_SEVERAL(session_id), TAKING_SEVERAL(end_session), TAKING_SEVERAL(say),
-    TAKING_SEVERAL(send),        TAKING_ONE(poll),           TAKING_SEVERAL(prove),       TAKING_SEVERAL(hide),
+    TAKING_SEVERAL(send),        TAKING_ONE(poll),           TAKING_SEVERAL(bid),         TAKING_ONE(keep_portable),
     TAKING_SEVERAL(want_every_beacon),
     {0},
 };

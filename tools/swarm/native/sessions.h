@@ -55,7 +55,7 @@ static void seal_part(session *s, u8 *part, const u8 *piece, size_t size, bool i
     part_header header = {'P', {0}, is_first, is_last, __builtin_bswap64(s->parts_sent++)};
     memcpy(header.session, s->id, SESSION_ID_BYTES);
     memcpy(mempcpy(part, &header, sizeof header), piece, size);
-    seal_packet(aes256_gcm, s->sending_key, part + NONCE_AT, part, sizeof header, size);
+    seal_packet(&aes256, s->sending_key, part + NONCE_AT, part, sizeof header, size);
 }
 
 /* Returns the frame that this part completes, with no data if there is none. It lasts until the next part. */
@@ -63,7 +63,7 @@ static piece open_part(session *s, u8 *part, size_t size) {
     const part_header *header = (const part_header *)part;
     piece text = {part + sizeof *header, size - PART_OVERHEAD_BYTES};
     if (header->is_first) clear(&s->frame);
-    if (!open_packet(aes256_gcm, s->receiving_key, part + NONCE_AT, part, sizeof *header, text.size)) return (piece){0};
+    if (!open_packet(&aes256, s->receiving_key, part + NONCE_AT, part, sizeof *header, text.size)) return (piece){0};
     if (header->is_first && header->is_last) return text;
     append(&s->frame, text.data, text.size);
     return header->is_last ? (piece){s->frame.data, s->frame.size} : (piece){0};

@@ -87,7 +87,7 @@ static void seal_records(tls *end, bytes *sealed, const u8 *plain, size_t size) 
         memcpy(record + RECORD_HEADER_BYTES, plain + at, text);
         record[RECORD_HEADER_BYTES + text] = APPLICATION_DATA;
         next_nonce(nonce, &end->sending);
-        seal_packet(aes128_gcm, end->sending.key, nonce, record, RECORD_HEADER_BYTES, text + 1);
+        seal_packet(&aes128, end->sending.key, nonce, record, RECORD_HEADER_BYTES, text + 1);
     }
 }
 
@@ -100,7 +100,7 @@ static bool open_records(tls *end, bytes *sealed, bytes *plain) {
         if (at + RECORD_HEADER_BYTES + body > sealed->size) break;
         next_nonce(nonce, &end->receiving);
         if (text < 0) return false;
-        if (!open_packet(aes128_gcm, end->receiving.key, nonce, record, RECORD_HEADER_BYTES, text + 1)) return false;
+        if (!open_packet(&aes128, end->receiving.key, nonce, record, RECORD_HEADER_BYTES, text + 1)) return false;
         if (record[RECORD_HEADER_BYTES + text] == APPLICATION_DATA) append(plain, record + RECORD_HEADER_BYTES, text);
         at += RECORD_HEADER_BYTES + body;
     }
