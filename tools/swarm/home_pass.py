@@ -1,7 +1,6 @@
 """One plan of one pass at one home. It says what the product's `DevicePass` says, and as soon."""
 
 from collections.abc import Callable
-from functools import cached_property
 from typing import cast
 
 from hushgrid.proof.curve import native as proofs
@@ -20,6 +19,12 @@ Send = Callable[[int, m.Message], None]
 
 
 class HomePass:
+    __slots__ = (
+        "_bid_kw", "_box", "_branches", "_edges", "_evidence", "_exchange", "_fleet", "_had_the_last_call",
+        "_has_left", "_has_waited", "_host", "_is_examined", "_keys", "_number", "_prover", "_role", "_row",
+        "_send", "_sent_in", "_server", "_shown", "_wait_s", "plan",
+    )  # fmt: skip
+
     def __init__(
         self, box: Box, cell: Cell, keys: Keys, send: Send, server: int, begin: m.Begin, exchange: Exchange
     ) -> None:
@@ -43,6 +48,7 @@ class HomePass:
         """By their first host: its children's, and then its own."""
         self._has_waited = self._had_the_last_call = self._is_examined = self._has_left = False
         self._evidence: m.Evidence | None = None
+        self._shown: Masking | None = None
         self._number = 0
         self._sent_in: dict[int | str, int] = {}
         """The number of the `HandIn` that last had its bid, its row, or a host's branch."""
@@ -102,10 +108,11 @@ class HomePass:
             self._evidence = m.Evidence(self._masking.commitments(), given)
             self.answer(m.Ask(self.plan, 0, evidence=True))
 
-    @cached_property
+    @property
     def _masking(self) -> Masking:
         """Most homes are never asked to show anything."""
-        return Masking(self._prover.context, self._exchange.prepared(), self._role)
+        self._shown = self._shown or Masking(self._prover.context, self._exchange.prepared(), self._role)
+        return self._shown
 
     # What it hears.
 
