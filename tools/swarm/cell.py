@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -10,6 +10,7 @@ from cryptography import x509
 
 from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.directory import open_directory
+from hushgrid.fleet.directory.bundle import Bundle
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import public_key
 from hushgrid.fleet.names import Peer
@@ -32,6 +33,8 @@ from hushgrid_testbed.cluster.roster import CellRoster
 from .bidding import Prover, curves_kw
 from .keys import Keys
 from .peers import number_of
+
+_NO_DIRECTORY = Bundle().encode()
 
 
 class Place(NamedTuple):
@@ -62,6 +65,7 @@ class Cell(ListedKeys):
         issuer = public_key(x509.load_der_x509_certificate(authority))
         super().__init__(directory := open_directory(roster.directory, issuer))
         self.authority = authority
+        self._open_directory = partial(open_directory, authority=issuer, held=directory)
         self.fleet = fleet = directory.fleet
         self.homes = [Keys(each, directory) for each in roster.homes]
         self.brokers = directory.brokers_of(number := fleet.cell_number)
@@ -78,6 +82,7 @@ class Cell(ListedKeys):
         self.usual_places = self._draw_places(())
         self._places = lru_cache(maxsize=1)(self._draw_places)
         self.bids = lru_cache(maxsize=3)(self._read_bids)
+        self.holds = lru_cache(maxsize=4)(self._is_no_newer)
         self.excerpt = lru_cache(maxsize=64)(self._open_record)
         self.own_price = lru_cache(maxsize=8)(self._work_out_price)
 
@@ -113,6 +118,9 @@ class Cell(ListedKeys):
     def _read_bids(self, interval: int) -> Frozen:
         """Returns the scenario's bids, within the homes' ratings and terms."""
         return self._bidding.read_for_holding(interval, self._numbers, None)
+
+    def _is_no_newer(self, signed: bytes) -> bool:
+        return signed == _NO_DIRECTORY or self._open_directory(signed).fleet.version <= self.fleet.version
 
     def _open_record(self, body: bytes) -> Excerpt:
         (record,) = open_records([body], self._membership)

@@ -167,6 +167,8 @@ class Home:
             self._own_price.hear(m.Ratio(message.pass_id, Mass.sum(map(Mass.read, message.cells)).to_bytes()))
         elif isinstance(message, m.Summon):
             self.box.once_saved(self._say_hello, server, message)
+        elif isinstance(message, m.NewDirectory) and self.lasting.cell.holds(message.signed):
+            self.box.once_saved(self._acknowledge, server)
         elif isinstance(message, m.SignedHead):
             self._awaits_the_head = False
         elif not isinstance(message, m.SignedTime):

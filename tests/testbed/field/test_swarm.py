@@ -1,10 +1,14 @@
 """The load generator, against the product's own code and its servers."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.consensus.masks import SecretEdge, edge_number
 from hushgrid.consensus.members import seal_of
@@ -13,13 +17,16 @@ from hushgrid.consensus.salts import salt_of
 from hushgrid.market.traits import Traits
 from hushgrid.proof import Context, Member, Row
 from hushgrid.proof.keys import key_pair
+from hushgrid.protocol import messages as m
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.cluster.prepare import Options
+from hushgrid_testbed.cluster.roster import CellRoster
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.swarm import with_the_swarm
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import Recipe, generate
+from tests.fleet.support import Signer
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines
 from tools.swarm import build
 
@@ -71,6 +78,30 @@ def test_its_proof_and_its_row_are_the_emulators_to_the_byte(
     assert bid.salt == salt_of(context, proved.input, Traits.NONE, secret, seal_key)
     sealed = proved.input + seal_of(context, fleet, member, seal_key, bid.salt)
     assert (bid.proofs, row) == ([proved.proof], Row.sum(40, [sealed, *masks[2:]], masks[:2]).data)
+
+
+@pytest.mark.slow
+def test_a_directory_that_it_holds_is_acknowledged_and_a_newer_one_is_named() -> None:
+    from tools.swarm.box import Box, Timers
+    from tools.swarm.cell import Cell
+    from tools.swarm.compiled import native
+    from tools.swarm.home import Home, Lasting
+
+    signer, street = Signer(), Mock()
+    name, day = x509.Name([]), datetime(2020, 1, 1, tzinfo=UTC)
+    authority = x509.CertificateBuilder(name, name, signer.public, 1, day, day).sign(signer.key, None)
+    held = signer.opened()
+    cell = Cell(CellRoster(held.for_hosts(1), []), authority.public_bytes(Encoding.DER), Mock())
+    home = Home(street, Box(Timers(), 0, 0.0), Lasting(cell, Mock(number=1), Mock(), 0.0, 0.0, 0.0, None))
+
+    for signed in (held.for_hosts(1), held.for_hosts(1, held.fleet.version)):
+        home.take_event(native.FRAME, -2, m.encode(m.NewDirectory(signed)))
+    answers = [m.decode(call.args[1]) for call in street.frame_faults.send.call_args_list]
+    assert [(type(each), each.version) for each in answers] == [(m.Acted, cell.fleet.version)] * 2
+
+    signer.sign(signer.changed(1, cohort=np.ones(4, np.int32)))
+    with pytest.raises(NotImplementedError, match="NewDirectory"):
+        home.take_event(native.FRAME, -2, m.encode(m.NewDirectory(signer.opened().for_hosts(1))))
 
 
 def test_every_cell_keeps_a_hundredth_of_its_homes_for_the_products_code() -> None:
