@@ -91,13 +91,18 @@ IFMA static void add_steps_in_lanes(point *sum, const step *steps, const step *e
         }
         add_parts8(&p, plus, minus, mul8(p.t, carry8(product)), add8(p.z, p.z));
     }
-    for (int lane = 0; lane < LANES; lane++) {
-        u64 words[POINT_WORDS];
-        point of_lane;
-        for (int w = 0; w < POINT_WORDS; w++) words[w] = p.word[w][lane];
-        memcpy(&of_lane, words, sizeof of_lane);
-        add_point(sum, &of_lane);
+    for (u64 gap = LANES / 2; gap; gap /= 2) {
+        point8 other;
+        lanes across = (lanes){0, 1, 2, 3, 4, 5, 6, 7} ^ gap;
+        for (int w = 0; w < POINT_WORDS; w++)
+            other.word[w] = (lanes)_mm512_permutexvar_epi64((__m512i)across, (__m512i)p.word[w]);
+        add_point8(&p, &other);
     }
+    u64 words[POINT_WORDS];
+    point of_all;
+    for (int w = 0; w < POINT_WORDS; w++) words[w] = p.word[w][0];
+    memcpy(&of_all, words, sizeof of_all);
+    add_point(sum, &of_all);
 }
 #else
 #define add_steps_in_lanes add_steps_portably
