@@ -36,8 +36,31 @@ on 32 AMD EPYC cores that other work kept at a load of 20 to 50. Each is one run
 The three in the middle were measured side by side, as four processes of one run. What remains is flat: about two fifths Python, a quarter the kernel,
 and an eighth each the proof and OpenSSL. Moving the pass itself to C might reach 0.2, which is the prototype's figure and a proof.
 
+### A second round
+
+At 50,000 homes the swarm had become the largest user of CPU. A profile at 5,000 homes gave 37% to Python, 26% to the kernel, 13% to OpenSSL and 13% to
+its own C. The machine was at a load of 10 to 25, so these figures are rough.
+
+| change | measured | before | after |
+|---|---|---|---|
+| AES-GCM and counter mode on AVX-512, where there is that | sealing 100 bytes under a new key | 0.56 µs | 0.13 µs |
+| | sealing 2,000 bytes | 1.23 µs | 0.62 µs |
+| That, with the salt in C, one inversion for two points, and edges packed before the gate | a bid with 40 probes and 12 edges, in a warm cache | 48 to 61 µs | 36 to 37 µs |
+| The lanes of a sum are added up in three steps | likewise | 36 to 37 µs | 34 to 36 µs |
+| All but the last | CPU ms for a home, from the first `Begin` to the record, in four intervals | 0.82, 0.38, 0.54, 0.45 | 0.61, 0.29, 0.44, 0.36 |
+| | CPU ms for a home, in the whole of those intervals | 1.31, 0.84, 0.93, 0.81 | 1.10, 0.74, 0.83, 0.74 |
+
+The last two rows are two processes of one run, side by side. **A second run did not show as much.** It had the versions in other processes, and the new one
+was being profiled in its last interval: 0.69, 0.31, 0.48 and 0.64 before, and 0.60, 0.26, 0.45 and 0.65 after. So the gain up to the record is
+somewhere from a tenth to a fifth, and the aim of 0.12 ms a pass is still missed. It has not been measured at 50,000 homes.
+
+In a run, a home now takes about 75 µs to make and send its bid, 23 for a `Begin`, 10 for a `Branch`, 9 for an `Echo`, 23 for a `Commit` and 15 for a `Ratio`.
+That leaves out the sockets. The kernel has a third of the whole, and `send` alone 19%, since on loopback it also does the receiver's part of TCP.
+
 ## What failed, and wrong guesses
 
+- **Prefetching a home's Python objects gained nothing.** Each poll fetched some 25 objects of every home that had an event. With that on for every other home
+  of a process, a bid took 2% less, a `Begin` 10% more, and an `Echo` and a `Branch` up to 7% less. It was dropped.
 - **We guessed that Python would cost 3 µs a message. It costs about 11,** though few lines run. Each message is for a home that is in no cache.
 - **Proofs first shared one queue with the timers.** With 50,000 homes on eight busy cores, 106 of 2,918 chances of far homes were lost. Their delayed packets waited
   behind thousands of proofs, while near homes echoed at once. Proofs now give way to timers. On 32 idle cores none of 3,928 was then lost; the starved run was not repeated.
