@@ -76,8 +76,9 @@ What is left is one patience, and then a far neighbour's key, which takes 0.6 s.
   hiccup. It now gets its usual patience back if it answered within 3 s.
 - **Taking round trips from this interval's seeds alone.** At 50,000 homes on one machine the seeds queue for longer than a far home's
   0.6 s, so far homes looked near, and 5.3% of them were left out. The least reading is now kept, and a long one is taken again.
-- **Starting every patience anew for any host that paid after the clock had stood.** It stands while the bids come in, so each slow
-  disk did that, and a dead home cost 3.1 s at 10,000 homes. Only time that stood for want of echoes now counts for this.
+- **Starting a patience anew only after time that stood for want of echoes.** The clock also stands while the bids come in, so each slow
+  disk that pays afterwards starts every patience anew, and a dead home cost 3.1 s at 10,000 homes. But without that, trees lost
+  their children in a queue, and one run at 50,000 homes left out 3.7% of the far homes, against 1.0%. It is taken back, and still open.
 - **Asking a far neighbour for a suspect's keys in advance** would hide its 0.6 s. It was not built, since it shows the key of an edge
   between two live homes.
 

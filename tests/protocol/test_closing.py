@@ -95,10 +95,3 @@ def test_and_again_whenever_one_of_those_that_an_outage_took_comes_back():
 
     after_s, _ = given_up(lambda host, now: host > 2 and now > 5, others_owe=still_away)
     assert 7.5 < after_s < 7.8
-
-
-def test_but_not_when_one_pays_that_was_only_slower_than_a_crowd_at_work():
-    def at_work(now):
-        return HOSTS if now < 1.5 else {1} if now < 2.3 else set()
-
-    assert given_up(others_owe=at_work)[0] < 2.7

@@ -58,6 +58,8 @@ class Setting:
     plan: Plan
     seed_hashes: dict[int, bytes]
     extra_trips_s: dict[int, float]
+    allowed_trips_s: dict[int, float]
+    """The same, but for a patience. A long usual trip may be only a queue, which far hosts were spared."""
     pace: Pace
     homes: Ints
     """By host: those that may take part."""
@@ -302,7 +304,7 @@ class CellPass:
         rows += len(role.children) if role and self._examination else 0
         weight = setting.pace.weight(self._fleet, host, setting.were_left_out.get(host))
         usual = setting.pace.patience(
-            self._fleet, host, weight, setting.extra_trips_s[host], probes, rows * is_sending
+            self._fleet, host, weight, setting.allowed_trips_s[host], probes, rows * is_sending
         )
         if is_bidding and not is_behind and not (setting.is_a_look and weight == USUAL):
             return usual._replace(work_s=usual.work_s + 2 * timeouts.A_HOMES_WORK_S * self._is_saving(host))

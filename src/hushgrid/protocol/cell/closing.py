@@ -43,7 +43,7 @@ class Clock(NamedTuple):
     asking_s: float = 0.0
     """Asks go by this. It also runs while a crowd is waited for, since their asks may have been lost."""
     stood_s: float = 0.0
-    """All the real time that has not been counted for want of echoes."""
+    """All the real time that has not been counted."""
     crowd_s: float = 0.0
     """For how long a crowd has been missing, less the time for which none has been."""
     outage_s: float = 0.0
@@ -67,7 +67,7 @@ def after(clock: Clock, echoed: Turnout, paid: Turnout, passed_s: float, spare_s
         crowd_s, counts = min(crowd_s, CROWD_S) + TICK_S, crowd_s >= min(CROWD_S, spare_s)
     counted_s = TICK_S * counts
     asking_s = counted_s or TICK_S * _ASKING_PACE[paid] * (echoed is not Turnout.FEW)
-    stood_s = max(0.0, passed_s - max(counted_s, TICK_S * (echoed is Turnout.NEARLY_ALL)))
+    stood_s = max(0.0, passed_s - counted_s)
     return Clock(
         clock.counted_s + counted_s, clock.asking_s + asking_s, clock.stood_s + stood_s, crowd_s, outage_s
     )
@@ -92,7 +92,6 @@ class Debt(NamedTuple):
     """How many it has left unanswered."""
     ask_at_s: float
     stood_s: float
-    """When it was last heard, or else first asked."""
 
 
 Verdict = Literal["silent", "overdue"]

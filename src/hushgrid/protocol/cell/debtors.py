@@ -73,7 +73,7 @@ class Debtors:
         clock = self.clock
         if not has_paid:
             pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, self._patience(host))
-            self._debts[host] = Debt(debt.since_s, None, 0, clock.asking_s + pause_s, clock.stood_s)
+            self._debts[host] = Debt(debt.since_s, None, 0, clock.asking_s + pause_s, debt.stood_s)
         elif clock.stood_s > timeouts.A_HOMES_SILENCE and closing.has_come_back(
             debt, clock, self._patience(host)
         ):

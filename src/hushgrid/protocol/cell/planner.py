@@ -119,6 +119,7 @@ class Planner:
             plan=plan,
             seed_hashes=seed_hashes,
             extra_trips_s=extra_trips_s,
+            allowed_trips_s=self.preparation.extra_trips_s(most_usual_s=timeouts.PROMPT_S / 2),
             pace=self._pace,
             homes=roster.homes(),
             homes_needed=request.homes_needed,

@@ -122,10 +122,12 @@ class Preparation:
         if self._senders[host] <= message.heard.keys():
             self._lacking.pop(host, None)
 
-    def extra_trips_s(self) -> dict[int, float]:
+    def extra_trips_s(self, most_usual_s: float = math.inf) -> dict[int, float]:
         """Returns, by host, how much longer its round trip is than the usual one."""
         hosts, numbers = [*self._exchanges], self._fleet.host_numbers
-        return dict(zip(hosts, self._trips.extra_s([numbers[host] for host in hosts]), strict=True))
+        return dict(
+            zip(hosts, self._trips.extra_s([numbers[host] for host in hosts], most_usual_s), strict=True)
+        )
 
     def agreed(self) -> tuple[Edges, dict[int, bytes]]:
         """Returns the edges whose two ends hold the same seed, and the hash of each one's."""

@@ -26,8 +26,9 @@ class Trips:
         for host in self._least_s.keys() & hosts:
             self._least_s[host] += timeouts.A_HOMES_SILENCE
 
-    def extra_s(self, hosts: list[int]) -> list[float]:
-        """Returns how much longer the round trip of each is than that of the nearest of them."""
+    def extra_s(self, hosts: list[int], most_usual_s: float) -> list[float]:
+        """Returns how much longer the round trip of each is than the usual one of the nearest."""
         known_s = sorted(self._least_s[host] for host in hosts if host in self._least_s)
         usual_s = known_s[int(_USUAL_QUANTILE * len(known_s))] if known_s else 0.0
+        usual_s = min(usual_s, most_usual_s)
         return [max(0.0, self._least_s.get(host, 0.0) - usual_s) for host in hosts]
