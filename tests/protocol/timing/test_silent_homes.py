@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market.bids import Bids, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import FreezeBids, NotePass
 from hushgrid_testbed.faults.injection import Faults
@@ -18,6 +19,7 @@ from tests.protocol.street import (
     at_every_place,
     home_at,
     in_every_form,
+    usual_rows,
 )
 from tests.protocol.support import play_until
 
@@ -112,16 +114,26 @@ def test_the_cell_gets_a_dead_homes_row_or_the_keys_of_its_edges_but_never_both(
     assert not (rows and keys)
 
 
-def test_a_cell_that_never_gives_its_total_does_not_use_up_a_short_deadline():
+def without_a_cell(**terms) -> Street:
     def withhold(said):
         cells = said.cells.items()
         return replace(
             said, cells={c: replace(at, reply=None) if type(at.reply) is m.Summed else at for c, at in cells}
         )
 
-    street = Street("cells", deadline_s=30.0)
+    street = Street("cells", deadline_s=30.0, **terms)
     street.alter(Peer("concentrator", 1), m.CellStates, withhold)
-    assert street.outcomes == [("fresh", {*range(GENERATORS + 1, GENERATORS + HOMES, 2)})]
+    return street
+
+
+def test_a_cell_that_never_gives_its_total_does_not_use_up_a_short_deadline():
+    assert without_a_cell().outcomes == [("fresh", {*range(GENERATORS + 1, GENERATORS + HOMES, 2)})]
+
+
+def test_nor_does_it_give_a_surplus_that_its_homes_would_take_up():
+    must_run = [Row(unit, "unit", -10.0, -24.0, 40.0, 80.0) for unit in range(GENERATORS)]
+    street = without_a_cell(bids=Bids.from_rows([*must_run, *usual_rows()[GENERATORS:]]))
+    assert street.record.reason == "deadline"
 
 
 @pytest.mark.slow

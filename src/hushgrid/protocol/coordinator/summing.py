@@ -64,7 +64,7 @@ class Summing:
         self._lateness = Lateness(resources, cells, gate)
         self._own_passes = 0
         self._has_held = False
-        self._lacked_homes = False
+        self._lacked_homes = self._lacked_a_cell = False
         self._too_late: dict[int, Flags] = {}
         """By cell: the homes that the auditor would refuse, since sets only shrink."""
         self._new_homes: dict[int, Flags] = {}
@@ -107,6 +107,7 @@ class Summing:
                 elif is_good:
                     self.reason = "deadline"
                     self._cells.outage_at = -math.inf
+                    self._lacked_a_cell = bool(self._unheard())
                     sealed = SealedTotals.of(self._fleet, announce, self._search.window, proved)
                     liars = {host: why for each in self._summed.values() for host, why in each.liars.items()}
                     return replace(sealed, liars=liars)
@@ -251,6 +252,11 @@ class Summing:
             cell: each.total for cell, each in summed.items() if each.total and self._has_any(cell)
         }
         self._without_cover |= {cell: self._count_uncovered(cell, each) for cell, each in summed.items()}
+
+    @property
+    def lacks_a_cell(self) -> bool:
+        """Whether it has done without a cell that was late."""
+        return self.announce is not None and self._lacked_a_cell
 
     def _unheard(self) -> list[Fleet]:
         return [self._fleet.cell(cell) for cell in self._cells.asked.keys() - self._summed.keys()]
