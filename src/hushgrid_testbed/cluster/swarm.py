@@ -24,7 +24,7 @@ from hushgrid.system.forks import map_in_forks
 from hushgrid_testbed.cluster.provision import host_key
 from hushgrid_testbed.cluster.roster import CellRoster, Enrolled, Roster
 from hushgrid_testbed.cluster.run_folder import RunFolder
-from hushgrid_testbed.scenario.placement import PRODUCTS_SHARE
+from hushgrid_testbed.scenario.recipe import PRODUCTS_SHARE
 
 _TOOLS = Path(__file__).parents[3] / "tools"
 SWARM_ENV = {"PYTHONPATH": str(_TOOLS), "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}

@@ -9,10 +9,8 @@ from hushgrid.market.units import Flags, Index
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.field.faults import HOMES_A_SLOW_HOST
 from hushgrid_testbed.scenario.columns import table_path
+from hushgrid_testbed.scenario.recipe import PRODUCTS_SHARE
 from hushgrid_testbed.scenario.scenario import MAX_HOSTS, Scenario
-
-PRODUCTS_SHARE = 0.01
-"""Beside the swarm, at least so many of each cell's homes are emulated, and run the product's own code."""
 
 _FEWEST_HOSTS = 12  # a home's neighbours can be on different hosts, with some to spare for a stalled one
 _MOST_HOSTS = 32

@@ -17,6 +17,8 @@ from hushgrid_testbed.scenario.sample_homes import Block, Conditions, Homes
 
 PRICE_FLOOR, PRICE_CAP = -1000.0, 17500.0
 DEFAULT_MIN_SHARE = 0.75
+PRODUCTS_SHARE = 0.01
+"""Beside the swarm, at least so many of each cell's homes are emulated, and run the product's own code."""
 """What `hushgrid init` gives a deployment."""
 
 _DEVICES = ("base", "solar", "battery", "heat_pump", "ev", "unit")
