@@ -3,13 +3,11 @@
 import json
 import logging
 import random
-import ssl
 from collections.abc import Callable
 
 import msgspec
 
 from hushgrid.fleet.broker_access import QUEUE_GROUPS, beacon_subject, sparse_beacon_subject, subject
-from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport.beacon import BEACON_EVERY_S, Beacon
 from hushgrid.transport.broker_links import CONNECTED
@@ -27,19 +25,6 @@ _GO_BACK_SHARE = 0.2
 
 _read_beacon = msgspec.msgpack.Decoder(Beacon).decode
 log = logging.getLogger("hushgrid.swarm")
-
-
-def tls_group() -> str | None:
-    """Returns the key exchange that the product asks for here, if any. A broker's cost depends on it."""
-    named = []
-
-    class Noting(ssl.SSLContext):
-        def set_ecdh_curve(self, name: str, /) -> None:
-            super().set_ecdh_curve(name)
-            named.append(name)
-
-    tcp.tune_tls(Noting(ssl.PROTOCOL_TLS_CLIENT))
-    return named[0] if named else None
 
 
 class Broker:

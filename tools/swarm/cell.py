@@ -73,6 +73,8 @@ class Cell(ListedKeys):
         coordinators = () if number and directory.concentrators_in_service else directory.coordinators
         self.servers_to_call = [number_of(Peer("coordinator", each)) for each in range(len(coordinators))]
         """A concentrator is called only once it has been heard."""
+        self.last_heard: int | None = None
+        """The server that has last knocked at any of these homes, or sent it a beacon."""
         self._numbers = np.array([each.number for each in roster.homes], np.int32)
         self._membership = cast(Membership, self)
         self._bidding = Bidding(cast(Entries, None), feed, cast(Senses, None), self._membership, None)

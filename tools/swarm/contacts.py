@@ -37,15 +37,17 @@ class Contacts:
                 self._keep_trying()
             self._calls[peer][1].append(frame)
 
-    def speak_first(self) -> None:
-        """The home has just connected to a broker."""
-        for peer in {*self._to_call(), *self.servers}:
+    def speak_first(self, *, is_setting_up: bool) -> None:
+        """The home has just connected to a broker. While a run is set up, it need not wait for a beacon."""
+        heard = self._cell.last_heard
+        for peer in {*self._to_call(), *self.servers, *([heard] if heard and is_setting_up else [])}:
             self._show_life_or_call(peer)
         for peer in self._callers():
             native.say(self._box.seat, peer, KNOCK)
         self._keep_trying()
 
     def hear_beacon(self, server: int) -> None:
+        self._cell.last_heard = server
         if server not in self.servers:
             self._show_life_or_call(server)
 
@@ -64,6 +66,7 @@ class Contacts:
         elif kind == RESET:
             self._end(peer, named)
         elif kind == KNOCK:
+            self._cell.last_heard = min(peer, 0) or self._cell.last_heard
             self._show_life_or_call(peer)
         return False
 

@@ -6,6 +6,7 @@ import os
 import random
 import time
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol, cast
 
 import msgspec
@@ -102,6 +103,12 @@ class Home:
         del self._passes, self._own_price
 
     @property
+    def is_starting(self) -> bool:
+        """While a run is set up, that lasts until a server has welcomed it. So none is ever flooded."""
+        has_started = self.lasting.broker.is_up if self.lasting.head else self._contacts.servers
+        return self.box.is_up and not has_started
+
+    @property
     def next_interval(self) -> int:
         return self.lasting.head.interval + 1 if self.lasting.head else 0
 
@@ -110,7 +117,7 @@ class Home:
         if kind == native.OPENED:
             lasting.broker.log_in()
         elif kind == native.PONG:
-            lasting.broker.hear_pong(self._contacts.speak_first)
+            lasting.broker.hear_pong(partial(self._contacts.speak_first, is_setting_up=not lasting.head))
         elif kind == native.LOST:
             lasting.broker.leave(data.decode(errors="replace"))
         elif lasting.down_s or lasting.stall_s:

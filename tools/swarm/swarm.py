@@ -21,7 +21,7 @@ from hushgrid_testbed.field.frame_faults import FrameFaults
 from hushgrid_testbed.field.slow_disk import FSYNC_S
 
 from .box import USUAL_SAVE_S, Box, Timers
-from .broker import PING_AFTER_S, Broker, tls_group
+from .broker import PING_AFTER_S, Broker
 from .cell import Cell
 from .compiled import native
 from .contacts import Contacts
@@ -29,9 +29,9 @@ from .handshakes import Handshakes
 from .home import Home, Lasting
 from .journal import Journal
 
-_TURN_S = 0.05
+_TURN_S = 0.02
 _LOOK_EVERY_S = 1.0
-_MOST_DIALLING = 40
+_MOST_STARTING = 40
 
 
 class Swarm:
@@ -49,7 +49,7 @@ class Swarm:
         self.journal = Journal(FileJournal(run.journal(number), None), cells)
         self.fresh_for_s = Timetable(plan.period_s, deadline_s=plan.deadline_s).fresh_for_s
         self.has_a_period = plan.period_s is not None
-        native.start(sum(len(cell.homes) for cell in cells), roster.broker_authority, tls_group())
+        native.start(sum(len(cell.homes) for cell in cells), roster.broker_authority)
         self._lasting: list[Lasting] = []
         """By seat, as the homes are."""
         handicaps = self.churn.handicaps
@@ -65,8 +65,7 @@ class Swarm:
         self._up: dict[int, Home] = {}
         self._down: list[int] = []
         self._to_start = deque(self._seats.values())
-        self._dialling: list[Home] = []
-        """Of those that have just started."""
+        self._starting: list[Home] = []
         self._is_stopping = False
 
     def play(self) -> None:
@@ -100,11 +99,11 @@ class Swarm:
     def _turn(self) -> None:
         """Starts a few homes, or their handshakes would all time out."""
         self._timers.call_later(_TURN_S, self._turn)
-        self._dialling = [home for home in self._dialling if home.box.is_up and not home.lasting.broker.is_up]
-        while self._to_start and len(self._dialling) < _MOST_DIALLING:
+        self._starting = [home for home in self._starting if home.is_starting]
+        while self._to_start and len(self._starting) < _MOST_STARTING:
             lasting = self._lasting[seat := self._to_start.popleft()]
             self._up[seat] = home = Home(self, Box(self._timers, seat, lasting.save_s), lasting)
-            self._dialling.append(home)
+            self._starting.append(home)
         if not self._up:
             self.churn.end_the_clearing()  # no home is left to hear the record
 

@@ -36,7 +36,7 @@ from hushgrid.transport.config import NodeConfig
 from hushgrid_testbed.cluster.feed import write_feeds
 from hushgrid_testbed.cluster.provision import Provisioned, provision, write_nodes
 from hushgrid_testbed.cluster.run_folder import Field, Plan, RunFolder
-from hushgrid_testbed.cluster.swarm import with_the_swarm, write_roster
+from hushgrid_testbed.cluster.swarm import with_the_swarm, write_rosters
 from hushgrid_testbed.kinds import with_kinds_counted
 from hushgrid_testbed.scenario.grid import PROGRAMME
 from hushgrid_testbed.scenario.placement import links_between
@@ -210,9 +210,8 @@ def prepare(
     if with_hosts and options.swarm:
         configs = [node(Peer("host", agent))[1] for agent in np.flatnonzero(host < emulators).tolist()]
         write_nodes(run.setup, provisioned.authority, provisioned.directory, configs)
-        for number in swarm:
-            homes = np.flatnonzero(host == number).tolist()
-            write_roster(run.roster(number), provisioned.authority, provisioned.published, homes)
+        homes = {run.roster(number): np.flatnonzero(host == number).tolist() for number in swarm}
+        write_rosters(homes, provisioned.authority, provisioned.published)
     generators = np.flatnonzero(scenario.generator).tolist()
     plan = Plan(
         faults=settings.faults,

@@ -7,7 +7,9 @@ import math
 import os
 import subprocess
 import sys
+from collections.abc import Mapping
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -62,17 +64,17 @@ def with_the_swarm(emulator: Index, cell: Index, must_stay: Flags) -> Index:
     return process
 
 
-def write_roster(path: Path, authority: Authority, directory: Directory, homes: list[int]) -> None:
-    """It takes only the authority's key, so a machine can make its own."""
-    access, cells = BrokerAccess(authority), dict[int, list[Enrolled]]()
-    for home in map_in_forks(partial(_enrol, authority, access), homes):
-        cells.setdefault(directory.fleet.cell_of(home.number), []).append(home)
-    roster = Roster(
-        authority.certificate.public_bytes(Encoding.DER),
-        access.authority.certificate.public_bytes(Encoding.DER),
-        [CellRoster(directory.for_hosts(cell), own) for cell, own in cells.items()],
-    )
-    path.write_bytes(msgspec.msgpack.encode(roster))
+def write_rosters(homes: Mapping[Path, list[int]], authority: Authority, directory: Directory) -> None:
+    """Writes each file's homes. It takes only the authority's key, so a machine can make its own."""
+    access, numbers = BrokerAccess(authority), [*chain(*homes.values())]
+    enrolled = dict(zip(numbers, map_in_forks(partial(_enrol, authority, access), numbers), strict=True))
+    authorities = [each.certificate.public_bytes(Encoding.DER) for each in (authority, access.authority)]
+    for path, own in homes.items():
+        cells = dict[int, list[Enrolled]]()
+        for number in own:
+            cells.setdefault(directory.fleet.cell_of(number), []).append(enrolled[number])
+        rosters = [CellRoster(directory.for_hosts(cell), cells[cell]) for cell in sorted(cells)]
+        path.write_bytes(msgspec.msgpack.encode(Roster(authorities[0], authorities[1], rosters)))
 
 
 def _processes_for(homes: int) -> int:

@@ -44,10 +44,9 @@ static void add_item(PyObject *list, PyObject *item) {
 
 static PyObject *py_start(PyObject *self, PyObject *args) {
     piece authority;
-    const char *group;
-    if (!PyArg_ParseTuple(args, "iO&z", &seats, to_piece, &authority, &group)) return NULL;
+    if (!PyArg_ParseTuple(args, "iO&", &seats, to_piece, &authority)) return NULL;
     use_huge_pages();
-    if (!start_tls(authority.data, authority.size, group)) return PyErr_Format(PyExc_ValueError, "not a certificate");
+    if (!start_tls(authority.data, authority.size)) return PyErr_Format(PyExc_ValueError, "not a certificate");
     if ((poller = epoll_create1(EPOLL_CLOEXEC)) < 0) return PyErr_SetFromErrno(PyExc_OSError);
     if (!(homes = calloc(seats, sizeof *homes))) return PyErr_NoMemory();
     Py_RETURN_NONE;

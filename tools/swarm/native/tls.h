@@ -39,14 +39,13 @@ static void take_secret(const SSL *handshake, const char *line) {
     OPENSSL_free(secret);
 }
 
-/* Only servers with a certificate from this authority are trusted. Returns false if it is no certificate.
- * Without a `group`, the system chooses the key exchange. */
-static bool start_tls(const u8 *authority, long size, const char *group) {
+/* Only servers with a certificate from this authority are trusted. Returns false if it is no certificate. */
+static bool start_tls(const u8 *authority, long size) {
     X509 *certificate = d2i_X509(NULL, &authority, size);
     tls_settings = SSL_CTX_new(TLS_client_method());
     SSL_CTX_set_min_proto_version(tls_settings, TLS1_3_VERSION);
     SSL_CTX_set_ciphersuites(tls_settings, "TLS_AES_128_GCM_SHA256"); /* which a broker would choose */
-    if (group) SSL_CTX_set1_groups_list(tls_settings, group);
+    SSL_CTX_set1_groups_list(tls_settings, "X25519");
     SSL_CTX_set_keylog_callback(tls_settings, take_secret);
     SSL_CTX_set_verify(tls_settings, SSL_VERIFY_PEER, NULL);
     return certificate && X509_STORE_add_cert(SSL_CTX_get_cert_store(tls_settings), certificate);
