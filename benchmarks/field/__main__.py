@@ -29,6 +29,7 @@ import pyarrow.parquet as pq
 from benchmarks.field.broker_counts import BrokerCounts
 from benchmarks.field.costs import acted_after_s, cpu_ms_by_phase
 from benchmarks.field.kills import VICTIMS, Kills
+from benchmarks.field.last_acts import last_acts
 from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
 from benchmarks.field.starving import shares_of_a_core, starved
 from benchmarks.field.times import stored_times, waterfall_lines, waterfalls
@@ -89,6 +90,7 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         figures |= condense(launcher.collect(), figures["sent_by_interval"])
         figures |= cpu_ms_by_phase(launcher, figures["clearing_s"], arguments.homes)
         figures |= waterfalls(times, figures["clearing_s"])
+        figures["last_acts"] = [*last_acts(launcher.run)]
         figures["kills"] = kills.figures(figures["clearing_s"])
     verdict = check_run(folder / "scenario", folder / "run")
     return figures | {
@@ -301,8 +303,9 @@ def describe(figures: Figures) -> str:
         ["Check clean."] if figures["promises_kept"] else ["A PROMISE WAS BROKEN:", *figures["findings"]]
     )
     kills = map(_KILL.format_map, figures["kills"])
+    acts = "Seconds from the commit to the acts, by interval:", *figures["last_acts"]
     return "\n".join(
-        [*waterfall_lines(figures), *(line.format(**figures) for line in lines), *kills, *verdict]
+        [*waterfall_lines(figures), *acts, *(line.format(**figures) for line in lines), *kills, *verdict]
     )
 
 
