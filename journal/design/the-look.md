@@ -76,4 +76,3 @@ The aim is the slowest interval, so 22 prices are cheaper than one miss. These h
 
 - A leader that dies between the look's first opening and the start of the pass leaves no window, and its successor may need two passes. That is about 0.1 s of an interval, so nothing is saved for it.
 - A fleet of one cell, such as 400,000 homes on 32 hosts, has no look. Drawing hosts in place of cells would give it one.
-- The passive attacks of `hushgrid attack` read a look's rows as those of any pass, but not its openings. The active games have those, with every cell drawn.

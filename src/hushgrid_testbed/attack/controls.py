@@ -6,12 +6,13 @@ The weakened protocols exist only here, as patches that last for one simulated r
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 from unittest.mock import patch
 
 import numpy as np
 
 from hushgrid.consensus import masks, members
+from hushgrid.market.units import Flags
 from hushgrid.proof import Context, Row
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.device import seeds
@@ -27,10 +28,11 @@ from hushgrid_testbed.attack.estimators import GOSSIP, GROUP_SUM, MASKED_ROW, PR
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.trial import Case, Effort
-from hushgrid_testbed.attack.victims import ORDINARY, Played, true_targets
+from hushgrid_testbed.attack.victims import LOOKED, ORDINARY, Played, true_targets
 from hushgrid_testbed.attack.view import NO_SUM, TARGETS, Coalition, Overheard, target_prices
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.transcripts.tables import Transcript
 
 CONTROL_HIT_RATE = 0.95
 ON_THE_RUN = "this run"
@@ -67,6 +69,7 @@ class Control(NamedTuple):
     winners: dict[str, tuple[str, ...]]
     """The estimators that must win, by attacker."""
     consensus: Consensus = "tree"
+    looks: Literal["never", "only"] = "never"
 
 
 CONTROLS = {
@@ -74,20 +77,23 @@ CONTROLS = {
     "textbook masks": Control(_one_seed_a_host, {ALL_BUT_ONE: (MASKED_ROW,)}, "gossip"),
     "seals off": Control(_seals_off, {NO_AUDITOR: (MASKED_ROW, GROUP_SUM)}),
     "real masks": Control(nullcontext, {EVERY_NEIGHBOUR: (MASKED_ROW, GROUP_SUM)}),
+    "a look's real masks": Control(nullcontext, {EVERY_NEIGHBOUR: (MASKED_ROW, GROUP_SUM)}, looks="only"),
     "proofs with no blinding": Control(nullcontext, {OPERATOR: (PROOF,)}),
 }
 
 
 def run_control(name: str, seed: int, homes: int = 80) -> dict[Case, Tally]:
     """Every control has the prover that hides nothing, but only one lets the attack on proofs count."""
-    weakening, winners, consensus = CONTROLS[name]
-    rehearsal = Rehearsal(homes, faults=_SLOW_LINKS, tuning=Tuning(consensus), prover=prove_openly)
+    weakening, winners, consensus, looks = CONTROLS[name]
+    rehearsal = Rehearsal(
+        homes, faults=_SLOW_LINKS, tuning=Tuning(consensus), prover=prove_openly, looks=looks
+    )
     with weakening():
         scores = replace(rehearsal, effort=Effort(tuple(winners), unions=40, set_apart=False)).attack(seed)
     return {
         case: tally
         for case, tally in scores.tallies.items()
-        if case.victims == ORDINARY
+        if case.victims == (LOOKED if looks == "only" else ORDINARY)
         and case.estimator in winners[case.attacker]
         and case.target in TARGETS[: 1 if case.estimator == GOSSIP else 2]
     }
@@ -95,7 +101,16 @@ def run_control(name: str, seed: int, homes: int = 80) -> dict[Case, Tally]:
 
 def with_every_key(played: Played) -> dict[Case, Tally]:
     """With every edge's key, each sum that the operator saw must be read, or the transcripts are misread."""
-    transcript = played.decisive
+    hits = np.concatenate([_is_read(played, each) for each in (played.decisive, played.look) if each])
+    return {
+        Case("every key", "any", target, MASKED_ROW): Tally.of(np.arange(len(hit)), hit, np.zeros_like(hit))
+        for target, hit in zip(TARGETS[:2], hits.T, strict=False)
+        if len(hit)
+    }
+
+
+def _is_read(played: Played, transcript: Transcript) -> Flags:
+    """Returns it by sum and target."""
     prices = target_prices(played.record["price"], transcript)
     nobody = Coalition(np.zeros(max(agent.host for agent in transcript.agents) + 1, np.bool_))
     sums = Overheard(transcript, prices).seen_by(nobody, np.ones(len(transcript.edges), np.bool_)).rows
@@ -104,9 +119,5 @@ def with_every_key(played: Played) -> dict[Case, Tally]:
     np.add.at(
         true_kw, sums.of_agent[plan, agent], true_targets(played.bids, prices, len(transcript.agents))[agent]
     )
-    is_read = (np.abs(sums.value_kw - true_kw) < _EXACT_KW)[sums.homes > 0]
-    return {
-        Case("every key", "any", target, MASKED_ROW): Tally.of(np.arange(len(hit)), hit, np.zeros_like(hit))
-        for target, hit in zip(TARGETS[:2], is_read.T, strict=False)
-        if len(hit)
-    }
+    is_read: Flags = (np.abs(sums.value_kw - true_kw) < _EXACT_KW)[sums.homes > 0]
+    return is_read

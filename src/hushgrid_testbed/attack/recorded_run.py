@@ -16,7 +16,7 @@ from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow import judge
 from hushgrid_testbed.attack.slow.watch import SAMPLE, Committed, Residual, Watch
 from hushgrid_testbed.attack.trial import Case, Effort, Scores, Trial
-from hushgrid_testbed.attack.victims import Played
+from hushgrid_testbed.attack.victims import Played, opened_set
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.scenario.scenario import Scenario
@@ -36,6 +36,7 @@ class Attacked(NamedTuple):
     control: dict[Case, Tally]
     """It is played on the first fresh interval."""
     cells: int
+    has_looks: bool
 
 
 def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
@@ -50,7 +51,7 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
     limits = scenario.settings.price_floor, scenario.settings.price_cap
     watch = Watch(home & ~lookalikes, lookalikes, limits)
     control: dict[Case, Tally] = {}
-    cells, last = 1, None
+    cells, has_looks, last = 1, False, None
     for interval, played in enumerate(read_run(scenario, folder)):
         trial.add(played)
         cells = max([cells, *(agent.cell + 1 for each in played.transcripts[:1] for agent in each.agents)])
@@ -59,11 +60,14 @@ def attack_run(scenario: Scenario, folder: Path, seed: int) -> Attacked:
         if lookalikes.any() and (sets := played.opened_sets):
             judged = judge.is_judged(interval, intervals)
             watch.add(interval, sets, Committed.of(played.record), played.bids, judged)
+        has_looks |= played.look is not None
+        if lookalikes.any() and (look := played.look):
+            watch.add_look(interval, opened_set(look), look.stands_for, home, played.bids)
         if lookalikes.any() and last:
             _add_residual(watch, scenario, last, played.record)
         last = played
     slow = {target: judge.tally(cases) for target, cases in judge.cases_of(watch).items() if cases}
-    return Attacked(trial.scores(), slow, int(watch.victims.sum()), control, cells)
+    return Attacked(trial.scores(), slow, int(watch.victims.sum()), control, cells, has_looks)
 
 
 def _add_residual(watch: Watch, scenario: Scenario, played: Played, next_record: Mapping[str, Any]) -> None:

@@ -2,7 +2,10 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import nullcontext
 from dataclasses import dataclass, field
+from typing import Literal
+from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,6 +15,7 @@ from hushgrid.market.bids import Bids
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Flags
 from hushgrid.proof import prove
+from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.device.proving import Prover
 from hushgrid.protocol.world import Node, World
@@ -20,6 +24,7 @@ from hushgrid_testbed.attack.trial import Effort, Scores, Trial
 from hushgrid_testbed.attack.victims import Played
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.placement import spread
+from hushgrid_testbed.scenario.plain_sums import in_cells
 from hushgrid_testbed.scenario.ratings import fitting_ratings
 from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
@@ -46,6 +51,8 @@ class Rehearsal:
     effort: Effort = field(default_factory=Effort)
     hosts: int | None = None
     """By default each agent has its own."""
+    looks: Literal["never", "first", "only"] = "never"
+    """Whether half of the homes are in a look, as a tenth of a large fleet are. It can be attacked alone."""
 
     @property
     def home(self) -> Flags:
@@ -75,14 +82,18 @@ class Rehearsal:
 
         hosts = spread(~self.home, self.hosts) if self.hosts else np.arange(len(self.home), dtype=np.int32)
         fleet = make_fleet(~self.home, hosts, *_LIMITS, seed, rating_kw=fitting_ratings(bids, len(hosts)))
+        if self.looks != "never":
+            fleet = in_cells(fleet, self.homes // 2)
         timetable, faults = Timetable(None, intervals=len(bids)), replace(self.faults, seed=seed)
         setup = Setup(fleet, bids.__getitem__, timetable, faults, self.tuning, wrap=wrap, prover=self.prover)
         cluster = Cluster(setup, seed)
         cluster.on_moment = Script(cluster, self.mishaps, seed)
-        cluster.run(_LIMIT_S * len(bids))
+        with patch.multiple(looks, FEWEST_HOMES=0, ONE_CELL_IN=2) if len(fleet.cells) > 1 else nullcontext():
+            cluster.run(_LIMIT_S * len(bids))
         passes, secrets = passes_in(log.__getitem__, [*log]), FixedAuditorKeys().secrets()
         for interval, record in enumerate(cluster.ledger.records):
             own = (plans for plans in passes if plans[0].announce.interval == interval)
             transcripts = [decode_pass(fleet, secrets, log.__getitem__, plans) for plans in own]
+            transcripts = [each for each in transcripts if each.stands_for or self.looks != "only"]
             notes = [line for line in cluster.notes if line["interval"] == interval]
             yield Played(record.to_json(), transcripts, bids[interval], notes)

@@ -70,9 +70,9 @@ def slow_outcomes(tallies: dict[str, dict[str, Tally]], homes: int) -> Iterator[
 
 
 def slow_control_outcomes(seed: int) -> Iterator[Outcome]:
-    for attack, tally in slow_control.run_control(seed).items():
+    for name, attack, tally in slow_control.run_controls(seed):
         case = Case(_SLOW_ATTACKER, _ANY, slow_control.TARGET, attack)
-        yield _outcome(case, tally, slow_control.NAME, tally.verdict == "gains", tally.victims, {})
+        yield _outcome(case, tally, name, tally.verdict == "gains", tally.victims, {})
 
 
 def exposure_shares(scores: Scores, attacker: str, victims: str) -> dict[str, float]:

@@ -17,7 +17,7 @@ from hushgrid_testbed.attack.coalitions import ATTACKERS, STANDING, TARGETED, Ne
 from hushgrid_testbed.attack.exposures import Causes, Exposure
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.statistics import SMALLEST_TARGET_KW, Prior, Reading, Statistics, hits
-from hushgrid_testbed.attack.victims import LARGEST, Played, classes, true_targets
+from hushgrid_testbed.attack.victims import LARGEST, LOOKED, Played, classes, opened_set, true_targets
 from hushgrid_testbed.attack.view import TARGETS, Coalition, Overheard, target_prices
 
 AVERAGE, TOGETHER = "average", "all together"
@@ -153,6 +153,8 @@ class Trial:
     def _referee(self, played: Played, interval: Interval) -> _Truth:
         home, truth_kw = self._home, interval.truth_kw
         found = classes(played.faults, home, truth_kw[:, 0])
+        if played.look:
+            found[LOOKED] = home & opened_set(played.look).participants
         kinds = {False: home, True: found[LARGEST]}
         priors = {large: [Prior(each) for each in truth_kw[like].T] for large, like in kinds.items()}
         found = {name: flags for name, flags in found.items() if name.startswith(self._effort.classes)}

@@ -13,6 +13,7 @@ from hushgrid_testbed.scenario.plain_sums import OpenedSet
 from hushgrid_testbed.transcripts.tables import Transcript
 
 ORDINARY, LARGEST, CRASHED, STALLED = "ordinary", "largest", "crashed", "on a stalled host"
+LOOKED = "in a look"
 LARGEST_SHARE = 0.01
 
 
@@ -30,21 +31,28 @@ class Played:
     @property
     def decisive(self) -> Transcript:
         """The last pass that was opened, if any was. A later one may have been broken off."""
-        opened = [each for each in self.transcripts if each.openings]
-        return (opened or self.transcripts)[-1]
+        return (self._opened_passes or self.transcripts)[-1]
+
+    @property
+    def look(self) -> Transcript | None:
+        """The one that was opened, if any was."""
+        return next((each for each in self.transcripts if each.stands_for), None)
+
+    @property
+    def _opened_passes(self) -> list[Transcript]:
+        return [each for each in self.transcripts if each.openings and not each.stands_for]
 
     @property
     def opened_sets(self) -> list[OpenedSet]:
-        def totals_kw(transcript: Transcript, exact: bool) -> dict[float, float]:
-            return {each.price: each.total_kw for each in transcript.openings if each.exact == exact}
+        return [*map(opened_set, self._opened_passes)]
 
-        return [
-            OpenedSet(
-                np.array([a.opened for a in each.agents]), totals_kw(each, True), totals_kw(each, False)
-            )
-            for each in self.transcripts
-            if each.openings
-        ]
+
+def opened_set(transcript: Transcript) -> OpenedSet:
+    exact_kw, blurred_kw = (
+        {each.price: each.total_kw for each in transcript.openings if each.exact == exact}
+        for exact in (True, False)
+    )
+    return OpenedSet(np.array([each.opened for each in transcript.agents]), exact_kw, blurred_kw)
 
 
 def true_targets(bids: Bids, prices: Floats, agents: int) -> Floats:

@@ -45,7 +45,8 @@ def main(arguments: argparse.Namespace) -> int:
     attacked, simulated = attack_run(scenario, arguments.run, seed), Scores()
     for fleet in range(arguments.top_up):
         if any(each.verdict == "undecided" for each in report.attack_outcomes(attacked.messages, simulated)):
-            simulated.add(_top_up(scenario.settings.faults, consensus_of(arguments.run)).attack(seed + fleet))
+            more = _top_up(scenario.settings.faults, consensus_of(arguments.run), attacked.has_looks)
+            simulated.add(more.attack(seed + fleet))
     attacks = list(report.attack_outcomes(attacked.messages, simulated))
     slow = list(report.slow_outcomes(attacked.slow, attacked.unknown_homes))
     controls = [each for name in CONTROLS for each in report.control_outcomes(name, run_control(name, seed))]
@@ -69,7 +70,7 @@ def main(arguments: argparse.Namespace) -> int:
     return int(not all(outcome.passed for outcome in outcomes))
 
 
-def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
+def _top_up(faults: Faults, consensus: Consensus, has_looks: bool) -> Rehearsal:
     gentle = msgspec.structs.replace(faults, slow_hosts=min(faults.slow_hosts, 1))
     return Rehearsal(
         _SIMULATED_HOMES,
@@ -77,6 +78,7 @@ def _top_up(faults: Faults, consensus: Consensus) -> Rehearsal:
         faults=gentle,
         tuning=Tuning(consensus),
         effort=Effort(victims=3000, unions=6),
+        looks="first" if has_looks else "never",
     )
 
 

@@ -7,7 +7,6 @@ from operator import sub
 from typing import NamedTuple, TypeVar
 
 import numpy as np
-from msgspec.structs import replace
 
 from hushgrid.consensus.masks import SECRET_ROUNDS, SecretEdge, edge_number, hash_of
 from hushgrid.consensus.members import members_of, seal_of
@@ -19,6 +18,7 @@ from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.proof.rows import CELL_BYTES
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import pass_context
+from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.protocol.opened import to_kw
 from hushgrid.protocol.record import unpack_flags
@@ -48,6 +48,12 @@ class PlanName(NamedTuple):
     preparation: int
 
 
+class _Granted(NamedTuple):
+    ask: m.AskOpening | m.AskLook
+    column: int
+    seals: int
+
+
 def passes_in(log: Log, subjects: Iterable[int]) -> list[list[PlanName]]:
     """Returns the passes that a cell began, in order, each as its plans."""
     begins, preparations = {}, {}
@@ -67,15 +73,26 @@ def decode_pass(fleet: Fleet, secrets: Secrets, log: Log, names: Sequence[PlanNa
     announce = names[0].announce
     granted = _granted([*log(announce.pass_id)])
     last = len(announce.probes) - 1
-    kept = sorted({*range(0, last, 1 + last // _MOST_SPREAD), last, *(ask.column for ask, _ in granted)})
+    kept = sorted({*range(0, last, 1 + last // _MOST_SPREAD), last, *(each.column for each in granted)})
     plans = [_Plan(fleet, name, log, kept) for name in names]
     inputs = [each for plan in plans for each in plan.inputs(secrets)]
-    opened = (
-        unpack_flags(granted[0][0].participants, fleet.agents) if granted else np.zeros(fleet.agents, bool)
-    )
+    opened = unpack_flags(granted[0].ask.participants if granted else b"", fleet.agents)
     in_the_set = {each.agents[0]: each for each in inputs if _is_its_hosts_part(each, fleet, opened)}
-    sealed = Row.sum(len(kept), [Row(row) for each in in_the_set.values() for row in (each.input, each.seal)])
-    hosts = fleet.host.tolist()
+    sealed = [
+        Row.sum(
+            len(kept), [Row(it.input) + Row(it.seal) for it in in_the_set.values() if it.generator == kind]
+        )
+        for kind in (False, True)
+    ]
+    hosts, homes = fleet.host.tolist(), int(np.count_nonzero(opened & fleet.homes))
+
+    def opening(ask: m.AskOpening | m.AskLook, column: int, seals: int) -> Opening:
+        price, at = announce.probes[column], kept.index(column)
+        if isinstance(ask, m.AskOpening):
+            return Opening(price, ask.exact, to_kw(sum(row.cell(at) for row in sealed) - seals))
+        total = looks.weighed(sealed, at, homes, ask.stands_for) - seals
+        return Opening(price, False, to_kw(total // homes), ask.stands_for)
+
     return Transcript(
         announce=announce,
         kept_probes=[announce.probes[column] for column in kept],
@@ -86,12 +103,7 @@ def decode_pass(fleet: Fleet, secrets: Secrets, log: Log, names: Sequence[PlanNa
         edges=[each for plan in plans for each in plan.edges],
         branches=[each for plan in plans for each in plan.branches],
         shares=[each for plan in plans for each in plan.shares()],
-        openings=[
-            Opening(
-                announce.probes[ask.column], ask.exact, to_kw(sealed.cell(kept.index(ask.column)) - seals)
-            )
-            for ask, seals in granted
-        ],
+        openings=[opening(*each) for each in granted],
     )
 
 
@@ -109,15 +121,17 @@ def _sent(entries: Iterable[Entry], kind: type[Kind]) -> Iterator[tuple[Entry, K
     return ((entry, entry.message) for entry in entries if entry.sent and isinstance(entry.message, kind))
 
 
-def _granted(entries: Sequence[Entry]) -> list[tuple[m.AskOpening, int]]:
-    """Returns each opening once, in order, with the seals that the auditor gave."""
-    asks = {ask.nonce: ask for _, ask in _sent(entries, m.AskOpening)}
+def _granted(entries: Sequence[Entry]) -> list[_Granted]:
+    """Returns each opening once, in order."""
+    asks = {
+        it.message.nonce: it.message for it in entries if isinstance(it.message, m.AskOpening | m.AskLook)
+    }
     granted = {}
     for entry in sorted(entries, key=lambda entry: entry.at):
-        if isinstance(opening := entry.message, m.Opening):
-            ask = asks[opening.nonce]
-            for column, seals in zip(ask.columns, opening.totals, strict=False):
-                granted[column, ask.exact] = replace(ask, column=column, also=None), seals
+        if isinstance(answer := entry.message, m.Opening | m.LookOpenings):
+            ask = asks[answer.nonce]
+            for column, seals in zip(ask.columns, answer.totals, strict=False):
+                granted[column, isinstance(ask, m.AskOpening) and ask.exact] = _Granted(ask, column, seals)
     return [*granted.values()]
 
 

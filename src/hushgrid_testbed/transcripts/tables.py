@@ -75,6 +75,8 @@ class Opening(NamedTuple):
     exact: bool
     total_kw: float
     """Unless it is exact, this includes a blur."""
+    stands_for: int = 0
+    """In a look, the set's homes and the blur are weighed as if the homes were so many. A pass has 0."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -87,3 +89,8 @@ class Transcript:
     branches: list[Branch]
     shares: list[Share]
     openings: list[Opening]
+
+    @property
+    def stands_for(self) -> int:
+        """Returns 0, unless it is of a look that was opened."""
+        return self.openings[0].stands_for if self.openings else 0

@@ -116,7 +116,7 @@ def refused(_, message):
 
 def garbled(_, message):
     is_an_answer = isinstance(message, m.LookOpenings)
-    return replace(message, totals=[b"\x7f" * 24] * len(message.totals)) if is_an_answer else message
+    return replace(message, weighed=[b"\x7f" * 24] * len(message.totals)) if is_an_answer else message
 
 
 @pytest.mark.parametrize(

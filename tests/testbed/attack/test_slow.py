@@ -15,9 +15,9 @@ from hushgrid_testbed.scenario.recipe import Recipe, sample_bids
 
 
 @pytest.mark.slow
-def test_both_attacks_gain_on_whole_ladders() -> None:
+def test_the_attacks_gain_on_whole_ladders_and_on_looks_with_no_blur() -> None:
     outcomes = list(report.slow_control_outcomes(seed=1))
-    assert len(outcomes) == 2
+    assert [each.estimator for each in outcomes] == [judge.REGRESSION, judge.KINKS, judge.LOOKS]
     assert all(each.passed and each.hit_rate > each.baseline_hit_rate + 0.15 for each in outcomes)
 
 

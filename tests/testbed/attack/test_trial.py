@@ -7,6 +7,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from hushgrid.market import search
 from hushgrid.market.search import blur_kw
 from hushgrid.proof import masks
 from hushgrid.protocol.coordinator.tuning import Tuning
@@ -18,7 +19,7 @@ from hushgrid_testbed.attack.exposures import Exposure
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.swap import Trials, held_out_auc, swap_trials
 from hushgrid_testbed.attack.trial import AVERAGE, TOGETHER, Case, Effort, Interval, Scores
-from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED
+from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED, opened_set
 from hushgrid_testbed.attack.view import Coalition
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults
@@ -210,6 +211,31 @@ def test_a_transcript_tells_blurred_totals_from_the_one_exact_set():
         for price, total_kw in each.blurred_kw.items()
     ]
     assert 1 < max(blurs_kw) <= blur_kw(8000)
+
+
+def test_a_transcript_has_a_looks_rows_and_its_weighed_totals(monkeypatch):
+    monkeypatch.setattr(search, "_LEAST_BLUR_KW", 0.0)
+    monkeypatch.setattr(search, "_BLUR_KW", 0.1)
+    rehearsal = Rehearsal(60, prover=prove_openly, looks="first")
+    (played,) = rehearsal.play(rehearsal.bids(1), 1)
+    looked, bids = opened_set(played.look), played.bids
+    assert played.look.stands_for == 60 and played.decisive is not played.look and not looked.totals_kw
+    weight = np.where(rehearsal.home, 2, 1) * looked.participants
+    blurs_kw = [abs(kw - bids.power_kw(at) @ weight[bids.agent]) for at, kw in looked.blurred_kw.items()]
+    assert 0.01 < max(blurs_kw) <= 2 * blur_kw(60)
+    alone = with_every_key(replace(played, transcripts=[played.decisive]))
+    assert all(it.hits == it.victims > alone[case].victims for case, it in with_every_key(played).items())
+
+
+@pytest.mark.slow
+def test_nobody_gains_from_a_look_beside_its_pass():
+    effort = Effort((OPERATOR, NO_AUDITOR, ALL_BUT_ONE))
+    rehearsal = Rehearsal(
+        300, faults=Faults(loss=0.01), mishaps=mishaps.CRASHES, effort=effort, looks="first"
+    )
+    scores = rehearsal.attack(seed=1)
+    assert not failures(scores) and not exposed(scores, OPERATOR, ORDINARY)
+    assert {kind for attacker, _, kind in scores.exposures if attacker == NO_AUDITOR} == {Exposure.NONE}
 
 
 @pytest.mark.slow

@@ -136,8 +136,7 @@ class Look:
                 auditor.drop()
                 return "too_slow"
             for column, seals in zip(columns, auditor.take(m.LookOpenings).totals, strict=False):
-                total = looks.weighed(rows, column, homes, stands_for)
-                total -= int.from_bytes(seals, "little", signed=True)
+                total = looks.weighed(rows, column, homes, stands_for) - seals
                 placing.opened(announce.probes[column], to_kw(total // homes))
         placing.move_the_window()
         return "placed"

@@ -172,8 +172,12 @@ class AskLook(ToAuditor, frozen=True, tag="AskLook"):
 
 class LookOpenings(BaseMessage, frozen=True, tag="LookOpenings"):
     nonce: int
-    totals: Annotated[list[Short], msgspec.Meta(max_length=64)]
+    weighed: Annotated[list[Short], msgspec.Meta(max_length=64)]
     """For each column, the weighed seals and a blur. They are signed and little-endian."""
+
+    @property
+    def totals(self) -> list[int]:
+        return [int.from_bytes(total, "little", signed=True) for total in self.weighed]
 
 
 AskAboutSeals = AskCellSums | AskOpening | AskSealsShown | AskLook

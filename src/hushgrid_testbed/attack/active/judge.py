@@ -156,7 +156,7 @@ class Judge:
         elif isinstance(request, m.AskLook) and isinstance(reply, m.LookOpenings):
             self._opened[request.announce.digest].update(request.columns)
             for column, total in zip(request.columns, reply.totals, strict=True):
-                yield self._from_a_look(request, column, int.from_bytes(total, "little", signed=True))
+                yield self._from_a_look(request, column, total)
         elif isinstance(request, m.AskSealsShown) and isinstance(reply, m.SealsShown):
             fleet = self._truth.fleets[request.announce.version]
             seals = self._seals_of(fleet, pass_context.of_the_fleet(request.announce), request.participants)

@@ -15,18 +15,18 @@ from hushgrid.market.units import Flags, Floats, Ints
 from hushgrid_testbed.attack.gain import Tally
 from hushgrid_testbed.attack.slow import kinks
 from hushgrid_testbed.attack.slow.regression import regress
-from hushgrid_testbed.attack.slow.watch import Question, Watch
+from hushgrid_testbed.attack.slow.watch import Question, Sighting, Watch
 from hushgrid_testbed.attack.statistics import SMALLEST_TARGET_KW, Prior, hits
 
 TARGETS = ("consumption", "sensitivity", "sensitivity, whole run")
 """Net power at the price; its drop over the interval's opened prices, and over the run's committed ones."""
 LEDGER, REGRESSION, KINKS, BOTH = "ledger alone", "regression", "kinks", "regression and kinks"
-RESIDUAL = "regression with the residual"
+RESIDUAL, LOOKS = "regression with the residual", "regression with the looks"
 
 _USES = {LEDGER: [0, 1], REGRESSION: [0, 1, 2, 3], KINKS: [0, 1, 4], BOTH: [0, 1, 2, 3, 4]}
 """Columns of `Cases.estimates`."""
 _BRACKETS = [5, 6]
-_WITH_THE_RESIDUAL = [0, 1, 2, 3, 7, 8]
+_IF_SEEN = {RESIDUAL: [7, 8], LOOKS: [9, 10]}
 _SCORE_QUANTILES = ndtr(np.linspace(-2.4, 2.4, 13))
 _BANDS = 25
 _SMOOTHING = 0.5, 1.0  # scores, bands
@@ -44,7 +44,7 @@ class Cases:
     estimates: Floats
     """By case: two from the ledger, two from the openings, one from kinks and two from the records' brackets.
 
-    A market with a meter has two more from its residuals. All intervals share a scale."""
+    Then come two from the residuals and two from the looks, or zeros. All intervals share a scale."""
     prior: Prior
     left_out: Flags | None = None
     """By case: whether the interval's record left the home out."""
@@ -68,12 +68,19 @@ def cases_of(watch: Watch, fleet_number: int = 0) -> dict[str, list[Cases]]:
     questions = watch.questions.values()
     sample_kw = np.concatenate([_targets_kw(watch, each, run, watch.sample) for each in questions])
     truth_kw = np.concatenate([_targets_kw(watch, each, run, watch.victims) for each in questions])
+
+    def by_regression(sightings: list[Sighting]) -> Floats:
+        if not sightings:
+            return np.zeros((2, *truth_kw.shape))
+        return regress(sightings, int(watch.lookalikes.sum()), sample_kw)
+
     estimates_kw = (
-        *regress(watch.ledger, int(watch.lookalikes.sum()), sample_kw),
-        *regress(watch.openings, int(watch.lookalikes.sum()), sample_kw),
+        *by_regression(watch.ledger),
+        *by_regression(watch.openings),
         np.array(list(_from_kinks(watch, run))),
-        *regress(watch.brackets, int(watch.lookalikes.sum()), sample_kw),
-        *(regress(watch.residuals, int(watch.lookalikes.sum()), sample_kw) if watch.residuals else ()),
+        *by_regression(watch.brackets),
+        *by_regression(watch.residuals),
+        *by_regression(watch.looks),
     )
     left_out = [each.left_out for each in questions for _ in TARGETS]
     ever_present = np.any([curve.present for curve in watch.curves], axis=0)
@@ -94,8 +101,8 @@ def tally(cases: Sequence[Cases], *, whole_ledger: bool = False) -> dict[str, Ta
     shared = _BRACKETS if whole_ledger else []
     homes = np.concatenate([each.homes for each in cases])
     constant = np.concatenate([hits(each.prior.constant_kw, each.truth_kw) for each in cases])
-    has_a_meter = cases[0].estimates.shape[1] > max(_WITH_THE_RESIDUAL)
-    uses = _USES | ({RESIDUAL: _WITH_THE_RESIDUAL} if has_a_meter else {})
+    seen = {name: own for name, own in _IF_SEEN.items() if cases[0].estimates[:, own[0] : own[-1]].any()}
+    uses = _USES | {name: _USES[REGRESSION] + own for name, own in seen.items()}
     found = {name: _hits(cases, homes, columns + shared) for name, columns in uses.items()}
     return {
         name: Tally.of(homes, hit, constant if name == LEDGER else found[LEDGER])

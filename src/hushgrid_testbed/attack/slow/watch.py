@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, Self
 
 import numpy as np
 
+from hushgrid.market import search
 from hushgrid.market.bids import Bids
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.units import Flags, Floats, Limits
@@ -20,6 +21,7 @@ from hushgrid_testbed.scenario.plain_sums import OpenedSet, curve_kw
 SAMPLE = 8000
 """Of the look-alikes, at most so many are followed one by one. The others only sharpen the mean."""
 _THINNING = 12
+_DEVIATIONS_A_BLUR = 3
 
 
 class Committed(NamedTuple):
@@ -99,6 +101,8 @@ class Watch:
         """The two totals that each record carries, less the generators' bids there."""
         self.residuals: list[Sighting] = []
         """The total of the victims that each record left out."""
+        self.looks: list[Sighting] = []
+        """The blurred totals of each look."""
         self.prices: dict[int, float] = {}
         """By interval."""
         self.questions: dict[int, Question] = {}
@@ -128,6 +132,17 @@ class Watch:
             self.questions[interval] = Question(
                 committed, opened.min(), opened.max(), followed, ~curves[-1].present
             )
+
+    def add_look(self, interval: int, opened: OpenedSet, stands_for: int, homes: Flags, bids: Bids) -> None:
+        """`homes` are those enrolled. It takes off the generators, and then the weight."""
+        prices, total_kw = np.array(sorted(opened.blurred_kw.items())).T
+        sample = opened.participants & homes
+        total_kw -= self._curve_kw(bids, opened.participants & ~homes)[self._cells(prices)]
+        of_the_sample = dict(zip(prices, total_kw * sample.sum() / stands_for, strict=True))
+        curve = self._of_victims(interval, OpenedSet(sample, of_the_sample), bids)
+        mean_kw = self._curve_kw(bids, self.lookalikes) / self.lookalikes.sum()
+        rows_kw = self._deviations_kw(curve, prices, mean_kw, bids.select(self.sample[bids.agent]))
+        self.looks.append(_sighting(curve, rows_kw, search.blur_kw(int(homes.sum())) / _DEVIATIONS_A_BLUR))
 
     def add_residual(
         self, interval: int, left_out: Flags, committed: Committed, bids: Bids, residual: Residual
@@ -171,5 +186,6 @@ class Watch:
         return np.searchsorted(self.grid, prices)
 
 
-def _sighting(curve: Curve, rows_kw: Floats) -> Sighting:
-    return Sighting(curve.interval, curve.present, rows_kw[:, 0].copy(), rows_kw[:, 1:].astype(np.float32))
+def _sighting(curve: Curve, rows_kw: Floats, noise_kw: float = 0.0) -> Sighting:
+    surprise_kw, sample_kw = rows_kw[:, 0].copy(), rows_kw[:, 1:].astype(np.float32)
+    return Sighting(curve.interval, curve.present, surprise_kw, sample_kw, noise_kw)
