@@ -40,6 +40,9 @@ class Edges:
     def take(self, which: Flags | Ints) -> "Edges":
         return Edges(self.src[which], self.dst[which], self.layer[which])
 
+    def ends(self) -> Iterator[tuple[int, int]]:
+        return zip(self.src.tolist(), self.dst.tolist(), strict=True)
+
 
 _rings_of: WeakKeyDictionary[Fleet, list[Index]] = WeakKeyDictionary()
 

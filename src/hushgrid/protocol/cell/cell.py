@@ -74,6 +74,7 @@ class Cell:
         """A host has come, gone or said where it stands since the health was counted."""
         self._sample_due_at: float | None = None
         """Under a new leader, until the hosts that it has summoned have had their time."""
+        self._reviewed_at_offset_s = orders.offset_s
         self._awaited_interval = -1
         self._turn = 0
         self._request: m.CellRequest | None = None
@@ -97,6 +98,9 @@ class Cell:
         if orders.is_gate_closed and not self.delivery.orders.is_gate_closed:
             self._tell_slow_disks_of_the_gate()
         self.delivery.orders = orders
+        if self._summing and abs(orders.offset_s - self._reviewed_at_offset_s) > timeouts.READING_LAG_S:
+            self._reviewed_at_offset_s = orders.offset_s  # any host's clock may now be wrong
+            self._summing.planner.review(self._summing.fleet.carrying)
         self._attendance.obey(orders)
         if (request := orders.requests.get(self._number)) and orders.turn > self._turn:
             self._turn = orders.turn
@@ -173,6 +177,8 @@ class Cell:
             self._tend()
         if self._summing:
             self._summing.planner.tick()
+            if self._work is None:
+                self._summing.plan_ahead()
         if self._work is None or self._attendance.has_just_woken() or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
@@ -293,6 +299,10 @@ class Cell:
         if self._summing and host in self._summing.fleet.own_host:
             self._summing.forget(self._summing.fleet.own_host[host])
 
+    def _review(self, host: int) -> None:
+        if self._summing and host in self._summing.fleet.own_host:
+            self._summing.planner.review([self._summing.fleet.own_host[host]])
+
     def _greet(self, host: int, hello: m.Hello) -> None:
         if not self._attendance.awaits(host, hello.nonce):
             return self._acted(host, hello.standing)  # a later copy may give a better reading of its clock
@@ -307,6 +317,7 @@ class Cell:
         if host in self.delivery.hosts and self.delivery.hosts[host].said.life != hello.standing.life:
             self._forget(host)
         self.delivery.greet(host, hello, next(self._greetings))
+        self._review(host)
         self._keep_its_copy(host, hello.standing)
 
     def _keep_its_copy(self, host: int, said: m.Acted) -> None:
@@ -328,6 +339,7 @@ class Cell:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
             self.delivery.acted(host, acted)
+            self._review(host)
             self._attendance.history.note_directory_held(host, acted.version, self._context.now())
             self._keep_its_copy(host, acted)
         elif not self._attendance.awaits(host):

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from hushgrid.consensus.members import members_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
@@ -71,6 +72,8 @@ class CellSumming:
         self._again = Resend()
         self._best: tuple[CellPass, m.CellTotal] | None = None
         """The plan of this pass that has had the most agents."""
+        for host in fleet.carrying:  # they are kept, so no bid waits for its own
+            members_of(fleet, host, membership.exchange_key_of(fleet.host_numbers[host]))
 
     @property
     def is_held_up(self) -> bool:
@@ -95,6 +98,11 @@ class CellSumming:
         self.planner.preparation.forget(host)
         if self._announce:
             self.planner.faltered.add(host)
+
+    def plan_ahead(self) -> None:
+        """Sets only shrink, so a pass that follows another has no more hosts. A look does not count."""
+        played = self.current if self.current and not self.current.setting.is_a_look else None
+        self.planner.plan_ahead(lambda: played.present - played.bare if played else self.fleet.carrying)
 
     def sum(self, request: m.Sum, offset_s: float, asked_at: float) -> Work[m.Summed]:
         """`offset_s` is that of the market's time, in which the request is dated."""

@@ -5,17 +5,15 @@ off from their neighbours, and new seeds for those that have restarted.
 """
 
 import math
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 
 import numpy as np
 
-from hushgrid.consensus.cover import cover_in
-from hushgrid.consensus.plan import cut_off, make_plan, with_cover
-from hushgrid.fleet.graph import Edges
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import Setting
+from hushgrid.protocol.cell.draft import Draft, Terms
 from hushgrid.protocol.cell.patience import Missed, Pace
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
@@ -25,7 +23,6 @@ from hushgrid.protocol.work import Work, sleep
 
 _PREPARATIONS = 3
 """For one plan. A host may show itself to be cut off only once the absent have been stepped over."""
-_FEW_UNTRIED = 0.125
 
 
 class Planner:
@@ -48,22 +45,32 @@ class Planner:
         self._pace = pace
         self._trips = trips
         self._is_up_to_date = is_up_to_date
-        self._ticked_at = -math.inf
-        self._up_to_date: dict[int, bool] = {}
-        """By host, since the last tick."""
+        self._ticked_at = self._drafted_at = -math.inf
+        self._draft: Draft | None = None
 
     def tick(self, at_once: bool = False) -> None:
         if at_once or self._context.now() >= self._ticked_at + timeouts.TICK_S:
-            self._ticked_at, self._up_to_date = self._context.now(), {}
-            newcomers = {*filter(self._is_up_to_date, self._fleet.carrying - self.preparation.invited)}
+            self._ticked_at = self._context.now()
+            newcomers = {*filter(self._is_up_to_date, self.preparation.uninvited)}
             self.expected |= newcomers
             self.preparation.invite(newcomers)
             self.preparation.tick()
 
+    def review(self, hosts: Iterable[int]) -> None:
+        """Call it for any hosts that may have ceased to be up to date."""
+        for host in hosts:
+            if not self._is_up_to_date(host):
+                self.preparation.forget(host)
+
     def ready(self) -> set[int]:
-        hosts, known = self.preparation.ready.keys() & self._roster.hosts(), self._up_to_date
-        known |= {host: self._is_up_to_date(host) for host in hosts - known.keys()}
-        return {*filter(known.get, hosts)}
+        return self.preparation.ready.keys() & self._roster.hosts()
+
+    def plan_ahead(self, among: Callable[[], Set[int]]) -> None:
+        """Draws up the plan that these hosts will probably need, so that the request finds it made."""
+        if not self.preparation.awaited and self._context.now() >= self._drafted_at + timeouts.DRAFT_EVERY_S:
+            self._drafted_at = self._context.now()
+            if hosts := self.ready() & among():
+                _ = self._draft_for(hosts).with_trees
 
     def take_over(self, faltered: set[int], silent: set[int]) -> None:
         """Keeps what the interval had shown before it began again, so as not to wait twice for anyone."""
@@ -88,38 +95,33 @@ class Planner:
 
     def plan(self, request: m.Sum, were_left_out: dict[int, Missed]) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster
-        is_cut_off = self.is_unreliable.copy()
+        is_cut_off = np.zeros(fleet.hosts, np.bool_)
         for preparations_left in reversed(range(_PREPARATIONS)):
-            present, edges, seed_hashes, is_bare = yield from self._await_the_seeds()
-            is_cut_off |= cut_off(self.preparation.edges, edges, present)
-            self.without_cover = _among(is_bare & ~is_cut_off)
-            stepped_over = sorted(fleet.carrying - _among(present & ~is_cut_off))
+            draft = yield from self._await_the_seeds()
+            is_cut_off |= draft.is_cut_off
+            self.without_cover = _among(draft.is_bare & ~is_cut_off)
+            stepped_over = sorted(fleet.carrying - _among(draft.present & ~is_cut_off))
             may_differ = stepped_over != self.preparation.stepped_over or self.preparation.has_seen_a_restart
             if request.prompt_only or not (preparations_left and self.without_cover and may_differ):
                 break
             yield from self._prepare_again(stepped_over)
-        self.faltered |= _among(is_bare & is_cut_off)
-        for host in _among(is_bare & ~self.is_unreliable):
+        self.faltered |= _among(draft.is_bare & is_cut_off)
+        for host in _among(draft.is_bare & ~self.is_unreliable):
             roster.note(host, "isolated")
         for host in self.preparation.invited - self.preparation.ready.keys() - roster.complaints.keys():
             roster.note(host, "silent")
-        ready, extra_trips_s = dict(self.preparation.ready), self.preparation.extra_trips_s()
-        is_prompt = np.zeros(fleet.hosts, np.bool_)
-        if ready and request.announce.consensus == "tree":
-            is_near = _is_usual([extra_trips_s[host] for host in ready])
-            is_prompt[[*ready]] = is_near & _is_usual([each.saving_s or 0.0 for each in ready.values()])
         if request.prompt_only:
-            present &= (is_prompt & ~_with_an_untried_disk(ready, fleet.hosts)) | (fleet.host_sizes > 1)
-            present[[*were_left_out]] = False
-        plan = make_plan(edges, present & ~is_bare, roster.homes(), is_prompt, cover_in(fleet))
+            plan = draft.of_a_look(were_left_out)
+        else:
+            plan = draft.with_trees if request.announce.consensus == "tree" else draft.without_trees()
         return Setting(
             announce=request.announce,
-            ready=ready,
-            hosts=self.ready() & roster.hosts_with_generators() | plan.roles.keys(),
+            ready=draft.terms.ready,
+            hosts=draft.terms.ready.keys() & roster.hosts_with_generators() | plan.roles.keys(),
             plan=plan,
-            seed_hashes=seed_hashes,
-            extra_trips_s=extra_trips_s,
-            allowed_trips_s=self.preparation.extra_trips_s(most_usual_s=timeouts.PROMPT_S / 2),
+            seed_hashes=draft.seed_hashes,
+            extra_trips_s=draft.extra_trips_s,
+            allowed_trips_s=draft.allowed_trips_s,
             pace=self._pace,
             homes=roster.homes(),
             homes_needed=request.homes_needed,
@@ -127,22 +129,24 @@ class Planner:
             is_a_look=request.prompt_only,
         )
 
-    def _await_the_seeds(self) -> Work[tuple[Flags, Edges, dict[int, bytes], Flags]]:
-        """Returns the hosts that could have a row, their agreed edges and hashes, and those with no cover.
+    def _draft_for(self, hosts: Set[int]) -> Draft:
+        ready, homes = self.preparation.ready, np.zeros(self._fleet.hosts, np.int64)
+        homes[[*hosts]] = self._roster.homes()[[*hosts]]
+        said = {host: ready[host] for host in hosts}
+        terms = Terms(
+            self.preparation, said, homes.tolist(), self._roster.barred & hosts, _among(self.is_unreliable)
+        )
+        if self._draft is None or self._draft.terms != terms:
+            self._draft = Draft(self._fleet, terms)
+        return self._draft
 
-        While any has none, seeds that were lost get a moment to be sent again.
-        """
+    def _await_the_seeds(self) -> Work[Draft]:
+        """While any host has no cover, seeds that were lost get a moment to be sent again."""
         due_at = self.preparation.changed_at + self._pace.silence_s
         while True:
-            present = np.zeros(self._fleet.hosts, np.bool_)
-            present[[*(self.ready() - self._roster.barred)]] = True
-            edges, seed_hashes = self.preparation.agreed()
-            drawn = self.preparation.edges
-            lacks_a_seed = _between(present, edges) < _between(present, drawn)
-            edges = edges.take(~(self.is_unreliable[edges.src] | self.is_unreliable[edges.dst]))
-            is_bare = present & ~with_cover(edges, present, self._roster.homes(), cover_in(self._fleet))
-            if not (is_bare.any() and lacks_a_seed) or self._context.now() >= due_at:
-                return present, edges, seed_hashes, is_bare
+            draft = self._draft_for(self.ready())
+            if not (draft.is_bare.any() and draft.lacks_a_seed) or self._context.now() >= due_at:
+                return draft
             yield from sleep(self._context, timeouts.TICK_S)
 
     def _prepare_again(self, stepped_over: list[int]) -> Work[None]:
@@ -152,22 +156,6 @@ class Planner:
         for host in self.preparation.invited - were_ready:
             self.preparation.doubt(host)
         yield from self.prepare()
-
-
-def _is_usual(times_s: list[float]) -> Flags:
-    """Returns the times that don't stand out. The limit grows when the whole cell is slow."""
-    return np.array(times_s) < timeouts.PROMPT_S + 3 * float(np.quantile(times_s, 0.75, method="lower"))
-
-
-def _with_an_untried_disk(ready: dict[int, m.Ready], hosts: int) -> Flags:
-    """Returns the hosts that have restarted, and can't say how slow their disks are, if they are few."""
-    untried = [host for host, each in ready.items() if each.saving_s is None]
-    return np.isin(np.arange(hosts), untried if len(untried) < _FEW_UNTRIED * len(ready) else [])
-
-
-def _between(hosts: Flags, edges: Edges) -> int:
-    """Returns how many of the edges have both ends among these hosts."""
-    return int((hosts[edges.src] & hosts[edges.dst]).sum())
 
 
 def _among(hosts: Flags) -> set[int]:

@@ -6,15 +6,14 @@ always has the hosts that a pass could begin with. Nothing here depends on a bid
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import count
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
-from hushgrid.consensus.masks import edge_number
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import Edges
 from hushgrid.fleet.wiring import host_edges, peers
+from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.closing import Patience
@@ -33,6 +32,7 @@ class Preparation:
         self.stepped_over = [*stepped_over]
         self.edges = host_edges(fleet, stepped_over)
         self.invited: set[int] = set()
+        self.uninvited = {*fleet.carrying}
         self.awaited: set[int] = set()
         """Those that are neither ready nor absent."""
         self.ready: dict[int, m.Ready] = {}
@@ -51,15 +51,8 @@ class Preparation:
         self._trips = trips
         self._has_timed_again = False
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
-        self._edges_of: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
-        """By host: the place of each in `edges`, and its two ends."""
-        for edge in zip(count(), self.edges.src.tolist(), self.edges.dst.tolist()):
-            _, src, dst = edge
+        for src, dst in self.edges.ends():
             self._senders[dst].add(src)
-            self._edges_of[src].append(edge)
-            self._edges_of[dst].append(edge)
-        self._is_agreed = np.zeros(len(self.edges.src), np.bool_)
-        self._seed_hashes: dict[int, bytes] = {}
         self._lacking: dict[int, Resend] = {}
         """The hosts that lack a seed, and when their neighbours are next told."""
 
@@ -69,17 +62,18 @@ class Preparation:
             self._debtors.expect(hosts)
             self.awaited.update(hosts)
             self.invited.update(hosts)
+            self.uninvited.difference_update(hosts)
 
     def forget(self, host: int) -> None:
-        """It has gone or restarted, so it must be invited again."""
+        """It has gone, restarted or fallen behind, so it must be invited again."""
         self.doubt(host)
         self._absent.discard(host)
+        self.uninvited |= self.invited & {host}
         self.invited.discard(host)
 
     def doubt(self, host: int) -> None:
         """It has fallen silent. It is ready again once it answers, and nobody waits for that."""
         self.ready.pop(host, None)
-        self._review_edges(host)
         self._lacking.pop(host, None)
         self.awaited.discard(host)
         self._absent |= self.invited & {host}
@@ -115,7 +109,6 @@ class Preparation:
             return  # a later one has overtaken it
         self.ready[host] = message
         self.has_seen_a_restart |= self._exchanges.setdefault(host, message.exchange) != message.exchange
-        self._review_edges(host)
         self._debtors.hear(host, has_paid=True)
         self.awaited.discard(host)
         self._absent.discard(host)
@@ -128,25 +121,6 @@ class Preparation:
         return dict(
             zip(hosts, self._trips.extra_s([numbers[host] for host in hosts], most_usual_s), strict=True)
         )
-
-    def agreed(self) -> tuple[Edges, dict[int, bytes]]:
-        """Returns the edges whose two ends hold the same seed, and the hash of each one's."""
-        return self.edges.take(self._is_agreed), dict(self._seed_hashes)
-
-    def _review_edges(self, host: int) -> None:
-        """It does so as each host reports, which is mostly before the gate."""
-        ready = self.ready
-        for at, src, dst in self._edges_of[host]:
-            if (
-                src in ready
-                and dst in ready
-                and (sent := ready[src].sent.get(dst, b"")) == ready[dst].heard.get(src)
-            ):
-                self._is_agreed[at] = True
-                self._seed_hashes[edge_number(src, dst)] = sent
-            else:
-                self._is_agreed[at] = False
-                self._seed_hashes.pop(edge_number(src, dst), None)
 
     def _patience(self, host: int) -> Patience:
         """Until a host has answered, it may be a far one."""
@@ -169,3 +143,12 @@ class Preparation:
     def _ask(self, hosts: list[int], lacking: list[int]) -> None:
         prepare = m.Prepare(self.number, self._fleet.version, self.stepped_over, self._context.now(), lacking)
         self._context.send(peers(self._fleet, hosts), prepare)
+
+
+def agreed(edges: Edges, ready: Mapping[int, m.Ready]) -> Flags:
+    """Returns the edges whose two ends have given the same hash."""
+    found = [
+        src in ready and dst in ready and ready[src].sent.get(dst, b"") == ready[dst].heard.get(src)
+        for src, dst in edges.ends()
+    ]
+    return np.array(found, np.bool_)
