@@ -28,6 +28,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.field.broker_counts import BrokerCounts
 from benchmarks.field.costs import acted_after_s, cpu_ms_by_phase
+from benchmarks.field.generator import GENERATOR_LINES, generator_figures
 from benchmarks.field.kills import VICTIMS, Kills
 from benchmarks.field.last_acts import last_acts
 from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
@@ -63,7 +64,7 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     options = Options(
         field=True,
         swarm=arguments.swarm,
-        coordinators=max(arguments.sites, 1 + ("leader" in arguments.kill)),
+        coordinators=max(arguments.sites, 1 + any("leader" in victim for victim in arguments.kill)),
         auditors=arguments.sites,
         ledger="etcd",
         tuning=Tuning(arguments.consensus, start_s=_START_S),
@@ -89,6 +90,7 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         times = stored_times(launcher)
         figures |= condense(launcher.collect(), figures["sent_by_interval"])
         figures |= cpu_ms_by_phase(launcher, figures["clearing_s"], arguments.homes)
+        figures |= generator_figures(launcher) if arguments.swarm else {}
         figures |= waterfalls(times, figures["clearing_s"])
         figures["last_acts"] = [*last_acts(launcher.run)]
         figures["kills"] = kills.figures(figures["clearing_s"])
@@ -293,6 +295,7 @@ def describe(figures: Figures) -> str:
             "The swarm's homes took part {swarm_took_part[0]} times of {swarm_took_part[1]}, and acted after"
             " {swarm_acted_after_s} s."
         )
+        lines += GENERATOR_LINES
     if "idle_messages" in figures:
         lines.append(
             "Idle, in five minutes: {idle_messages} messages. With pings, {idle_segments_with_data} TCP"

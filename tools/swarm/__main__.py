@@ -2,15 +2,14 @@
 
 import sys
 from pathlib import Path
-from unittest.mock import patch
 
 from hushgrid.fleet.names import parse_peer
-from hushgrid.proof import commit_sealed
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.system.process import locked, tune_process
 from hushgrid_testbed.cluster.node import await_release
 from hushgrid_testbed.cluster.run_folder import RunFolder
 
+from .compiled import native
 from .swarm import Swarm
 
 
@@ -18,7 +17,8 @@ def main(root: str, name: str) -> None:
     run, number = RunFolder(Path(root)), parse_peer(name).number
     log_to_stderr(f"swarm-{number}", "info")
     tune_process()
-    with locked(run.disk(name)), patch("hushgrid.protocol.device.masking.commit", commit_sealed):
+    native.use_huge_pages()
+    with locked(run.disk(name)):
         swarm = Swarm(run, number)
         await_release(run, name)
         swarm.play()

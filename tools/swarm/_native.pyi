@@ -1,9 +1,11 @@
 """native/module.c. A *seat* is a home's place in this process, from zero. `peers.py` numbers the peers."""
 
-from hushgrid.market.units import Floats
+from .views import CellView, ExcerptView, Handicaps, PlanView, Rules
+
+# The kinds of event that `Rules.hear` is given, after the seat and before a peer and some data.
 
 FRAME: int
-"""A whole frame has come in a session."""
+"""A frame has come that the module does not answer by itself."""
 PACKET: int
 """Any other packet has come from a peer: a step of a handshake, or a part of an unknown session."""
 BEACON: int
@@ -13,11 +15,43 @@ OPENED: int
 PONG: int
 LOST: int
 """The connection has ended, and the data says why."""
+UNSENT: int
+"""The home has a frame for a peer that it has no session with."""
 
-def start(seats: int, broker_authority: bytes, /) -> None: ...
-def lay_line(seat: int, number: int, delay_s: float, jitter_s: float, bits_s: float, /) -> None: ...
-def poll(longest_s: float, /) -> list[tuple[int, int, int, bytes]]:
-    """Sends what is due, and reads a few sockets. Returns each event's seat, kind, peer and data."""
+# The process.
+
+def use_huge_pages() -> None: ...
+def trust(broker_authority: bytes, /) -> None: ...
+def start(seats: int, rules: Rules, /) -> None: ...
+def play(longest_s: float, /) -> None:
+    """Plays the homes for so long, or until one has had an event. An error in Python ends the process."""
+
+def take_waits() -> tuple[bytes, bytes]:
+    """Returns how many packets lay unread for each whole number of ms, and how many left so much too late."""
+
+def keep_portable(is_wanted: bool, /) -> None:
+    """Has it do without AVX-512, even where there is that."""
+
+def view_cell(source: CellView, /) -> object:
+    """Each of these three returns a handle."""
+
+def view_plan(source: PlanView, /) -> object: ...
+def view_excerpt(source: ExcerptView, /) -> object: ...
+
+# A home's machine.
+
+def install(seat: int, handicaps: Handicaps, certificate: bytes, head: object, /) -> None: ...
+def enrol(seat: int, cell: object, host: int, keys: bytes, /) -> None: ...
+def boot(seat: int, life: int, /) -> None: ...
+def crash(seat: int, /) -> None:
+    """Loses the sessions, and all that is under way. The socket stays open until `hang_up` or `dial`."""
+
+def stalled_until(seat: int, /) -> float: ...
+def until_saved_s(seat: int, /) -> float: ...
+def saving_s(seat: int, /) -> float | None:
+    """Returns how long its last bid took to save."""
+
+# Its connection.
 
 def dial(seat: int, name: str, port: str, /) -> None:
     """Raises `OSError`."""
@@ -32,32 +66,27 @@ def quiet_since(at: float, /) -> list[tuple[int, float]]:
     """Returns the seats whose brokers have not spoken or been dialled since then, and when they last did."""
 
 def hang_up(seat: int, /) -> None: ...
-def crash(seat: int, /) -> None:
-    """Loses the sessions, and all that is under way. The socket stays open until `hang_up` or `dial`."""
 
-def stall(seat: int, until: float, /) -> None: ...
+# Its sessions.
+
 def add_session(seat: int, peer: int, is_calling: bool, id: bytes, out: bytes, into: bytes, /) -> None: ...
 def session_id(seat: int, peer: int, is_calling: bool, /) -> bytes | None: ...
 def end_session(seat: int, peer: int, is_calling: bool, /) -> None: ...
 def say(seat: int, peer: int, packet: bytes, /) -> None: ...
-def send(seat: int, peer: int, frame: bytes, /) -> bool:
-    """Returns whether there was a session to send it in."""
+def seal(seat: int, peer: int, frame: bytes, /) -> bool:
+    """Sends it with no fault. Returns whether there was a session to send it in."""
 
-def keep_portable(is_wanted: bool, /) -> None:
-    """Has it do without AVX-512, even where there is that."""
+# Its messages.
 
-def bid(
-    shape: tuple[int, int, bytes, bytes, bytes, bytes],
-    plan: tuple[bytes, bytes, bytes],
-    entry: bytes,
-    proving_key: bytes,
-    proof_secret: bytes,
-    seal_key: bytes,
-    edges: bytes,
-    host: int,
-    out: list[int],
-    into: list[int],
-    kw: Floats,
-    /,
-) -> tuple[bytes, bytes, bytes]:
-    """Returns the proof, the salt and the hidden row. See `bidding.py`."""
+def send(seat: int, peer: int, frame: bytes, /) -> None:
+    """It is counted, and meets the scenario's faults."""
+
+def hear(seat: int, peer: int, frame: bytes, /) -> None: ...
+def hold_seeds(seat: int, exchange: int, edges: bytes, /) -> None: ...
+def standing(seat: int, server: int, /) -> bytes:
+    """Returns the frame of an `Acted`."""
+
+def last_seen(seat: int, /) -> tuple[ExcerptView | None, tuple[int, int, float]]:
+    """Returns its newest record, and the interval, the number and the gate of its newest pass."""
+
+def sign(seat: int, data: bytes, /) -> bytes: ...

@@ -13,11 +13,11 @@ from hushgrid.transport.beacon import BEACON_EVERY_S, Beacon
 from hushgrid.transport.broker_links import CONNECTED
 from hushgrid.transport.nats import ANSWER_S
 from hushgrid.transport.route_check import MOST_REDIAL_S
+from hushgrid_testbed.cluster.roster import Enrolled
 
 from .box import Box
 from .cell import Cell
 from .compiled import native
-from .keys import Keys
 
 PING_AFTER_S = BEACON_EVERY_S + 2
 _REDIAL_WITHIN_S_A_HOST = 0.001
@@ -30,11 +30,11 @@ log = logging.getLogger("hushgrid.swarm")
 class Broker:
     """It outlives its home's crashes, as the number of its queue group must."""
 
-    __slots__ = ("_address", "_box", "_cell", "_group", "_hears_few", "_keys", "_pinged_at", "_state")
+    __slots__ = ("_address", "_box", "_cell", "_enrolled", "_group", "_hears_few", "_pinged_at", "_state")
 
-    def __init__(self, cell: Cell, keys: Keys) -> None:
+    def __init__(self, cell: Cell, enrolled: Enrolled) -> None:
         self._cell = cell
-        self._keys = keys
+        self._enrolled = enrolled
         self._group = random.randrange(QUEUE_GROUPS)
         self._state = "down"
         self._pinged_at = 0.0
@@ -50,18 +50,18 @@ class Broker:
 
     def start(self, box: Box) -> None:
         self._box, brokers = box, self._cell.brokers
-        self._address = self._cell.first_broker or brokers[self._keys.number % len(brokers)]
+        self._address = self._cell.first_broker or brokers[self._enrolled.number % len(brokers)]
         self._dial()
 
     def log_in(self) -> None:
-        options = {"jwt": self._keys.token, "verbose": False, "tls_required": True}
+        options = {"jwt": self._enrolled.token, "verbose": False, "tls_required": True}
         native.write(self._box.seat, f"CONNECT {json.dumps(options)}\r\nPING\r\n".encode())
 
     def hear_pong(self, speak_first: Callable[[], None]) -> None:
         if self._state != "dialling":
             return
         self._state, self._group = "up", (self._group + 1) % QUEUE_GROUPS
-        name = f"host-{self._keys.number}"
+        name = f"host-{self._enrolled.number}"
         beacons, inbox = beacon_subject(self._cell.fleet.cell_number, "*"), subject("*", name)
         native.write(self._box.seat, f"SUB {beacons} 1\r\nSUB {inbox} {self._group} 2\r\n".encode())
         log.info(CONNECTED, extra={"fields": {"node": name, "address": self._address}})
@@ -89,7 +89,7 @@ class Broker:
         if self._state == "down":
             return
         native.hang_up(self._box.seat)
-        fields = {"node": f"host-{self._keys.number}", "address": self._address, "error": why}
+        fields = {"node": f"host-{self._enrolled.number}", "address": self._address, "error": why}
         log.warning("can't use a broker", extra={"fields": fields})
         others = [each for each in self._cell.brokers if each != self._address]
         self._state, self._address = "down", random.choice(others or self._cell.brokers)

@@ -3,39 +3,37 @@
 import random
 
 from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WELCOME
+from hushgrid_testbed.cluster.roster import Enrolled
 
 from .box import Box
 from .cell import Cell
 from .compiled import native
 from .handshakes import Handshake, Handshakes, keys_of
-from .keys import Keys
 
 _FIRST_RETRY_S = 0.4
 _LONGEST_RETRY_S = 20.0
 
 
 class Contacts:
-    __slots__ = ("_box", "_calls", "_cell", "_handshakes", "_keys", "_retry_s", "servers")
+    __slots__ = ("_box", "_calls", "_cell", "_enrolled", "_handshakes", "_retry_s", "servers")
 
-    def __init__(self, box: Box, cell: Cell, keys: Keys, handshakes: Handshakes) -> None:
+    def __init__(self, box: Box, cell: Cell, enrolled: Enrolled, handshakes: Handshakes) -> None:
         self.servers: list[int] = []
         """Those that it has a session with."""
         self._box = box
         self._cell = cell
-        self._keys = keys
+        self._enrolled = enrolled
         self._handshakes = handshakes
         self._calls: dict[int, tuple[Handshake, list[bytes]]] = {}
         """By peer: a hello that has had no welcome, and the frames that wait for it."""
         self._retry_s: float | None = None
         """None while no retry is booked."""
 
-    def send(self, peer: int, frame: bytes) -> None:
-        """A frame for a neighbour waits for its session. One for a server is lost."""
-        if self._box.is_up and not native.send(self._box.seat, peer, frame) and peer >= 0:
-            if peer not in self._calls or not self._calls[peer][1]:
-                self._call(peer)
-                self._keep_trying()
-            self._calls[peer][1].append(frame)
+    def send_once_called(self, neighbour: int, frame: bytes) -> None:
+        if neighbour not in self._calls or not self._calls[neighbour][1]:
+            self._call(neighbour)
+            self._keep_trying()
+        self._calls[neighbour][1].append(frame)
 
     def speak_first(self, *, is_setting_up: bool) -> None:
         """The home has just connected to a broker. While a run is set up, it need not wait for a beacon."""
@@ -57,7 +55,7 @@ class Contacts:
         if kind == PART:
             native.say(seat, peer, RESET + named)
         elif kind == HELLO and peer >= 0:
-            answer = self._handshakes.answer(self._keys, peer, packet)
+            answer = self._handshakes.answer(self._enrolled, peer, packet)
             native.add_session(seat, peer, False, answer.id, *keys_of(answer))
             native.say(seat, peer, answer.greeting)
         elif kind == WELCOME and peer in self._calls and self._calls[peer][0].id == named:
@@ -71,13 +69,13 @@ class Contacts:
         return False
 
     def _take_welcome(self, peer: int, welcome: bytes) -> None:
-        self._handshakes.take_welcome(self._keys, self._calls[peer][0], welcome)
+        self._handshakes.take_welcome(self._enrolled, self._calls[peer][0], welcome)
         handshake, frames = self._calls.pop(peer)
         if not self._calls:
             self._calls = {}  # an emptied one stays large
         native.add_session(self._box.seat, peer, True, handshake.id, *keys_of(handshake))
         for frame in (b"", *frames):
-            native.send(self._box.seat, peer, frame)
+            native.seal(self._box.seat, peer, frame)
         if peer < 0:
             self.servers.append(peer)
 
@@ -94,13 +92,13 @@ class Contacts:
                 self._keep_trying()
 
     def _show_life_or_call(self, peer: int) -> None:
-        if not native.send(self._box.seat, peer, b""):
+        if not native.seal(self._box.seat, peer, b""):
             self._call(peer)
             self._keep_trying()
 
     def _call(self, peer: int) -> None:
         if peer not in self._calls:
-            self._calls[peer] = self._handshakes.call(self._keys, peer), []
+            self._calls[peer] = self._handshakes.call(self._enrolled, peer), []
         native.say(self._box.seat, peer, self._calls[peer][0].greeting)
 
     def _keep_trying(self) -> None:
@@ -123,9 +121,9 @@ class Contacts:
             self._retry_in(next_s)
 
     def _to_call(self) -> list[int]:
-        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._keys.number]
+        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._enrolled.number]
         return [*(numbers[host] for host in place.out), *self._cell.servers_to_call]
 
     def _callers(self) -> list[int]:
-        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._keys.number]
+        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._enrolled.number]
         return [numbers[host] for host in place.into]

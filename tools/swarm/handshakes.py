@@ -17,26 +17,26 @@ from hushgrid.fleet.exchange import KEY_BYTES
 from hushgrid.fleet.identity import Identity, vouched_for
 from hushgrid.fleet.names import Peer
 from hushgrid.transport.session import HELLO, SESSION_ID, WELCOME, Session
+from hushgrid_testbed.cluster.roster import Enrolled
 
-from .keys import Keys
 from .peers import peer_of
 
 _NO_SIGNATURE = bytes(64)
 
 
 class Pretence:
-    def __init__(self, keys: Keys, start: bytes) -> None:
-        self.greeting = start + _NO_SIGNATURE + keys.certificate
+    def __init__(self, enrolled: Enrolled, start: bytes) -> None:
+        self.greeting = start + _NO_SIGNATURE + enrolled.certificate
         self.id = start[SESSION_ID]
         self._sending = self._receiving = hashlib.sha256(self.id).digest()
 
     @classmethod
-    def call(cls, keys: Keys) -> Self:
-        return cls(keys, HELLO + os.urandom(KEY_BYTES))
+    def call(cls, enrolled: Enrolled) -> Self:
+        return cls(enrolled, HELLO + os.urandom(KEY_BYTES))
 
     @classmethod
-    def answer(cls, keys: Keys, hello: bytes) -> Self:
-        return cls(keys, WELCOME + hello[1 : 1 + KEY_BYTES] + bytes(KEY_BYTES))
+    def answer(cls, enrolled: Enrolled, hello: bytes) -> Self:
+        return cls(enrolled, WELCOME + hello[1 : 1 + KEY_BYTES] + bytes(KEY_BYTES))
 
 
 Handshake = Session | Pretence
@@ -51,29 +51,31 @@ class Handshakes:
         """A hello that is said again must get the same welcome."""
         patch("hushgrid.transport.session.AESGCM", bytes).start()  # so that a session shows its keys
 
-    def call(self, keys: Keys, peer: int) -> Handshake:
+    def call(self, enrolled: Enrolled, peer: int) -> Handshake:
         if peer >= 0 and self._is_of_the_swarm[peer]:
-            return Pretence.call(keys)
-        return Session.call(self._identity(keys), peer_of(peer))
+            return Pretence.call(enrolled)
+        return Session.call(self._identity(enrolled), peer_of(peer))
 
-    def answer(self, keys: Keys, peer: int, hello: bytes) -> Handshake:
+    def answer(self, enrolled: Enrolled, peer: int, hello: bytes) -> Handshake:
         return (
-            Pretence.answer(keys, hello) if self._is_of_the_swarm[peer] else self._answer(keys, peer, hello)
+            Pretence.answer(enrolled, hello)
+            if self._is_of_the_swarm[peer]
+            else self._answer(enrolled, peer, hello)
         )
 
-    def take_welcome(self, keys: Keys, handshake: Handshake, welcome: bytes) -> None:
+    def take_welcome(self, enrolled: Enrolled, handshake: Handshake, welcome: bytes) -> None:
         if isinstance(handshake, Session):
-            handshake.welcomed(self._identity(keys), welcome)
+            handshake.welcomed(self._identity(enrolled), welcome)
 
-    def _answer_truly(self, keys: Keys, peer: int, hello: bytes) -> Session:
-        return Session.answer(self._identity(keys), peer_of(peer), hello)
+    def _answer_truly(self, enrolled: Enrolled, peer: int, hello: bytes) -> Session:
+        return Session.answer(self._identity(enrolled), peer_of(peer), hello)
 
-    def _identity(self, keys: Keys) -> Identity:
+    def _identity(self, enrolled: Enrolled) -> Identity:
         """Returns as much of one as a session takes. A whole one would be most of a home's memory."""
         identity = SimpleNamespace(
-            key=Ed25519PrivateKey.from_private_bytes(keys.private),
-            certificate=keys.certificate,
-            credential=SimpleNamespace(peer=Peer("host", keys.number)),
+            key=Ed25519PrivateKey.from_private_bytes(enrolled.key),
+            certificate=enrolled.certificate,
+            credential=SimpleNamespace(peer=Peer("host", enrolled.number)),
             vouched_for=self._vouched_for,
         )
         return cast(Identity, identity)

@@ -1,71 +1,78 @@
 """One process of the swarm: it starts its homes, hands them their events, and crashes them."""
 
 import gc
-import random
 import signal
 import time
 from collections import deque
+from functools import lru_cache
 
 import msgspec
 import numpy as np
+from cryptography import x509
 
+from hushgrid.fleet.directory import open_directory
+from hushgrid.fleet.directory.bundle import Bundle
+from hushgrid.fleet.identity import public_key
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import Record
+from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.journal import FileJournal
 from hushgrid_testbed.cluster.feed import SharedFeed
-from hushgrid_testbed.cluster.roster import Roster
+from hushgrid_testbed.cluster.roster import Enrolled, Roster
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import note_start
 from hushgrid_testbed.field.churn import Churn
 from hushgrid_testbed.field.faults import line_of
-from hushgrid_testbed.field.frame_faults import FrameFaults
 from hushgrid_testbed.field.slow_disk import FSYNC_S
 
-from .box import USUAL_SAVE_S, Box, Timers
+from .box import Box, Timers
 from .broker import PING_AFTER_S, Broker
 from .cell import Cell
 from .compiled import native
-from .contacts import Contacts
 from .handshakes import Handshakes
 from .home import Home, Lasting
 from .journal import Journal
+from .keys import packed_keys
+from .load import Load
+from .views import ExcerptView, Handicaps, Rules
 
+_USUAL_SAVE_S = 0.005
 _TURN_S = 0.02
 _LOOK_EVERY_S = 1.0
 _MOST_STARTING = 40
+_NO_DIRECTORY = Bundle().encode()
 
 
 class Swarm:
     def __init__(self, run: RunFolder, number: int) -> None:
         plan, roster = run.read_plan(), msgspec.msgpack.decode(run.roster(number).read_bytes(), type=Roster)
         assert plan.field and plan.deadline_s
-        self._run, self._number, self._timers = run, number, Timers()
-        feed, faults = SharedFeed(run.feed(number), plan.intervals), plan.faults
-        cells = [Cell(each, roster.authority, feed) for each in roster.cells]
-        self.churn = Churn(run, plan, number, self, self._timers.call_later)
-        self.frame_faults = FrameFaults(faults, random.random, self._timers.call_later, _pass_on)
-        self.handshakes = Handshakes(
-            roster.authority, np.isin(plan.field.emulator, plan.field.swarm).tobytes()
-        )
-        self.journal = Journal(FileJournal(run.journal(number), None), cells)
+        homes = [home.number for cell in roster.cells for home in cell.homes]
+        self.feed: Equipment = SharedFeed(run.feed(number), plan.intervals)
+        self.journal = Journal(FileJournal(run.journal(number), None), homes)
         self.fresh_for_s = Timetable(plan.period_s, deadline_s=plan.deadline_s).fresh_for_s
-        self.has_a_period = plan.period_s is not None
-        native.start(sum(len(cell.homes) for cell in cells), roster.broker_authority)
+        is_of_the_swarm = np.isin(plan.field.emulator, plan.field.swarm)
+        self.handshakes = Handshakes(roster.authority, is_of_the_swarm.tobytes())
+        self._run, self._number, self._timers, self._faults = run, number, Timers(), plan.faults
+        self._authority = public_key(x509.load_der_x509_certificate(roster.authority))
+        self._churn = Churn(run, plan, number, self, self._timers.call_later)
+        self._load = Load(run.load(number))
+        self._rules = Rules(plan, self.journal.next_interval, self._hear)
+        self._seats = {home: seat for seat, home in enumerate(homes)}
         self._lasting: list[Lasting] = []
         """By seat, as the homes are."""
-        handicaps = self.churn.handicaps
-        for cell, keys in ((each, keys) for each in cells for keys in each.homes):
-            line = line_of(keys.number, faults, handicaps)
-            native.lay_line(len(self._lasting), keys.number, line.up_s, line.jitter_s, line.up_bits_s)
-            save_s = FSYNC_S if keys.number in handicaps.slow_disk else USUAL_SAVE_S
-            stall_s = faults.slow_delay_ms / 1000 * (keys.number in handicaps.stalling)
-            self._lasting.append(
-                Lasting(cell, keys, Broker(cell, keys), save_s, line.down_s, stall_s, self.journal.head)
-            )
-        self._seats = {each.keys.number: seat for seat, each in enumerate(self._lasting)}
+        native.trust(roster.broker_authority)
+        native.start(len(homes), self._rules)
+        for each in roster.cells:
+            cell = Cell(open_directory(each.directory, self._authority), self)
+            for enrolled in each.homes:
+                self._install(cell, enrolled)
         self._up: dict[int, Home] = {}
         self._down: list[int] = []
         self._to_start = deque(self._seats.values())
         self._starting: list[Home] = []
+        self._announced = -1
         self._is_stopping = False
 
     def play(self) -> None:
@@ -75,14 +82,40 @@ class Swarm:
         gc.collect()
         gc.disable()  # a collection would stall every home, and they leave no cycles
         note_start(self._run.starts(self._number), self._run.disk(f"host-{self._number}"))
-        self._turn()
+        self._start_some()
         self._look()
         while not self._is_stopping:
-            for seat, kind, peer, data in native.poll(self._timers.run_some()):
-                if home := self._up.get(seat):
-                    home.take_event(kind, peer, data)
-        self.churn.report_counts()
-        self.journal.close()
+            native.play(self._timers.run_some())
+        self._count_what_was_sent()
+        self._churn.report_counts()
+        self._load.note()
+        self.journal.close([each.cell for each in self._lasting])
+
+    # The homes' side.
+
+    def hear_preparation(self) -> None:
+        self._load.enter("before", self.journal.newest + 1)
+
+    def hear_announcement(self, announce: m.Announce) -> None:
+        if announce.interval > self._announced:
+            self._announced = announce.interval
+            self._load.enter("passes", announce.interval)
+            self._count_what_was_sent()
+            self._churn.hear_announcement(announce)
+
+    def hear_record(self, record: Record) -> None:
+        self._load.enter("record", record.interval)
+        self._churn.hear_record(record)
+
+    @lru_cache(maxsize=4)  # noqa: B019
+    def holds(self, cell: Cell, signed: bytes) -> bool:
+        if signed == _NO_DIRECTORY:
+            return True
+        return (
+            open_directory(signed, self._authority, held=cell.directory).fleet.version <= cell.fleet.version
+        )
+
+    # The churn's side.
 
     def crash(self, home: int, *, reset: bool) -> None:
         if (seat := self._seats[home]) in self._up:
@@ -90,31 +123,52 @@ class Swarm:
             self._down.append(seat)
 
     def restart_the_crashed(self) -> None:
+        if self._down and not self._to_start:
+            self._timers.call_later(_TURN_S, self._start_some)
         self._to_start.extend(self._down)
         self._down.clear()
+
+    # Its own work.
+
+    def _install(self, cell: Cell, enrolled: Enrolled) -> None:
+        seat, number, handicaps = len(self._lasting), enrolled.number, self._churn.handicaps
+        line = line_of(number, self._faults, handicaps)
+        save_s = FSYNC_S if number in handicaps.slow_disk else _USUAL_SAVE_S
+        stall_s = self._faults.slow_delay_ms / 1000 * (number in handicaps.stalling)
+        own = Handicaps(number, line.up_s, line.jitter_s, line.up_bits_s, line.down_s, save_s, stall_s)
+        head = self.journal.head
+        view = head and native.view_excerpt(ExcerptView(head, self.fresh_for_s, self.journal.acts_on(head)))
+        native.install(seat, own, enrolled.certificate, view)
+        keys = packed_keys(enrolled, cell.fleet, cell.directory.auditor.exchange_key)
+        native.enrol(seat, cell.handle, cell.fleet.own_host[number], keys)
+        self._lasting.append(Lasting(cell, enrolled, Broker(cell, enrolled)))
+
+    def _hear(self, seat: int, kind: int, peer: int, data: bytes) -> None:
+        self._up[seat].hear(kind, peer, data)
 
     def _stop(self, *_: object) -> None:
         self._is_stopping = True
 
-    def _turn(self) -> None:
-        """Starts a few homes, or their handshakes would all time out."""
-        self._timers.call_later(_TURN_S, self._turn)
+    def _count_what_was_sent(self) -> None:
+        rules = self._rules
+        self._churn.count_all(self.journal.homes, rules.bytes_sent, rules.frames_sent)
+        rules.bytes_sent[:] = rules.frames_sent[:] = 0
+
+    def _start_some(self) -> None:
+        """Only a few start at a time, or their handshakes would all time out."""
         self._starting = [home for home in self._starting if home.is_starting]
         while self._to_start and len(self._starting) < _MOST_STARTING:
-            lasting = self._lasting[seat := self._to_start.popleft()]
-            self._up[seat] = home = Home(self, Box(self._timers, seat, lasting.save_s), lasting)
+            seat = self._to_start.popleft()
+            self._up[seat] = home = Home(self, Box(self._timers, seat), self._lasting[seat])
             self._starting.append(home)
-        if not self._up:
-            self.churn.end_the_clearing()  # no home is left to hear the record
+        if self._to_start:
+            self._timers.call_later(_TURN_S, self._start_some)
 
     def _look(self) -> None:
         self._timers.call_later(_LOOK_EVERY_S, self._look)
         now = time.monotonic()
         for seat, heard_at in native.quiet_since(now - PING_AFTER_S):
-            if seat in self._up:
-                self._lasting[seat].broker.mind_the_quiet(heard_at, now)
-        self.journal.save()
-
-
-def _pass_on(way: tuple[Contacts, int], frame: bytes) -> None:
-    way[0].send(way[1], frame)
+            self._lasting[seat].broker.mind_the_quiet(heard_at, now)
+        if not self._up:
+            self._churn.end_the_clearing()  # no home is left to hear the record
+        self.journal.save(each.cell for each in self._lasting)

@@ -119,5 +119,9 @@ class RunFolder:
     def starts(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "starts.jsonl"
 
+    def load(self, host: int) -> Path:
+        """What each phase of an interval cost one of the swarm's processes."""
+        return self.setup / f"host-{host}" / "load.jsonl"
+
     def counts(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "counts.jsonl"

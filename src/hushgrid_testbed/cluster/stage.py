@@ -23,19 +23,19 @@ class ProcessStage:
         os.kill(os.getpid(), signal.SIGKILL)
 
     def note(self, line: Mapping[str, Any]) -> None:
-        _append(self._notes, line)
+        append_line(self._notes, line)
 
     def noted(self, interval: int) -> bool:
         return interval in self._killed_in
 
     def count(self, line: Mapping[str, Any]) -> None:
-        _append(self._counts, line)
+        append_line(self._counts, line)
 
 
 def note_start(starts: Path, disk: Path) -> None:
     """No node touches the mark, so only someone who wipes the disk removes it."""
     mark = disk / "used"
-    _append(starts, {"at": time.time(), "empty_disk": not mark.exists()})
+    append_line(starts, {"at": time.time(), "empty_disk": not mark.exists()})
     with suppress(OSError):
         mark.touch()
 
@@ -49,7 +49,7 @@ def read_lines(path: Path) -> list[dict[str, Any]]:
     return lines
 
 
-def _append(path: Path, line: Mapping[str, Any]) -> None:
+def append_line(path: Path, line: Mapping[str, Any]) -> None:
     """The newline comes first, so that a line cut short spoils no other."""
     with path.open("ab") as file:
         file.write(b"\n" + msgspec.json.encode(line))

@@ -1,6 +1,7 @@
 """Hands most of a run's homes to the swarm, the load generator in tools/swarm of the repository.
 
-Its processes come after the emulators. Each plays whole cells as far as it can.
+Its processes come after the emulators. Each plays slices of several cells, so a cell whose turn it is
+has several cores.
 """
 
 import math
@@ -11,6 +12,7 @@ from collections.abc import Mapping
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -28,9 +30,13 @@ from hushgrid_testbed.cluster.roster import CellRoster, Enrolled, Roster
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.scenario.recipe import PRODUCTS_SHARE
 
+Phase = Literal["start", "before", "passes", "record"]
+"""In their order. An interval's begin with its first `Prepare`, its first `Begin` and its first `Commit`."""
+
 _TOOLS = Path(__file__).parents[3] / "tools"
 SWARM_ENV = {"PYTHONPATH": str(_TOOLS), "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
-_HOMES_WORTH_A_CORE = 2000
+_HOMES_WORTH_A_CORE = 2500
+_SLICES = 4  # so few that a process which is held up is missed as a crowd, and not as dead homes
 _MOST_HOMES_A_PROCESS = 15_000  # each has a socket, and some systems allow a process 20,000
 
 
@@ -60,7 +66,9 @@ def with_the_swarm(emulator: Index, cell: Index, must_stay: Flags) -> Index:
     by_cell = np.argsort(cell, kind="stable")
     moved = by_cell[~stays[by_cell]]
     process = emulator.copy()
-    process[moved] = emulator.max() + 1 + np.arange(len(moved)) * _processes_for(len(moved)) // len(moved)
+    processes = _processes_for(len(moved))
+    slices = processes * math.ceil(_SLICES * len(np.unique(cell[moved])) / max(1, processes))
+    process[moved] = emulator.max() + 1 + np.arange(len(moved)) * slices // len(moved) % processes
     return process
 
 

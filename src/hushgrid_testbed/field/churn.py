@@ -9,9 +9,12 @@ moment, unless the next gate has closed by then. One that crashes after the reco
 import time
 from collections import Counter, deque
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Protocol
 
+from hushgrid.market.units import Index
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.record import Record
 from hushgrid_testbed.cluster.run_folder import Plan, RunFolder
 from hushgrid_testbed.cluster.stage import ProcessStage
 from hushgrid_testbed.faults.injection import reaching
@@ -40,6 +43,7 @@ class Churn:
         self._stage = ProcessStage(run.notes(number), run.counts(number))
         self._victims = victims
         self._call_later = call_later
+        self._crashes = lru_cache(maxsize=2)(self._draw_crashes)
         self._interval = -1
         self._opened_at: float | None = None
         """None once the interval's record has come."""
@@ -52,19 +56,35 @@ class Churn:
 
     def overhear(self, message: m.Message) -> None:
         """Takes a server's message just before a home does. The home may crash meanwhile."""
-        if isinstance(message, m.Begin) and message.announce.interval > self._interval:
-            self._open(message.announce)
+        if isinstance(message, m.Begin):
+            self.hear_announcement(message.announce)
         elif isinstance(message, m.Commit) and self._opened_at is not None:
             for record in reaching(message, self._interval):
-                self._lengths_s.append(time.monotonic() - self._opened_at)
-                if not self._faults.is_spread:
-                    self._crash_until(1.0, record.committed_at)
-                self.end_the_clearing()
+                self.hear_record(record)
+
+    def hear_announcement(self, announce: m.Announce) -> None:
+        if announce.interval > self._interval:
+            self._open(announce)
+
+    def hear_record(self, record: Record) -> None:
+        if self._opened_at is not None and record.interval >= self._interval:
+            self._lengths_s.append(time.monotonic() - self._opened_at)
+            if not self._faults.is_spread:
+                self._crash_until(1.0, record.committed_at)
+            self.end_the_clearing()
+            self._call_later(_RESTART_S, self._crashes, self._interval + 1)  # so not after the gate
 
     def count(self, home: int, frame_bytes: int) -> None:
         if home in self._counted:
             self._bytes[home] += frame_bytes + _PACKET_BYTES
             self._messages += 1
+
+    def count_all(self, homes: Index, frame_bytes: Index, frames: Index) -> None:
+        """It is as if each of these homes' frames had been counted."""
+        self._bytes.update(
+            dict(zip(homes.tolist(), (frame_bytes + _PACKET_BYTES * frames).tolist(), strict=True))
+        )
+        self._messages += int(frames.sum())
 
     def end_the_clearing(self) -> None:
         self._opened_at = None
@@ -95,11 +115,15 @@ class Churn:
             if at + _RESTART_S > announce.gate_closed_at:  # so it is a fault of this interval too
                 self._note(crash.kind, [crash.home], at)
         self._crashed_idle.clear()
-        everywhere = crashes(self._faults, self._all_homes, announce.interval)
-        self._to_crash = deque(crash for crash in everywhere if crash.home in self._counted)
+        self._to_crash = deque(self._crashes(announce.interval))
         window_s = self._faults.window_s(self._lengths_s)
         for crash in self._to_crash:
             self._call_later(crash.moment * window_s, self._crash_on_time, announce.interval, crash.moment)
+
+    def _draw_crashes(self, interval: int) -> list[Crash]:
+        return [
+            crash for crash in crashes(self._faults, self._all_homes, interval) if crash.home in self._counted
+        ]
 
     def _crash_on_time(self, interval: int, moment: float) -> None:
         if interval == self._interval:

@@ -8,7 +8,7 @@ from hushgrid_testbed.faults.injection import Faults
 Way = TypeVar("Way")
 """It stands for one sender and one receiver."""
 
-_OVERTAKE_WITHIN_S = 0.2
+OVERTAKE_WITHIN_S = 0.2
 
 
 class FrameFaults(Generic[Way]):
@@ -35,7 +35,7 @@ class FrameFaults(Generic[Way]):
             self._call_later(faults.late_ms / 1000, self._pass_on, way, frame)
         elif to_neighbour and chance() < faults.reorder and way not in self._to_be_overtaken:
             self._to_be_overtaken[way] = frame
-            self._call_later(_OVERTAKE_WITHIN_S, self._let_go, way)
+            self._call_later(OVERTAKE_WITHIN_S, self._let_go, way)
         else:
             self._pass_on(way, frame)
             if way in self._to_be_overtaken:

@@ -7,7 +7,7 @@
 #include "multiples.h"
 #include "prover.h"
 
-enum { SEAL_BITS = 100, SECRET_ROUNDS = 3, SALT_BYTES = 32 };
+enum { SEAL_BITS = 100, SECRET_ROUNDS = 3, SALT_BYTES = 32, SIGNATURE_BYTES = 64, SEALS = 2 };
 static const int MASK_BITS[SECRET_ROUNDS] = {106, 104, 102};
 
 /* As `Member.entry`. */
@@ -17,7 +17,7 @@ typedef struct {
     u8 agents[HASH_BYTES];
 } member;
 
-/* As `bidding.packed` writes it. */
+/* As `seeds.py` packs it. */
 typedef struct __attribute__((packed)) {
     u64 number;
     u8 layer, seed[KEY_BYTES];
@@ -28,6 +28,36 @@ typedef struct {
     shape shape;
     const u8 *on_falls, *on_roots, *draws, *base;
 } fixed_parts;
+
+typedef struct {
+    const double *prices;
+    double floor, cap;
+} ladder;
+
+typedef struct {
+    double p_max_kw, p_min_kw, price_lo, price_hi;
+} bid_row;
+
+/* As `Bids.net_kw`, within a rating. */
+static void write_curve(double *bid_kw, int probes, const ladder *l, const bid_row *rows, const bid_row *end,
+                        double rating_kw) {
+    double level_kw = 0;
+    memset(bid_kw, 0, probes * sizeof *bid_kw);
+    for (const bid_row *row = rows; row < end; row++) {
+        double low = row->price_lo, high = row->price_hi, range_kw = row->p_max_kw - row->p_min_kw;
+        level_kw += row->p_max_kw;
+        for (int k = probes - 1; k >= 0 && range_kw; k--) {
+            double given = l->prices[k], price = given < l->floor ? l->floor : given > l->cap ? l->cap : given;
+            if (price > high || (given > l->cap && low == l->cap && high == low)) bid_kw[k] += range_kw;
+            else if (price > low) bid_kw[k] += range_kw * ((price / 2 - low / 2) / (high / 2 - low / 2));
+            else break;
+        }
+    }
+    for (int k = 0; k < probes; k++) {
+        double kw = level_kw - bid_kw[k];
+        bid_kw[k] = kw < -rating_kw ? -rating_kw : kw > rating_kw ? rating_kw : kw;
+    }
+}
 
 /* As `round_bid`, but its time may depend on the bid. */
 static void round_openly(u8 *roots, const shape *s, const member *who, const double *bid_kw) {
@@ -112,46 +142,69 @@ static void prove_openly(u8 *proof, u8 *row, const fixed_parts *fixed, const u8 
     write_input(row, &w, who->rating, who->scale);
 }
 
-static void add_drawn(u8 *row, int probes, const u8 key[KEY_BYTES], int bits, bool is_taken_off) {
+/* A seal or a mask: a row that follows from a key. */
+typedef struct {
+    u8 key[KEY_BYTES];
+    int bits;
+    bool is_taken_off;
+} drawn_row;
+
+static void add_drawn(u8 *row, int probes, const drawn_row *rows, int count) {
     u8 random[CELL_BYTES * probes + SCALAR_DRAW_BYTES], drawn[row_bytes(probes)];
-    stream(random, key, sizeof random);
-    draw_row(drawn, random, probes, bits);
-    add_row(row, drawn, probes, is_taken_off);
+    for (const drawn_row *each = rows; each < rows + count; each++) {
+        stream(random, each->key, sizeof random);
+        draw_row(drawn, random, probes, each->bits);
+        add_row(row, drawn, probes, each->is_taken_off);
+    }
 }
 
 /* It is that of a home with no traits. */
-static void write_salt(u8 salt[SALT_BYTES], const u8 *input, int probes, const u8 pass[HASH_BYTES], piece own_secret,
-                       piece seal_key) {
+static void write_salt(u8 salt[SALT_BYTES], const u8 *input, int probes, const u8 pass[HASH_BYTES],
+                       const u8 own_secret[KEY_BYTES], const u8 seal_key[KEY_BYTES]) {
     u8 digest[HASH_BYTES], key[KEY_BYTES];
-    hmac(digest, own_secret.data, own_secret.size, PIECES({"salt", 4}, {pass, HASH_BYTES}, {input, CELL_BYTES * probes}));
-    hmac(key, seal_key.data, seal_key.size, PIECES({"salt", 4}, {pass, HASH_BYTES}));
+    hmac(digest, own_secret, KEY_BYTES, PIECES({"salt", 4}, {pass, HASH_BYTES}, {input, CELL_BYTES * probes}));
+    hmac(key, seal_key, KEY_BYTES, PIECES({"salt", 4}, {pass, HASH_BYTES}));
     seal_block(salt, key, load(digest, 15) << 8);
 }
 
-static void add_seal(u8 *row, int probes, const u8 pass[HASH_BYTES], const member *who, piece seal_key) {
-    u8 key[KEY_BYTES];
-    hmac(key, seal_key.data, seal_key.size, PIECES({"seal", 4}, {pass, HASH_BYTES}, {who, sizeof *who}));
-    add_drawn(row, probes, key, SEAL_BITS, false);
-}
-
 /* As `members.seal_of`: one seal under the key and the cell's name, and one under those and the salt. */
-static void add_seals(u8 *row, int probes, const u8 pass[HASH_BYTES], const member *who, piece seal_key, piece name,
-                      const u8 salt[SALT_BYTES]) {
-    u8 joined[seal_key.size + name.size + SALT_BYTES];
-    memcpy(mempcpy(mempcpy(joined, seal_key.data, seal_key.size), name.data, name.size), salt, SALT_BYTES);
-    add_seal(row, probes, pass, who, (piece){joined, sizeof joined - SALT_BYTES});
-    add_seal(row, probes, pass, who, (piece){joined, sizeof joined});
+static void list_seals(drawn_row seals[SEALS], const u8 pass[HASH_BYTES], const member *who, const u8 seal_key[KEY_BYTES],
+                       piece name, const u8 salt[SALT_BYTES]) {
+    u8 joined[KEY_BYTES + name.size + SALT_BYTES];
+    memcpy(mempcpy(mempcpy(joined, seal_key, KEY_BYTES), name.data, name.size), salt, SALT_BYTES);
+    for (int is_salted = 0; is_salted < SEALS; is_salted++) {
+        seals[is_salted] = (drawn_row){.bits = SEAL_BITS};
+        hmac(seals[is_salted].key, joined, sizeof joined - SALT_BYTES * !is_salted,
+             PIECES({"seal", 4}, {pass, HASH_BYTES}, {who, sizeof *who}));
+    }
 }
 
-/* Returns false if none of the edges has that number. */
-static bool add_mask(u8 *row, int probes, const u8 context[HASH_BYTES], piece edges, u64 number, bool is_sender) {
-    for (const edge *e = edges.data; e < (const edge *)edges.data + edges.size / sizeof *e; e++) {
-        if (e->number != number) continue;
-        u8 key[KEY_BYTES], round = e->layer % SECRET_ROUNDS;
-        hmac(key, e->seed, sizeof e->seed, PIECES({"edge", 4}, {context, HASH_BYTES}, {&number, sizeof number}));
-        hmac(key, key, sizeof key, PIECES({&round, 1}));
-        add_drawn(row, probes, key, MASK_BITS[round], is_sender);
-        return true;
-    }
-    return false;
+static void write_edge_key(u8 key[KEY_BYTES], const edge *e, const u8 context[HASH_BYTES]) {
+    hmac(key, e->seed, sizeof e->seed, PIECES({"edge", 4}, {context, HASH_BYTES}, {e, sizeof e->number}));
+}
+
+static drawn_row mask_of_edge(const edge *e, const u8 context[HASH_BYTES], bool is_sender) {
+    u8 round = e->layer % SECRET_ROUNDS;
+    drawn_row mask = {.bits = MASK_BITS[round], .is_taken_off = is_sender};
+    write_edge_key(mask.key, e, context);
+    hmac(mask.key, mask.key, KEY_BYTES, PIECES({&round, 1}));
+    return mask;
+}
+
+/* An Ed25519 signature whose nonce is 1. It takes no point arithmetic, and any verifier. */
+static void sign_openly(u8 signature[SIGNATURE_BYTES], const u8 key[SCALAR_BYTES], const u8 public_key[KEY_BYTES],
+                        const piece *message) {
+    u8 hashed[SCALAR_DRAW_BYTES];
+    memset(signature, 0x66, KEY_BYTES); /* the base point */
+    signature[0] = 0x58;
+    SHA512_CTX hash;
+    SHA512_Init(&hash);
+    SHA512_Update(&hash, signature, KEY_BYTES);
+    SHA512_Update(&hash, public_key, KEY_BYTES);
+    for (; message->data; message++) SHA512_Update(&hash, message->data, message->size);
+    SHA512_Final(hashed, &hash);
+    tally sum = {{1}};
+    tally_product(&sum, drawn_scalar(hashed).word, 4, read_scalar(key, SCALAR_BYTES).word, 4);
+    scalar answer = public_mod_q(&sum);
+    memcpy(signature + KEY_BYTES, &answer, SCALAR_BYTES);
 }

@@ -7,6 +7,18 @@ typedef struct {
     size_t size;
 } bytes;
 
+/* Bytes that are somebody else's. */
+typedef struct {
+    const void *data;
+    size_t size;
+} piece;
+
+static piece piece_of(bytes run) { return (piece){run.data, run.size}; }
+
+static void prefetch(const void *data, size_t size) {
+    for (size_t at = 0; at < size; at += 64) __builtin_prefetch((const u8 *)data + at);
+}
+
 static void *resized(void *memory, size_t size) {
     if (!(memory = realloc(memory, size))) abort();
     return memory;

@@ -5,17 +5,12 @@
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
-#include "base.h"
+#include "bytes.h"
 #ifdef __x86_64__
 #include "vaes.h"
 #endif
 
 enum { HASH_BYTES = 32, KEY_BYTES = 32, NONCE_BYTES = 12, TAG_BYTES = 16, HASH_BLOCK_BYTES = 64 };
-
-typedef struct {
-    const void *data;
-    size_t size;
-} piece;
 
 /* The pieces of a message, up to one with no data. */
 #define PIECES(...) ((const piece[]){__VA_ARGS__, {0}})
@@ -43,6 +38,45 @@ static void hmac(u8 out[HASH_BYTES], const u8 *key, size_t key_size, const piece
     finish_hash(inner, &hash, message);
     for (size_t i = 0; i < sizeof pad; i++) pad[i] ^= 0x36 ^ 0x5c;
     sha256(out, PIECES({pad, sizeof pad}, {inner, sizeof inner}));
+}
+
+static void blake2s_block(u32 state[8], const u8 block[HASH_BLOCK_BYTES], const u32 start[8], u32 hashed, bool is_last) {
+    static const char *ORDER[] = {"0123456789abcdef", "ea489fd61c02b753", "b8c052fdae367194", "7931dcbe265a40f8",
+                                  "905724afe1bc683d", "2c6a0b834d75fe19", "c51fed4a0763928b", "db7ec13950f4862a",
+                                  "6fe9b308c2d714a5", "a2847615fb9e3cd0"};
+    u32 words[16], v[16];
+    memcpy(words, block, sizeof words);
+    memcpy(mempcpy(v, state, 32), start, 32);
+    v[12] ^= hashed;
+    v[14] ^= -is_last;
+    for (int round = 0; round < 10; round++) {
+        UNROLLED for (int step = 0; step < 16; step++) {
+            int a = step / 2 % 4, skew = step / 8, b = 4 + (a + skew) % 4, c = 8 + (a + 2 * skew) % 4, d = 12 + (a + 3 * skew) % 4;
+            int digit = ORDER[round][step], first = step % 2 ? 8 : 16, second = step % 2 ? 7 : 12;
+            v[d] ^= v[a] += v[b] + words[digit % 16 + 9 * (digit >> 6)];
+            v[d] = v[d] >> first | v[d] << (32 - first);
+            v[b] ^= v[c] += v[d];
+            v[b] = v[b] >> second | v[b] << (32 - second);
+        }
+    }
+    for (int i = 0; i < 8; i++) state[i] ^= v[i] ^ v[8 + i];
+}
+
+/* RFC 7693, with a key and a personal word of eight letters. The message is not empty. */
+static void blake2s(u8 *out, int size, const u8 key[KEY_BYTES], const char *person, piece message) {
+    const u32 start[8] = {0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19};
+    u32 state[8] = {0x01010000 | KEY_BYTES << 8 | size};
+    u8 padded[2 * HASH_BLOCK_BYTES + message.size];
+    size_t end = HASH_BLOCK_BYTES + message.size;
+    memcpy(state + 6, person, 8);
+    for (int i = 0; i < 8; i++) state[i] ^= start[i];
+    memcpy(memset(padded, 0, sizeof padded), key, KEY_BYTES);
+    memcpy(padded + HASH_BLOCK_BYTES, message.data, message.size);
+    for (size_t at = 0, next; at < end; at = next) {
+        next = at + HASH_BLOCK_BYTES < end ? at + HASH_BLOCK_BYTES : end;
+        blake2s_block(state, padded + at, start, next, next == end);
+    }
+    memcpy(out, state, size);
 }
 
 static bool is_portable; /* as `hushgrid.proof.curve.PORTABLE` */

@@ -3,9 +3,11 @@
 #include <errno.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <unistd.h>
 
+#include "agenda.h"
 #include "tls.h"
 
 /* A broker says one line before TLS. An abandoned socket is open, but nobody reads it. */
@@ -54,6 +56,7 @@ static bool dial(connection *c, const struct addrinfo *broker) {
     c->phase = AWAITING_GREETING;
     setsockopt(c->socket, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
     setsockopt(c->socket, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+    setsockopt(c->socket, SOL_SOCKET, SO_TIMESTAMPNS, &(int){1}, sizeof(int));
     if (connect(c->socket, broker->ai_addr, broker->ai_addrlen) && errno != EINPROGRESS) return false;
     watch(c, EPOLL_CTL_ADD);
     return true;
@@ -76,11 +79,24 @@ static void write_plain(connection *c, const void *data, size_t size) {
     if (!c->is_blocked) send_unsent(c);
 }
 
+/* As `recv`. It moves `came_at` back to when the kernel had the last of these bytes. */
+static ssize_t receive(int socket, u8 *into, size_t room, double *came_at) {
+    struct {
+        struct cmsghdr header;
+        struct timespec at;
+    } stamp;
+    struct msghdr message = {.msg_iov = &(struct iovec){into, room}, .msg_iovlen = 1, &stamp, sizeof stamp};
+    ssize_t size = recvmsg(socket, &message, 0);
+    if (size > 0 && message.msg_controllen)
+        *came_at = fmin(*came_at, stamp.at.tv_sec + stamp.at.tv_nsec * 1e-9 - wall_less_monotonic_s);
+    return size;
+}
+
 /* Goes on with the handshake, or adds to `received`. Returns why the connection has failed, or NULL. */
-static const char *read_some(connection *c) {
+static const char *read_some(connection *c, double *came_at) {
     static u8 chunk[1 << 16];
     if (c->phase != SHAKING_HANDS) {
-        ssize_t size = recv(c->socket, chunk, sizeof chunk, 0);
+        ssize_t size = receive(c->socket, chunk, sizeof chunk, came_at);
         if (size < 0) return errno == EAGAIN ? NULL : strerror(errno);
         if (size == 0) return "it hung up";
         if (c->phase == OPEN) {

@@ -1,33 +1,22 @@
-/* The swarm's native module: what a home does for each packet, and the arithmetic of its bid.
- * `_native.pyi` describes each function. Its only caller is the swarm, so sizes are taken on trust. */
+/* The swarm's native module. `_native.pyi` describes each function. Its only caller is the swarm, so sizes are
+ * taken on trust. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
 #include "arenas.h"
-#include "bid.h"
-#include "line.h"
-#include "nats.h"
-#include "sessions.h"
+#include "hearing.h"
 
-typedef struct {
-    connection connection; /* first, so that the poller's pointer is also the home's */
-    line line;
-    sessions sessions;
-    int number;
-    double heard_at, rests_until;
-    bool wants_every_beacon;
-} home;
+enum { AT_A_TURN = 32, WORK_AT_A_TURN = 4 }; /* so that no kind of task holds up another */
+#define NAP_S 0.004                          /* when it is idle, since waking for each packet costs more than the packet */
 
-enum { FRAME, PACKET, BEACON, OPENED, PONG, LOST };
-enum { SOCKETS_A_POLL = 32 }; /* so that bursts leave on time, however many sockets wait */
-enum { NAP_MS = 4 };          /* when it is idle, since waking for each packet costs more than the packet */
-
-static home *homes;
 static int seats;
 
+/* What Python has a home do is done no sooner than it is called for. */
 static int to_home(PyObject *seat, home **found) {
     *found = homes + PyLong_AsLong(seat);
-    return !PyErr_Occurred();
+    if (PyErr_Occurred()) return false;
+    if (*found != calling_python) (*found)->now = fmax((*found)->now, now_s());
+    return true;
 }
 
 static int to_piece(PyObject *object, piece *found) {
@@ -35,37 +24,145 @@ static int to_piece(PyObject *object, piece *found) {
     return !PyErr_Occurred();
 }
 
-static void add_item(PyObject *list, PyObject *item) {
-    if (!item || PyList_Append(list, item)) abort();
-    Py_DECREF(item);
+#define TAKE(format, ...)                                                                                              \
+    home *h;                                                                                                           \
+    if (!PyArg_ParseTuple(args, "O&" format, to_home, &h, ##__VA_ARGS__)) return NULL
+
+/* The process */
+
+static PyObject *py_use_huge_pages(PyObject *self, PyObject *nothing) {
+    use_huge_pages();
+    Py_RETURN_NONE;
 }
 
-/* Connections */
+static PyObject *py_trust(PyObject *self, PyObject *certificate) {
+    piece authority;
+    if (!to_piece(certificate, &authority)) return NULL;
+    if (!start_tls(authority.data, authority.size)) return PyErr_Format(PyExc_ValueError, "not a certificate");
+    Py_RETURN_NONE;
+}
 
 static PyObject *py_start(PyObject *self, PyObject *args) {
-    piece authority;
-    if (!PyArg_ParseTuple(args, "iO&", &seats, to_piece, &authority)) return NULL;
-    use_huge_pages();
-    if (!start_tls(authority.data, authority.size)) return PyErr_Format(PyExc_ValueError, "not a certificate");
+    PyObject *source;
+    if (!PyArg_ParseTuple(args, "iO", &seats, &source)) return NULL;
+    read_rules(source);
+    srand48(getpid() ^ time(NULL) << 16);
+    read_the_wall_clock();
+    timers.count = work.count = 0;
     if ((poller = epoll_create1(EPOLL_CLOEXEC)) < 0) return PyErr_SetFromErrno(PyExc_OSError);
     if (!(homes = calloc(seats, sizeof *homes))) return PyErr_NoMemory();
     Py_RETURN_NONE;
 }
 
-static PyObject *py_lay_line(PyObject *self, PyObject *args) {
-    home *h;
-    int number;
-    double delay_s, jitter_s, bits_s;
-    if (!PyArg_ParseTuple(args, "O&iddd", to_home, &h, &number, &delay_s, &jitter_s, &bits_s)) return NULL;
-    h->number = number;
-    h->line = (line){.connection = &h->connection, .delay_s = delay_s, .jitter_s = jitter_s, .bits_s = bits_s};
+static bool read_sockets(void) {
+    struct epoll_event ready[AT_A_TURN];
+    int count = epoll_wait(poller, ready, AT_A_TURN, 0);
+    for (int i = 0; i < count; i++) prefetch(ready[i].data.ptr, offsetof(home, keys));
+    for (int i = 0; i < count; i++) {
+        home *h = ready[i].data.ptr;
+        if (h->connection.phase == CLOSED || h->connection.phase == ABANDONED) continue;
+        h->heard_at = now_s();
+        prefetch(h->sessions.all, h->sessions.count * sizeof(session));
+        if (ready[i].events & EPOLLOUT) send_unsent(&h->connection);
+        if (ready[i].events & ~EPOLLOUT) read_home(h, h->heard_at);
+    }
+    return count > 0;
+}
+
+static void rest(double until) {
+    until = fmin(fmin(until, next_at(&bursts)), fmin(next_at(&timers), next_at(&work)));
+    Py_BEGIN_ALLOW_THREADS
+    usleep(1e6 * NAP_S);
+    double left_s = until - now_s();
+    if (left_s > 0) poll(&(struct pollfd){poller, POLLIN}, 1, ceil(1000 * left_s));
+    Py_END_ALLOW_THREADS
+}
+
+static PyObject *py_play(PyObject *self, PyObject *longest_s) {
+    double until = now_s() + PyFloat_AsDouble(longest_s);
+    if (PyErr_Occurred()) return NULL;
+    has_called_python = false;
+    do {
+        read_the_wall_clock();
+        bool was_busy = deliver_bursts(AT_A_TURN) | read_sockets() | run_timers(&timers, AT_A_TURN);
+        was_busy |= run_timers(&work, WORK_AT_A_TURN);
+        if (!was_busy && now_s() < until) rest(until);
+    } while (!has_called_python && now_s() < until);
     Py_RETURN_NONE;
 }
 
+static PyObject *py_take_waits(PyObject *self, PyObject *nothing) {
+    PyObject *both = Py_BuildValue("y#y#", unread_packets, sizeof(waits), late_bursts, sizeof(waits));
+    memset(unread_packets, 0, sizeof(waits));
+    memset(late_bursts, 0, sizeof(waits));
+    return both;
+}
+
+static PyObject *py_keep_portable(PyObject *self, PyObject *is_wanted) {
+    is_portable = PyObject_IsTrue(is_wanted);
+    Py_RETURN_NONE;
+}
+
+/* A home's machine */
+
+static PyObject *py_install(PyObject *self, PyObject *args) {
+    PyObject *source, *certificate, *head;
+    TAKE("OSO", &source, &certificate, &head);
+    h->number = integer_in(source, "number");
+    h->line = (line){&h->connection, NUMBER(delay_s), NUMBER(jitter_s), NUMBER(bits_s)};
+    h->save_s = number_in(source, "save_s");
+    h->down_s = number_in(source, "down_s");
+    h->stall_s = number_in(source, "stall_s");
+    to_piece(Py_NewRef(certificate), &h->certificate);
+    h->head = head == Py_None ? NULL : held(view_of(head));
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_enrol(PyObject *self, PyObject *args) {
+    PyObject *handle;
+    int host;
+    piece packed;
+    TAKE("OiO&", &handle, &host, to_piece, &packed);
+    if (packed.size != sizeof h->keys) return PyErr_Format(PyExc_ValueError, "the keys have another size");
+    REPLACE(h->cell, view_of(handle));
+    h->host = host;
+    memcpy(&h->keys, packed.data, sizeof h->keys);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_boot(PyObject *self, PyObject *args) {
+    unsigned long long life;
+    TAKE("K", &life);
+    h->memory.life = life;
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_crash(PyObject *self, PyObject *args) {
+    TAKE("");
+    crash(h);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_stalled_until(PyObject *self, PyObject *args) {
+    TAKE("");
+    return PyFloat_FromDouble(h->line.stalled_until);
+}
+
+static PyObject *py_until_saved_s(PyObject *self, PyObject *args) {
+    TAKE("");
+    return PyFloat_FromDouble(until_saved_s(h));
+}
+
+static PyObject *py_saving_s(PyObject *self, PyObject *args) {
+    TAKE("");
+    return h->memory.disk.bid_saved_before ? PyFloat_FromDouble(h->memory.disk.saving_s) : Py_NewRef(Py_None);
+}
+
+/* Connections */
+
 static PyObject *py_dial(PyObject *self, PyObject *args) {
-    home *h;
     const char *name, *port;
-    if (!PyArg_ParseTuple(args, "O&ss", to_home, &h, &name, &port)) return NULL;
+    TAKE("ss", &name, &port);
     struct addrinfo *broker;
     int error = getaddrinfo(name, port, &(struct addrinfo){.ai_socktype = SOCK_STREAM}, &broker);
     if (error) return PyErr_Format(PyExc_OSError, "%s: %s", name, gai_strerror(error));
@@ -76,65 +173,46 @@ static PyObject *py_dial(PyObject *self, PyObject *args) {
 }
 
 static PyObject *py_want_every_beacon(PyObject *self, PyObject *args) {
-    home *h;
     int is_wanted;
-    if (!PyArg_ParseTuple(args, "O&p", to_home, &h, &is_wanted)) return NULL;
+    TAKE("p", &is_wanted);
     h->wants_every_beacon = is_wanted;
     h->rests_until = 0;
     Py_RETURN_NONE;
 }
 
 static PyObject *py_write(PyObject *self, PyObject *args) {
-    home *h;
     piece lines;
-    if (!PyArg_ParseTuple(args, "O&O&", to_home, &h, to_piece, &lines)) return NULL;
+    TAKE("O&", to_piece, &lines);
     write_plain(&h->connection, lines.data, lines.size);
     Py_RETURN_NONE;
 }
 
-static PyObject *py_hang_up(PyObject *self, PyObject *seat) {
-    home *h;
-    if (!to_home(seat, &h)) return NULL;
+static PyObject *py_hang_up(PyObject *self, PyObject *args) {
+    TAKE("");
     hang_up(&h->connection);
-    Py_RETURN_NONE;
-}
-
-static PyObject *py_crash(PyObject *self, PyObject *seat) {
-    home *h;
-    if (!to_home(seat, &h)) return NULL;
-    abandon(&h->connection);
-    cut(&h->line);
-    while (h->sessions.count) end_session(&h->sessions, h->sessions.all);
-    Py_RETURN_NONE;
-}
-
-static PyObject *py_stall(PyObject *self, PyObject *args) {
-    home *h;
-    double until;
-    if (!PyArg_ParseTuple(args, "O&d", to_home, &h, &until)) return NULL;
-    stall_until(&h->line, until);
     Py_RETURN_NONE;
 }
 
 static PyObject *py_quiet_since(PyObject *self, PyObject *at) {
     double since = PyFloat_AsDouble(at);
     PyObject *quiet = PyErr_Occurred() ? NULL : PyList_New(0);
-    for (int seat = 0; quiet && seat < seats; seat++)
-        if (homes[seat].heard_at < since && homes[seat].rests_until < since)
-            add_item(quiet, Py_BuildValue("id", seat, homes[seat].heard_at));
+    for (int seat = 0; quiet && seat < seats; seat++) {
+        const home *h = &homes[seat];
+        if (h->heard_at >= since || h->rests_until >= since || !h->memory.life) continue;
+        PyObject *item = checked(Py_BuildValue("id", seat, h->heard_at));
+        PyList_Append(quiet, item);
+        Py_DECREF(item);
+    }
     return quiet;
 }
 
 /* Sessions */
 
 static PyObject *py_add_session(PyObject *self, PyObject *args) {
-    home *h;
     session s = {0};
     int is_calling;
     piece id, sending, receiving;
-    if (!PyArg_ParseTuple(args, "O&ipO&O&O&", to_home, &h, &s.peer, &is_calling, to_piece, &id, to_piece, &sending,
-                          to_piece, &receiving))
-        return NULL;
+    TAKE("ipO&O&O&", &s.peer, &is_calling, to_piece, &id, to_piece, &sending, to_piece, &receiving);
     s.is_calling = is_calling;
     memcpy(s.id, id.data, sizeof s.id);
     memcpy(s.sending_key, sending.data, KEY_BYTES);
@@ -144,159 +222,104 @@ static PyObject *py_add_session(PyObject *self, PyObject *args) {
 }
 
 static PyObject *py_session_id(PyObject *self, PyObject *args) {
-    home *h;
     int peer, is_calling;
-    if (!PyArg_ParseTuple(args, "O&ip", to_home, &h, &peer, &is_calling)) return NULL;
+    TAKE("ip", &peer, &is_calling);
     session *s = session_with(&h->sessions, peer, is_calling);
     return s ? PyBytes_FromStringAndSize((const char *)s->id, sizeof s->id) : Py_NewRef(Py_None);
 }
 
 static PyObject *py_end_session(PyObject *self, PyObject *args) {
-    home *h;
     int peer, is_calling;
-    if (!PyArg_ParseTuple(args, "O&ip", to_home, &h, &peer, &is_calling)) return NULL;
+    TAKE("ip", &peer, &is_calling);
     session *s = session_with(&h->sessions, peer, is_calling);
     if (s) end_session(&h->sessions, s);
     Py_RETURN_NONE;
 }
 
-static u8 *publish(home *h, int peer, size_t size) {
-    return add_publication(burst_for(&h->line, size), h->number, peer, size);
-}
-
 static PyObject *py_say(PyObject *self, PyObject *args) {
-    home *h;
     int peer;
     piece packet;
-    if (!PyArg_ParseTuple(args, "O&iO&", to_home, &h, &peer, to_piece, &packet)) return NULL;
+    TAKE("iO&", &peer, to_piece, &packet);
     memcpy(publish(h, peer, packet.size), packet.data, packet.size);
     Py_RETURN_NONE;
 }
 
-static PyObject *py_send(PyObject *self, PyObject *args) {
-    home *h;
+static PyObject *py_seal(PyObject *self, PyObject *args) {
     int peer;
     piece frame;
-    if (!PyArg_ParseTuple(args, "O&iO&", to_home, &h, &peer, to_piece, &frame)) return NULL;
+    TAKE("iO&", &peer, to_piece, &frame);
     session *s = session_with(&h->sessions, peer, true);
-    if (!s) Py_RETURN_FALSE;
-    for (size_t at = 0; at == 0 || at < frame.size; at += MOST_PIECE_BYTES) {
-        bool is_last = frame.size - at <= MOST_PIECE_BYTES;
-        size_t size = is_last ? frame.size - at : MOST_PIECE_BYTES;
-        seal_part(s, publish(h, peer, size + PART_OVERHEAD_BYTES), (const u8 *)frame.data + at, size, at == 0, is_last);
-    }
-    Py_RETURN_TRUE;
+    if (s) seal_frame(h, s, frame);
+    return PyBool_FromLong(s != NULL);
 }
 
-/* Events */
+/* Messages */
 
-static void report(PyObject *events, const home *h, int kind, int peer, const void *data, size_t size) {
-    add_item(events, Py_BuildValue("niiy#", h - homes, kind, peer, data, size));
-}
-
-static void lose(PyObject *events, home *h, const void *why, size_t size) {
-    report(events, h, LOST, 0, why, size);
-    hang_up(&h->connection);
-}
-
-static void hear_packet(PyObject *events, home *h, int peer, u8 *packet, size_t size) {
-    bool is_part = size >= PART_OVERHEAD_BYTES && packet[0] == 'P';
-    session *s = is_part ? session_named(&h->sessions, peer, packet + 1) : NULL;
-    if (!s) return report(events, h, PACKET, peer, packet, size);
-    piece frame = open_part(s, packet, size);
-    if (frame.size) report(events, h, FRAME, peer, frame.data, frame.size);
-}
-
-static void read_home(PyObject *events, home *h) {
-    connection *c = &h->connection;
-    bool was_open = c->phase == OPEN;
-    const char *failure = read_some(c);
-    if (failure) return lose(events, h, failure, strlen(failure));
-    if (!was_open && c->phase == OPEN) report(events, h, OPENED, 0, "", 0);
-    operation op;
-    size_t at = 0, size;
-    while (at < c->received.size && (size = read_operation(&op, c->received.data + at, c->received.size - at))) {
-        at += size;
-        if (op.kind == MESSAGE) hear_packet(events, h, op.sender, op.payload, op.size);
-        if (op.kind == BEACON_MESSAGE && !h->wants_every_beacon)
-            h->rests_until = h->heard_at + op.payload[op.size - 1]; /* its last byte is `rest_s` */
-        if (op.kind == BEACON_MESSAGE && (h->wants_every_beacon || !session_with(&h->sessions, op.sender, true)))
-            report(events, h, BEACON, op.sender, op.payload, op.size);
-        if (op.kind == PING_LINE) write_plain(c, "PONG\r\n", strlen("PONG\r\n"));
-        if (op.kind == PONG_LINE) report(events, h, PONG, 0, "", 0);
-        if (op.kind == ERROR_LINE) return lose(events, h, op.payload, op.size);
-    }
-    drop_front(&c->received, at);
-}
-
-static PyObject *py_poll(PyObject *self, PyObject *longest) {
-    double wait_s = fmin(PyFloat_AsDouble(longest), deliver_bursts());
-    PyObject *events = PyErr_Occurred() ? NULL : PyList_New(0);
-    if (!events) return NULL;
-    struct epoll_event ready[SOCKETS_A_POLL];
-    int count;
-    Py_BEGIN_ALLOW_THREADS
-    count = epoll_wait(poller, ready, SOCKETS_A_POLL, 0);
-    if (count == 0 && wait_s > 0) {
-        usleep(1000 * NAP_MS);
-        count = epoll_wait(poller, ready, SOCKETS_A_POLL, fmax(1000 * wait_s - NAP_MS, 0));
-    }
-    Py_END_ALLOW_THREADS
-    double now = now_s();
-    for (int i = 0; i < count; i++) {
-        home *h = ready[i].data.ptr;
-        h->heard_at = now;
-        if (ready[i].events & EPOLLOUT) send_unsent(&h->connection);
-        if (ready[i].events & ~EPOLLOUT) read_home(events, h);
-    }
-    return events;
-}
-
-/* Bids */
-
-static PyObject *py_keep_portable(PyObject *self, PyObject *is_wanted) {
-    is_portable = PyObject_IsTrue(is_wanted);
+static PyObject *py_send(PyObject *self, PyObject *args) {
+    int peer;
+    piece frame;
+    TAKE("iO&", &peer, to_piece, &frame);
+    send_frame(h, peer, frame);
     Py_RETURN_NONE;
 }
 
-static PyObject *py_bid(PyObject *self, PyObject *args) {
-    int probes, each;
-    piece on_falls, on_roots, draws, base, pass, context, name, entry, key, own_secret, seal_key, edges;
-    unsigned long long host;
-    PyObject *out, *into;
-    Py_buffer bid_kw;
-    if (!PyArg_ParseTuple(args, "(iiO&O&O&O&)(O&O&O&)O&O&O&O&O&KO!O!y*", &probes, &each, to_piece, &on_falls, to_piece,
-                          &on_roots, to_piece, &draws, to_piece, &base, to_piece, &pass, to_piece, &context, to_piece,
-                          &name, to_piece, &entry, to_piece, &key, to_piece, &own_secret, to_piece, &seal_key, to_piece,
-                          &edges, &host, &PyList_Type, &out, &PyList_Type, &into, &bid_kw))
-        return NULL;
-    fixed_parts fixed = {shape_of(NULL, probes, each), on_falls.data, on_roots.data, draws.data, base.data};
-    u8 proof[proof_bytes(&fixed.shape)], row[row_bytes(probes)], salt[SALT_BYTES];
-    prove_openly(proof, row, &fixed, context.data, entry.data, key.data, bid_kw.buf);
-    PyBuffer_Release(&bid_kw);
-    write_salt(salt, row, probes, pass.data, own_secret, seal_key);
-    add_seals(row, probes, pass.data, entry.data, seal_key, name, salt);
-    for (int is_sender = 0; is_sender <= 1; is_sender++) {
-        PyObject *neighbours = is_sender ? out : into;
-        for (Py_ssize_t i = 0; i < PyList_GET_SIZE(neighbours); i++) {
-            u64 other = PyLong_AsLong(PyList_GET_ITEM(neighbours, i));
-            if (!add_mask(row, probes, context.data, edges, is_sender ? host << 24 | other : other << 24 | host, is_sender))
-                return PyErr_Format(PyExc_KeyError, "no seed is shared with neighbour %d", (int)other);
-        }
+static PyObject *py_hear(PyObject *self, PyObject *args) {
+    int peer;
+    piece frame;
+    TAKE("iO&", &peer, to_piece, &frame);
+    hear_frame(h, peer, frame);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_hold_seeds(PyObject *self, PyObject *args) {
+    long long number;
+    piece edges;
+    TAKE("LO&", &number, to_piece, &edges);
+    exchange *x = (exchange *)exchange_numbered(h, number), *both = h->memory.exchanges;
+    if (!x) {
+        exchange older = both[1];
+        both[1] = both[0];
+        both[0] = (exchange){number, older.edges};
+        x = both;
     }
-    return Py_BuildValue("y#y#y#", proof, sizeof proof, salt, sizeof salt, row, sizeof row);
+    clear(&x->edges);
+    append(&x->edges, edges.data, edges.size);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_standing(PyObject *self, PyObject *args) {
+    int server;
+    TAKE("i", &server);
+    return PyBytes_FromStringAndSize((char *)draft, write_standing(h, server) - draft);
+}
+
+static PyObject *py_last_seen(PyObject *self, PyObject *args) {
+    TAKE("");
+    return Py_BuildValue("O(iid)", h->head ? h->head->view.source : Py_None, h->last_pass.interval, h->last_pass.number,
+                         h->last_pass.gate_closed_at);
+}
+
+static PyObject *py_sign(PyObject *self, PyObject *args) {
+    piece data;
+    u8 signature[SIGNATURE_BYTES];
+    TAKE("O&", to_piece, &data);
+    sign_openly(signature, h->keys.signing_key, h->keys.public_key, PIECES(rules.signature_context, data));
+    return PyBytes_FromStringAndSize((char *)signature, sizeof signature);
 }
 
 #define TAKING_ONE(name) {#name, py_##name, METH_O, NULL}
-#define TAKING_SEVERAL(name) {#name, py_##name, METH_VARARGS, NULL}
+#define TAKING_ANY(name) {#name, py_##name, METH_VARARGS, NULL}
 
 static PyMethodDef functions[] = {
-    TAKING_SEVERAL(start),       TAKING_SEVERAL(lay_line),   TAKING_SEVERAL(dial),        TAKING_SEVERAL(write),
-    TAKING_ONE(hang_up),         TAKING_ONE(crash),          TAKING_SEVERAL(stall),       TAKING_ONE(quiet_since),
-    TAKING_SEVERAL(add_session), TAKING_SEVERAL(session_id), TAKING_SEVERAL(end_session), TAKING_SEVERAL(say),
-    TAKING_SEVERAL(send),        TAKING_ONE(poll),           TAKING_SEVERAL(bid),         TAKING_ONE(keep_portable),
-    TAKING_SEVERAL(want_every_beacon),
-    {0},
+    TAKING_ANY(start),         TAKING_ONE(play),          TAKING_ANY(take_waits),   TAKING_ONE(keep_portable),
+    TAKING_ONE(view_cell),     TAKING_ONE(view_plan),     TAKING_ONE(view_excerpt), TAKING_ANY(install),
+    TAKING_ANY(enrol),         TAKING_ANY(boot),          TAKING_ANY(crash),        TAKING_ANY(stalled_until),
+    TAKING_ANY(until_saved_s), TAKING_ANY(saving_s),      TAKING_ANY(dial),         TAKING_ANY(want_every_beacon),
+    TAKING_ANY(write),         TAKING_ANY(hang_up),       TAKING_ONE(quiet_since),  TAKING_ANY(add_session),
+    TAKING_ANY(session_id),    TAKING_ANY(end_session),   TAKING_ANY(say),          TAKING_ANY(seal),
+    TAKING_ANY(send),          TAKING_ANY(hear),          TAKING_ANY(hold_seeds),   TAKING_ANY(standing),
+    TAKING_ANY(last_seen),     TAKING_ANY(sign),         TAKING_ONE(trust),
+    TAKING_ANY(use_huge_pages), {0},
 };
 
 PyMODINIT_FUNC PyInit__native(void) {
@@ -305,7 +328,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (!module || PyModule_AddIntMacro(module, FRAME) || PyModule_AddIntMacro(module, PACKET) ||
         PyModule_AddIntMacro(module, BEACON) || PyModule_AddIntMacro(module, OPENED) ||
-        PyModule_AddIntMacro(module, PONG) || PyModule_AddIntMacro(module, LOST))
+        PyModule_AddIntMacro(module, PONG) || PyModule_AddIntMacro(module, LOST) || PyModule_AddIntMacro(module, UNSENT))
         return NULL;
     return module;
 }

@@ -12,9 +12,11 @@ static u8 *write_number(u8 *out, unsigned number) {
 
 #define WRITE_TEXT(out, text) ((u8 *)mempcpy(out, text, sizeof text - 1))
 
+static bool is_a_concentrator(int peer) { return peer < 0 && ~peer % 2; }
+
 static u8 *write_name(u8 *out, int peer) {
     if (peer >= 0) return write_number(WRITE_TEXT(out, "host-"), peer);
-    return write_number(~peer % 2 ? WRITE_TEXT(out, "concentrator-") : WRITE_TEXT(out, "coordinator-"), ~peer / 2);
+    return write_number(is_a_concentrator(peer) ? WRITE_TEXT(out, "concentrator-") : WRITE_TEXT(out, "coordinator-"), ~peer / 2);
 }
 
 static int read_name(const char *name) {

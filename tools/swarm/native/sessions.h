@@ -19,6 +19,7 @@ typedef struct {
     u8 id[SESSION_ID_BYTES], sending_key[KEY_BYTES], receiving_key[KEY_BYTES];
     u64 parts_sent;
     bytes frame; /* the pieces so far of one that has several */
+    struct timer *to_be_overtaken;
 } session;
 
 typedef struct {
@@ -58,13 +59,17 @@ static void seal_part(session *s, u8 *part, const u8 *piece, size_t size, bool i
     seal_packet(&aes256, s->sending_key, part + NONCE_AT, part, sizeof header, size);
 }
 
-/* Returns the frame that this part completes, with no data if there is none. It lasts until the next part. */
-static piece open_part(session *s, u8 *part, size_t size) {
+/* Returns the frame that this part completes, with no data if there is none. If it had several, they
+ * are moved to `whole`. */
+static piece open_part(session *s, u8 *part, size_t size, bytes *whole) {
     const part_header *header = (const part_header *)part;
     piece text = {part + sizeof *header, size - PART_OVERHEAD_BYTES};
     if (header->is_first) clear(&s->frame);
     if (!open_packet(&aes256, s->receiving_key, part + NONCE_AT, part, sizeof *header, text.size)) return (piece){0};
     if (header->is_first && header->is_last) return text;
     append(&s->frame, text.data, text.size);
-    return header->is_last ? (piece){s->frame.data, s->frame.size} : (piece){0};
+    if (!header->is_last) return (piece){0};
+    *whole = s->frame;
+    s->frame = (bytes){0};
+    return piece_of(*whole);
 }
