@@ -28,12 +28,14 @@ def given_up(
     context = Context(clock)
     debtors = Debtors(context, fleet_of(len(HOSTS)), math.inf, lambda _: patience)
     queued, asked_at, owing = [], [], set()
+    if 0 in (crowd := others_owe(0.0)):
+        debtors.have_been_asked([], crowd)
     for step in range(3000):
         clock.time += STEP_S + paused_s * (step == 50)
         before_s, owed, owing = debtors.clock.counted_s, owing, {0} | others_owe(clock.time)
         for host in owed - owing:
             debtors.hear(host, has_paid=True)
-        to_ask, absent = debtors.review(owing, HOSTS, len(owing))
+        to_ask, absent = debtors.review(owing, HOSTS)
         assert 0 <= debtors.clock.counted_s - before_s <= 1.001 * timeouts.TICK_S
         if 0 in absent:
             return clock.time, asked_at

@@ -149,11 +149,11 @@ class CellGossip:
         self._errors_kw, self._late = {}, {}
         self._until_round += _ROUNDS_AT_ONCE
         self.rounds += _ROUNDS_AT_ONCE
-        self._debtors.review(set(), self._hosts, 0)
+        self._debtors.review(set(), self._hosts)
         while (owing := self._hosts - self._errors_kw.keys() | self._untold) or self._lacks_mass:
             if self._context.now() >= give_up_at:
                 return False
-            to_ask, absent = self._debtors.review(owing, self._hosts, queued=0)
+            to_ask, absent = self._debtors.review(owing, self._hosts)
             self._lose({*absent})
             self._ask([host for host in to_ask if host in self._hosts])
             if self._lacks_mass and not self._untold:

@@ -105,7 +105,8 @@ class CellPass:
             context, self._fleet, setting.pace.spare_s, self.patience, setting.plan.neighbours_of
         )
         self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
-        self._branches_are_due = False
+        self._owing_branch: set[int] = set()
+        """The roots whose children have had their turn."""
         self._examination: Examination | None = None
         self._due_at = math.inf
         self._not_begun: set[int] = set()
@@ -124,7 +125,8 @@ class CellPass:
     def run(self, hurry_at: float, due_at: float) -> Work[m.CellTotal | NoTotal]:
         """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
         self._due_at = due_at
-        self._debtors.have_been_asked(self.present)
+        crowd = {*self._near} - self.setting.were_left_out.keys()
+        self._debtors.have_been_asked(self.present - crowd, crowd)
         self._begin(self._in_order_of_beginning())
         self._not_begun = set(self.present)
         self._times.begin_a_plan()
@@ -162,8 +164,7 @@ class CellPass:
                 return True
             left_s = self._due_at - self._context.now()
             self._debtors.spare_s = min(self.setting.pace.spare_s, timeouts.SPARE_SHARE * left_s)
-            queued = len(owing - self.tally.owing_branch)
-            to_ask, absent = self._debtors.review(owing, self.present, queued, self._near)
+            to_ask, absent = self._debtors.review(owing, self.present, self._near)
             self._times.follow(owing, self._owed_by, self._debtors.silent_s)
             silent = self._not_worth_a_wait(absent, hurry_at)
             self.overdue.update(host for host in silent if absent[host] == "overdue")
@@ -223,20 +224,19 @@ class CellPass:
     def _owing(self) -> set[int]:
         """A root waits for its children until it is asked for its branch.
 
-        It owes that only once nearly all bids are in, since a child sends its row just after its bid.
+        It owes that only once they have bid or are absent, since a child sends its row just after its bid.
         """
         tally, examination = self.tally, self._examination
         owing = self.present - self.book.members.keys()
-        if not self._branches_are_due and turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL:
-            self._branches_are_due = True
+        due: set[int] = set()
+        if turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL:
             self._times.reach("most_bids_s")
-            self._debtors.expect(tally.owing_branch - owing)
-        owing.update(
-            tally.owing_branch if self._branches_are_due else (),
-            tally.owing_row,
-            tally.owing_keys,
-            tally.owing_cuts,
-        )
+            roles = self.setting.plan.roles
+            due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)
+        owing.update(tally.owing_row, tally.owing_keys, tally.owing_cuts)
+        self._debtors.expect(due - self._owing_branch - owing)
+        self._owing_branch = due
+        owing |= due
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
 
     def _owed_by(self, host: int) -> Owed:
@@ -256,16 +256,22 @@ class CellPass:
         for host in hosts:
             ask = m.Ask(
                 plan=self.book.plan,
-                heard=self._heard.get(host, 0),
+                heard=self._heard.get(host, 0) + self._is_worth_a_copy(host),
                 bid=host not in self.book.members,
                 row=host in tally.owing_row,
                 branches=[host] if host in tally.owing_branch else cuts.get(host, []),
                 keys=[sum(ends_of(edge)) - host for edge in tally.owing_keys.get(host, ())],
                 evidence=host in evidence,
                 seeds=seeds.get(host, []),
-                last_call=self._branches_are_due,
+                last_call=host in self._owing_branch,
             )
-            self._context.send(peers(self._fleet, [host]), ask)
+            copies = 1 + bool(ask.keys and self._debtors.is_new(host))  # some cell would lose each round's
+            self._context.send(peers(self._fleet, [host] * copies), ask)
+
+    def _is_worth_a_copy(self, host: int) -> bool:
+        """A host sends a thing twice if the cell claims to have heard its next `HandIn`."""
+        sending_s = 3 * self.book.context.probes * timeouts.SENDING_S_A_PROBE
+        return self._is_far(host) and sending_s < self.setting.extra_trips_s[host]
 
     def _begin(self, hosts: list[int]) -> None:
         setting = self.setting

@@ -16,8 +16,6 @@ from hushgrid.protocol.timeouts import CROWD_S, OUTAGE_S, TICK_S
 FEW_HOSTS = 2
 """So many may be dead by chance, however small the cell."""
 _CROWD_SHARE = 1 / 8
-_ASKING_PACE = 1 / 16, 1 / 4, 1
-"""By the `Turnout` of those that have paid. A crowd that owes is probably in a queue, which asks lengthen."""
 _PROMPT_ASKS = 3
 """They follow each other by a tick, so that a few lost messages leave time for an answer."""
 
@@ -40,8 +38,6 @@ def turnout(missing: int, among: int) -> Turnout:
 
 class Clock(NamedTuple):
     counted_s: float = 0.0
-    asking_s: float = 0.0
-    """Asks go by this. It also runs while a crowd is waited for, since their asks may have been lost."""
     stood_s: float = 0.0
     """All the real time that has not been counted."""
     crowd_s: float = 0.0
@@ -50,27 +46,24 @@ class Clock(NamedTuple):
     """For how long most hosts have been missing."""
 
 
-def after(clock: Clock, echoed: Turnout, paid: Turnout, passed_s: float, spare_s: float) -> Clock:
+def after(clock: Clock, echoed: Turnout, passed_s: float, spare_s: float) -> Clock:
     """Returns the clock one step later.
 
-    `echoed` is the best turnout that a round has newly reached, and `paid` that of those who owe nothing.
-    A crowd that is missing from either is waited for during `CROWD_S`, and most of a round during `OUTAGE_S`.
-    After that they are taken to be down, and time counts without them.
+    `echoed` is the best turnout that a round has newly reached. A crowd that is missing is waited for during
+    `CROWD_S`, and most of a round during `OUTAGE_S`. After that they are taken to be down, and time counts
+    without them.
     """
     crowd_s, outage_s = clock.crowd_s, 0.0
     if echoed is Turnout.FEW:
         outage_s = clock.outage_s + passed_s
         counts = outage_s > min(OUTAGE_S, spare_s)
-    elif min(echoed, paid) is Turnout.NEARLY_ALL:
+    elif echoed is Turnout.NEARLY_ALL:
         crowd_s, counts = max(0.0, crowd_s - TICK_S), True
     else:
         crowd_s, counts = min(crowd_s, CROWD_S) + TICK_S, crowd_s >= min(CROWD_S, spare_s)
     counted_s = TICK_S * counts
-    asking_s = counted_s or TICK_S * _ASKING_PACE[paid] * (echoed is not Turnout.FEW)
     stood_s = max(0.0, passed_s - counted_s)
-    return Clock(
-        clock.counted_s + counted_s, clock.asking_s + asking_s, clock.stood_s + stood_s, crowd_s, outage_s
-    )
+    return Clock(clock.counted_s + counted_s, clock.stood_s + stood_s, crowd_s, outage_s)
 
 
 class Patience(NamedTuple):
@@ -92,6 +85,7 @@ class Debt(NamedTuple):
     """How many it has left unanswered."""
     ask_at_s: float
     stood_s: float
+    """When its silence began."""
 
 
 Verdict = Literal["silent", "overdue"]
@@ -106,11 +100,11 @@ def verdict(debt: Debt, patience: Patience, counted_s: float, anew_at_s: float) 
 
 
 def has_come_back(debt: Debt, clock: Clock, patience: Patience) -> bool:
-    """Returns whether a host that pays now would have been absent, if the clock had not stood.
+    """Returns whether a host that answers now would have been absent, if the clock had not stood.
 
     Others may then be on their way back too, so their time starts anew.
     """
-    return clock.stood_s - debt.stood_s > patience.silence_s
+    return debt.silent_since_s is not None and clock.stood_s - debt.stood_s > patience.silence_s
 
 
 def pause_s(asks: int, waited_s: float, patience: Patience) -> float:

@@ -3,6 +3,9 @@
 A host that owes nothing yet may be *doubted*: it has missed an echo, or a neighbour is silent and will need
 its keys. It gets echoes until it answers, and its silence counts from now if it comes to owe anything. So the
 dead are timed together, and not one after another.
+
+A *crowd* that has been told what it owes is probably in a queue, which asks would lengthen. So its debts begin
+only once nearly all of it has paid, or it has stopped paying.
 """
 
 import math
@@ -13,7 +16,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell import closing
-from hushgrid.protocol.cell.closing import Clock, Debt, Patience, Verdict
+from hushgrid.protocol.cell.closing import Clock, Debt, Patience, Turnout, Verdict
 from hushgrid.protocol.cell.echoes import Echoes
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.timeouts import TICK_S
@@ -42,6 +45,9 @@ class Debtors:
         self._echoes = Echoes(context, fleet)
         self._debts: dict[int, Debt] = {}
         self._doubts: dict[int, Debt] = {}
+        self._crowd: set[int] = set()
+        self._crowd_at_first = self._crowd_left = 0
+        self._crowd_moved_at = -math.inf
         self._suspects: set[int] = set()
         """The silent hosts whose neighbours have been doubted."""
         self._absent: dict[int, Verdict] = {}
@@ -52,35 +58,40 @@ class Debtors:
     def next_step_at(self) -> float:
         return self._stepped_at + TICK_S
 
-    def have_been_asked(self, hosts: Iterable[int]) -> None:
-        """They have been told what they owe in some other way."""
+    def have_been_asked(self, hosts: Iterable[int], crowd: Iterable[int] = ()) -> None:
+        """Both have been told what they owe in some other way."""
         self._debts |= dict.fromkeys(hosts, self._new_debt())
+        self._crowd = set(crowd)
+        self._crowd_at_first, self._crowd_left = len(self._crowd), len(self._crowd) + 1
 
     def expect(self, hosts: Iterable[int]) -> None:
         """They owe something that they will give unasked if they can, so they are left for a moment."""
         debt = self._new_debt()
         for host in hosts:
             silence_s, _, trip_s = self._patience(host)
-            ask_at_s = self.clock.asking_s + min((silence_s - trip_s) / 4, timeouts.A_HOMES_SILENCE)
+            ask_at_s = self.clock.counted_s + min((silence_s - trip_s) / 4, timeouts.A_HOMES_SILENCE)
             self._doubts.pop(host, None)
             self._debts[host] = debt._replace(ask_at_s=max(debt.ask_at_s, ask_at_s))
 
     def hear(self, host: int, has_paid: bool = False) -> None:
         """If it has paid anything, whatever it still owes is a new debt. If not, it is at work."""
         self._doubts.pop(host, None)
+        if has_paid:
+            self._crowd.discard(host)
         if (debt := self._debts.pop(host, None)) is None:
             return
-        clock = self.clock
-        if not has_paid:
-            pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, self._patience(host))
-            self._debts[host] = Debt(debt.since_s, None, 0, clock.asking_s + pause_s, debt.stood_s)
-        elif clock.stood_s > timeouts.A_HOMES_SILENCE and closing.has_come_back(
-            debt, clock, self._patience(host)
-        ):
+        clock, patience = self.clock, self._patience(host)
+        if closing.has_come_back(debt, clock, patience) or (has_paid and host in self._absent):
             self._anew_at_s = clock.counted_s
+        if not has_paid:
+            pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, patience)
+            self._debts[host] = Debt(debt.since_s, None, 0, clock.counted_s + pause_s, clock.stood_s)
 
     def hear_an_echo(self, host: int, echo: m.Echo) -> None:
+        """It ends the silence that a debtor has brought from a doubt. An ask needs its own answer."""
         self._doubts.pop(host, None)
+        if (debt := self._debts.get(host)) and debt.silent_since_s is not None:
+            self._debts[host] = debt._replace(silent_since_s=max(debt.silent_since_s, debt.since_s))
         self._echoes.hear(host, echo)
 
     def start_again(self, host: int) -> None:
@@ -91,33 +102,34 @@ class Debtors:
         if debt := self._debts.get(host):
             self._debts[host] = debt._replace(ask_at_s=-math.inf)
 
+    def is_new(self, host: int) -> bool:
+        """Returns whether a debtor has been asked only once."""
+        return self._debts[host].asks == 1
+
     def silent_s(self, host: int) -> float:
         """Returns for about how much real time a debtor has been silent."""
-        debt, clock = self._debts[host], self.clock
-        if debt.silent_since_s is None:
+        debt, clock = self._debts.get(host), self.clock
+        if debt is None or debt.silent_since_s is None:
             return 0.0
         return clock.counted_s - debt.silent_since_s + clock.stood_s - debt.stood_s
 
-    def review(
-        self, owing: Set[int], present: Set[int], queued: int, controls: Collection[int] = ()
-    ) -> Review:
+    def review(self, owing: Set[int], present: Set[int], controls: Collection[int] = ()) -> Review:
         """Returns the hosts that are to be asked now, and those that are absent.
 
-        So many of the debtors may be `queued` for something that they share. Echoes go to the `controls`
-        that are present, or else to any of the present.
+        Echoes go to the `controls` that are present, or else to any of the present.
         """
         for host in self._debts.keys() - owing:
             del self._debts[host]
-        to_ask = sorted(owing - self._debts.keys())
-        for host in to_ask:
+        self._follow_the_crowd(owing)
+        new, again = sorted(owing - self._crowd - self._debts.keys()), []
+        for host in new:
             self._debts[host] = self._new_debt(self._doubts.pop(host, None))
-        judged: Iterable[int] = [*(self._absent.keys() & owing), *to_ask]
+        judged: Iterable[int] = [*(self._absent.keys() & owing), *new]
         if owing and self._context.now() >= self.next_step_at:
-            before, self.clock = self.clock, self._step(queued, present)
-            if self.clock.asking_s > before.asking_s:
-                to_ask += self._due(self._debts)
-                self._echoes.sound_out(self._due(self._doubts))
+            before, self.clock = self.clock, self._step(present)
             if self.clock.counted_s > before.counted_s:
+                again = self._due(self._debts)
+                self._echoes.sound_out(self._due(self._doubts))
                 self._doubt_neighbours(present)
                 judged = self._debts
             self._send_echoes(present, controls)
@@ -125,17 +137,24 @@ class Debtors:
             self._context.wake_by(self.next_step_at)
         self._absent = self._judge(judged)
         assert self._debts.keys().isdisjoint(self._doubts) and self._absent.keys() <= owing
-        return Review(to_ask, self._absent)
+        return Review(new + again, self._absent)
 
-    def _step(self, queued: int, present: Set[int]) -> Clock:
+    def _follow_the_crowd(self, owing: Set[int]) -> None:
+        now, left = self._context.now(), self._crowd & owing
+        if len(left) < self._crowd_left:
+            self._crowd_left, self._crowd_moved_at = len(left), now
+        has_stopped = now > self._crowd_moved_at + min(timeouts.CROWD_S / 2, self.spare_s)
+        is_over = has_stopped or closing.turnout(len(left), self._crowd_at_first) is Turnout.NEARLY_ALL
+        self._crowd = set() if is_over else left
+
+    def _step(self, present: Set[int]) -> Clock:
         now = self._context.now()
         passed_s, self._stepped_at = now - self._stepped_at, now
         if passed_s > timeouts.LONGEST_TICK_S:  # nobody was waited for, or this process was paused
             passed_s = TICK_S
         echoed, missing = self._echoes.take_news()
         self._doubt(missing & present)
-        paid = closing.turnout(queued, max(len(present), 1 + queued))
-        return closing.after(self.clock, echoed, paid, passed_s, self.spare_s)
+        return closing.after(self.clock, echoed, passed_s, self.spare_s)
 
     def _send_echoes(self, present: Set[int], controls: Collection[int]) -> None:
         """In an outage they get rarer, since they may only be joining a queue."""
@@ -149,18 +168,18 @@ class Debtors:
         clock, lead_s = self.clock, TICK_S * self._echoes.under_way
         since_s = clock.counted_s + lead_s
         silent_since_s = doubt.silent_since_s if doubt and doubt.asks > 1 else since_s
-        return Debt(since_s, silent_since_s, 1, clock.asking_s + lead_s + TICK_S, clock.stood_s)
+        return Debt(since_s, silent_since_s, 1, since_s + TICK_S, clock.stood_s)
 
     def _due(self, debts: dict[int, Debt]) -> list[int]:
         """Returns those that are to be asked again, and takes note that they are."""
         clock, lead_s = self.clock, TICK_S * self._echoes.under_way
-        due = sorted(host for host, debt in debts.items() if debt.ask_at_s < clock.asking_s + TICK_S / 32)
+        due = sorted(host for host, debt in debts.items() if debt.ask_at_s < clock.counted_s + TICK_S / 2)
         for host in due:
             debt = debts[host]
             is_first = debt.silent_since_s is None
             since_s = clock.counted_s + lead_s if debt.silent_since_s is None else debt.silent_since_s
             pause_s = closing.pause_s(debt.asks + 1, clock.counted_s - since_s, self._patience(host))
-            ask_at_s = clock.asking_s + pause_s + lead_s * is_first
+            ask_at_s = clock.counted_s + pause_s + lead_s * is_first
             debts[host] = Debt(debt.since_s, since_s, debt.asks + 1, ask_at_s, debt.stood_s)
         return due
 
@@ -170,7 +189,7 @@ class Debtors:
         return {host: why for host, why in found if why}
 
     def _doubt(self, hosts: Set[int]) -> None:
-        new = sorted(hosts - self._debts.keys() - self._doubts.keys())
+        new = sorted(hosts - self._crowd - self._debts.keys() - self._doubts.keys())
         self._doubts |= dict.fromkeys(new, self._new_debt())
         self._echoes.sound_out(new)
 

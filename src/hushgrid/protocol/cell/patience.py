@@ -56,7 +56,7 @@ class Pace(NamedTuple):
         usual_s = timeouts.A_HOMES_SILENCE * self.silence_s
         for_trips_s = min(min(weight * _TRIPS, _MOST_TRIPS) * trip_s, most_for_trips_s)
         sending_s = rows * probes * timeouts.SENDING_S_A_PROBE
-        least_s = sending_s + max(usual_s, min(_TRIPS * trip_s, most_for_trips_s))
+        least_s = sending_s + max(usual_s + trip_s, min(_TRIPS * trip_s, most_for_trips_s))
         silence_s = max(least_s, for_trips_s, min(weight * usual_s, self.spare_s))
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         return Patience(silence_s, max(silence_s, work_s + usual_s + trip_s + sending_s), trip_s)

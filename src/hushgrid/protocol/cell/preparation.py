@@ -80,7 +80,7 @@ class Preparation:
 
     def tick(self) -> None:
         present = self.invited - self._absent if self.awaited else set()
-        to_ask, absent = self._debtors.review(self.awaited, present, queued=0)
+        to_ask, absent = self._debtors.review(self.awaited, present)
         for host in absent:
             self.doubt(host)
         if self._context.now() >= self._absent_asked_at + self._pace.silence_s:
