@@ -2,8 +2,9 @@
 
     python -m benchmarks.stand_ins.closing [--cells 160] [--intervals 3] [--look-s 0.9] [--trouble pause]
 
-The product's `CellPass` faces stand-in hosts, which answer as `DevicePass` does and compute nothing. They have
-the faults and handicaps of `benchmarks.field`. The cell's process has a queue, and each message costs it time.
+The product's `CellPass` faces stand-in hosts, which answer as `DevicePass` does and compute nothing. They
+have the faults and handicaps of `benchmarks.field`. The cell's process has a queue, and each message costs
+it time.
 """
 
 import argparse

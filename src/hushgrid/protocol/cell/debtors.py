@@ -4,8 +4,8 @@ A host that owes nothing yet may be *doubted*: it has missed an echo, or a neigh
 its keys. It gets echoes until it answers, and its silence counts from now if it comes to owe anything. So the
 dead are timed together, and not one after another.
 
-A *crowd* that has been told what it owes is probably in a queue, which asks would lengthen. So its debts begin
-only once nearly all of it has paid, or it has stopped paying.
+A *crowd* that has been told what it owes is probably in a queue, which asks would lengthen. So its debts
+begin only once nearly all of it has paid, or it has stopped paying.
 """
 
 import math
