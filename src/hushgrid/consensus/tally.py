@@ -14,6 +14,7 @@ from hushgrid.proof import Context, Row
 
 _LARGEST_ISLAND = 100
 """The sum of more hosts than this shows no more than a small cell's total does."""
+_NEIGHBOURS_KEPT = 6
 
 
 class Tally:
@@ -31,6 +32,10 @@ class Tally:
         self.owing_keys: dict[int, set[int]] = {}
         """By host: its edges to the absent."""
         self._context = context
+        self._spent: dict[int, set[int]] = {}
+        """By host: the neighbours whose edges with it no longer hide it, though both may be inside."""
+        self._early_keys: dict[tuple[int, int], bytes] = {}
+        """By host and edge: those that it has shown before it owed them."""
         self._carried: dict[int, list[int]] = {}
         self._cuts: dict[int, list[int]] = {}
         """Both are by root: the hosts that its branch brings, and the absent children in it."""
@@ -65,12 +70,24 @@ class Tally:
                 self.take_row(top, row)
             self._settle(top)
 
+    def spend(self, host: int, other: int) -> bool:
+        """Returns whether both can spare their edges with each other. If so, those count as shown."""
+        if other not in self._neighbours(host) or host not in self.inside:
+            return False
+        if min(len(self._neighbours(host)), len(self._neighbours(other))) <= _NEIGHBOURS_KEPT:
+            return False
+        self._spent.setdefault(host, set()).add(other)
+        self._spent.setdefault(other, set()).add(host)
+        return True
+
     def take_key(self, host: int, edge: int, key: bytes) -> None:
         if edge in self.owing_keys.get(host, ()):
             self.masks[edge] = mask_from_key(self._context, key, self.plan.layers[edge])
             self.owing_keys[host].remove(edge)
             if not self.owing_keys[host]:
                 del self.owing_keys[host]
+        elif any(edge in self.plan.roles[host].edges_with(host, each) for each in self._spent.get(host, ())):
+            self._early_keys.setdefault((host, edge), key)
 
     def leave_out(self, host: int) -> list[int]:
         """Returns the other hosts that must leave with it: it was their last cover, or link to the rest."""
@@ -80,8 +97,12 @@ class Tally:
             role = self.plan.roles[absent]
             self.owing_row.discard(absent)
             self.owing_keys.pop(absent, None)
-            for neighbour in sorted(self._neighbours(absent)):
-                self.owing_keys.setdefault(neighbour, set()).update(role.edges_with(absent, neighbour))
+            for neighbour in sorted(self.inside.intersection(self.plan.neighbours_of(absent))):
+                edges = role.edges_with(absent, neighbour)
+                self.owing_keys.setdefault(neighbour, set()).update(edges)
+                for edge in edges:
+                    if key := self._early_keys.get((neighbour, edge)):
+                        self.take_key(neighbour, edge, key)
                 if self.is_bare(neighbour):
                     self.inside.remove(neighbour)
                     leaving.append(neighbour)
@@ -117,8 +138,8 @@ class Tally:
         return bool(self.plan.needs_cover[host]) and not any(cover.hides(host, other) for other in staying)
 
     def _neighbours(self, host: int) -> set[int]:
-        role = self.plan.roles[host]
-        return self.inside.intersection([*role.out, *role.into])
+        """Returns those that are inside, and share an edge with it that is still secret."""
+        return self.inside.intersection(self.plan.neighbours_of(host)).difference(self._spent.get(host, ()))
 
     def _on_islands(self, near: set[int]) -> set[int]:
         """Returns the groups of these hosts that are cut off from the one where most need cover.

@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from hushgrid.fleet.wiring import host_edges
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import ProveBids
 from hushgrid_testbed.faults.injection import Faults
@@ -106,3 +107,52 @@ def test_a_home_whose_line_becomes_far_is_left_out_once_at_most():
     street = Street(homes=200, intervals=5, first_gate_s=GATE_S, faults=Faults(delay_ms=10))
     street.delay(min(FAR), lambda _: 0.6 * (street.cluster.interval > 0))
     assert sum(len(left_out) for _, left_out in street.outcomes) <= 1
+
+
+def with_a_far_neighbour_of_a_near_home() -> tuple[Street, int, int]:
+    """Returns a street of 200 homes, a far home, and a near one that it sends to."""
+    street, far = with_far_homes(200), min(FAR)
+    out = host_edges(street.fleet).dst[host_edges(street.fleet).src == far]
+    return street, far, min({*out.tolist()} - FAR - {*range(GENERATORS)})
+
+
+@pytest.mark.slow
+def test_a_far_neighbours_key_is_on_its_way_while_a_dead_home_is_still_waited_for():
+    street, _, dead = with_a_far_neighbour_of_a_near_home()
+    street.silence_at_the_gate(dead)
+    assert street.outcome(dead).left_out == {dead}
+    assert street.clearing_s[0] < 1.1  # a patience and then a round trip would take 1.2 s
+
+
+@pytest.mark.slow
+def test_a_home_that_was_only_suspected_has_shown_no_key_but_those_of_its_far_neighbours():
+    (street, far, late), shown_by = with_a_far_neighbour_of_a_near_home(), set()
+    silent_between(street, late, 0.0, 0.35)
+    for host in range(street.fleet.hosts):
+        street.alter(host, m.HandIn, lambda said, host=host: shown_by.update([host] * len(said.keys)) or said)
+    assert street.outcome().left_out == set()
+    assert far in shown_by and shown_by <= FAR
+
+
+@pytest.mark.slow
+def test_a_far_home_that_has_returned_its_echoes_has_its_whole_patience_for_a_key():
+    street, far, dead = with_a_far_neighbour_of_a_near_home()
+    street.silence_at_the_gate(dead)
+    street.alter(
+        far, m.HandIn, lambda said: None if street.cluster.network.now < GATE_S + 0.7 and said.keys else said
+    )
+    street.delay(far, lambda said: 0.25 * bool(said.keys), m.HandIn)
+    assert street.outcome(dead).left_out == {dead}
+
+
+@pytest.mark.slow
+def test_a_slow_disk_that_pays_late_gives_a_dead_home_no_more_time():
+    street = Street(homes=200, first_gate_s=GATE_S, faults=Faults(delay_ms=10))
+    dead, slow = ALL_HOMES[0], ALL_HOMES[1:6]
+    street.silence_at_the_gate(dead)
+    for home in range(GENERATORS + 6, GENERATORS + 200):
+        street.slow_job(home, ProveBids, 0.5)
+    for turn, home in enumerate(slow):
+        street.slow_job(home, ProveBids, 0.9 + 0.15 * turn)
+    assert street.outcome(dead).left_out == {dead}
+    assert street.clearing_s[0] < 1.7

@@ -101,9 +101,7 @@ class CellPass:
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
-        self._debtors = Debtors(
-            context, self._fleet, setting.pace.spare_s, self.patience, setting.plan.neighbours_of
-        )
+        self._debtors = Debtors(context, self._fleet, setting.pace.spare_s, self.patience, self._suspect)
         self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
         self._owing_branch: set[int] = set()
         """The roots whose children have had their turn."""
@@ -267,6 +265,15 @@ class CellPass:
             )
             copies = 1 + bool(ask.keys and self._debtors.is_new(host))  # some cell would lose each round's
             self._context.send(peers(self._fleet, [host] * copies), ask)
+
+    def _suspect(self, host: int) -> list[int]:
+        """Returns its neighbours. The far ones are asked for their keys now, which saves their round trip."""
+        neighbours = self.setting.plan.neighbours_of(host)
+        for far in filter(self._is_far, neighbours):
+            if self.tally.spend(far, host):
+                ask = m.Ask(self.book.plan, self._heard.get(far, 0), keys=[host])
+                self._context.send(peers(self._fleet, [far, far]), ask)
+        return neighbours
 
     def _is_worth_a_copy(self, host: int) -> bool:
         """A host sends a thing twice if the cell claims to have heard its next `HandIn`."""

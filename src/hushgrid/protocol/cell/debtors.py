@@ -34,14 +34,17 @@ class Debtors:
         fleet: Fleet,
         spare_s: float,
         patience: Callable[[int], Patience],
-        neighbours_of: Callable[[int], Iterable[int]] = lambda _: (),
+        suspect: Callable[[int], Iterable[int]] = lambda _: (),
     ) -> None:
-        """`spare_s` is the most that the deadline leaves for any one wait."""
+        """`spare_s` is the most that the deadline leaves for any one wait.
+
+        It calls `suspect` for a host that may soon be absent, which returns those that would then owe more.
+        """
         self.clock = Clock()
         self.spare_s = spare_s
         self._context = context
         self._patience = patience
-        self._neighbours_of = neighbours_of
+        self._suspect = suspect
         self._echoes = Echoes(context, fleet)
         self._debts: dict[int, Debt] = {}
         self._doubts: dict[int, Debt] = {}
@@ -203,4 +206,4 @@ class Debtors:
                 patience = self._patience(host)
                 if counted_s > debt.silent_since_s + patience.trip_s + 2.5 * TICK_S:
                     self._suspects.add(host)
-                    self._doubt(present & {*self._neighbours_of(host)})
+                    self._doubt(present & {*self._suspect(host)})
