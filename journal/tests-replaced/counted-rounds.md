@@ -34,3 +34,5 @@ alone gave 0.198 once the messages had changed. The three give 0.234 together, a
 Another model that wrote none of it has read those two changes, and `five_homes.txt`. The control of the masks is as strict, and
 rests less on one seed. That of `no-grace` is *weaker*: a short campaign is now less likely to notice that grace has gone.
 The list of messages differs only by the echoes and the ratio's chain, as designed.
+
+`test_closing.py` now tells `Debtors` which hosts are a crowd, since the clock no longer stands for unpaid bids. Its limits are unchanged.

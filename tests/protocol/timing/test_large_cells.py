@@ -148,11 +148,12 @@ def test_a_far_home_that_has_returned_its_echoes_has_its_whole_patience_for_a_ke
 @pytest.mark.slow
 def test_a_slow_disk_that_pays_late_gives_a_dead_home_no_more_time():
     street = Street(homes=200, first_gate_s=GATE_S, faults=Faults(delay_ms=10))
-    dead, slow = ALL_HOMES[0], ALL_HOMES[1:6]
+    dead, slow, out_at = ALL_HOMES[0], ALL_HOMES[1:6], []
     street.silence_at_the_gate(dead)
     for home in range(GENERATORS + 6, GENERATORS + 200):
         street.slow_job(home, ProveBids, 0.5)
     for turn, home in enumerate(slow):
         street.slow_job(home, ProveBids, 0.9 + 0.15 * turn)
+    street.alter(LEADER, m.Out, lambda said: out_at.append(street.cluster.network.now - GATE_S) or said)
     assert street.outcome(dead).left_out == {dead}
-    assert street.clearing_s[0] < 1.7
+    assert out_at[0] < 0.5 + 0.7  # the crowd's bids, and then one patience
