@@ -40,6 +40,7 @@ from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.contact import Contact, RateLimit
 from hushgrid.transport.hand_over import HandOver
+from hushgrid.transport.hellos import Hellos
 from hushgrid.transport.link_clock import TICK_S
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.nats import NatsClient, NewClient, trusting
@@ -60,6 +61,7 @@ _SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
 _FEW_HOSTS = 100  # about as many as one home may have for neighbours
 _NAMES_SENDERS_FOR_S = 3600.0  # after a message whose sender it could not tell
 _WITH_REPLY_SUBJECTS = -1  # in place of a host's number: such messages share one limit on bytes
+_GATHERS_FOR_S = 0.002  # between two reads of a node that runs cells
 _READING_S = 2e-6  # what a message has cost before its sender is known
 _READING_S_A_BYTE = 2e-9
 
@@ -133,6 +135,7 @@ class BrokerLinks:
         self._strangers = RateLimit()
         self._byte_limit = ByteLimit(runs_cells=self.me.runs_cells)
         self._stopwatch = Stopwatch()
+        self._hellos = Hellos(loop, lambda contact, hello: self._at_its_cost(contact, contact.answer, hello))
         self._failures: dict[str, str] = {}
         self._group = QueueGroup(config.data_dir, is_host=self.me.role == "host")
         self._followed: dict[int, Fleet] = {}
@@ -155,6 +158,7 @@ class BrokerLinks:
             self._cells = [membership.fleet.cell_number]
         self._client = new_client(loop, *self._brokers(), partial(credentials, config.keys), self)
         self._client.on_reply_subject = self._hear_reply_subject
+        self._client.gathers_for_s = _GATHERS_FOR_S * self.me.runs_cells
         self.now = self._client.clock.now
         self.outbox = Outbox(self._client)
         self.trial = BrokerTrial(self._client, may_rest=self.me.role == "host")
@@ -179,6 +183,10 @@ class BrokerLinks:
         """Any thread may call this."""
         failure = "; ".join(f"{address}: {why}" for address, why in self._failures.copy().items())
         return Reach(failure or None, time.monotonic() < self._hears_the_market_until)
+
+    @property
+    def is_behind(self) -> bool:
+        return self._client.is_behind
 
     def serve(self, cells: Sequence[int]) -> None:
         """Lets go of the hosts of any others that it served."""
@@ -261,6 +269,7 @@ class BrokerLinks:
     def close(self) -> None:
         if self._timer:
             self._timer.cancel()
+        self._hellos.close()
         for contact in self._contacts.values():
             contact.say_goodbye()
         self._client.close()
@@ -280,8 +289,14 @@ class BrokerLinks:
 
     def expects_a_call(self, peer: Peer) -> bool:
         if self.me.runs_cells:
-            return self.membership.fleet.cell_of(peer.number) in self._cells
+            return self.membership.fleet.cell_of(peer.number) in self._cells and peer not in self._hellos
         return peer in self._callers
+
+    def take_hello(self, contact: Contact, hello: bytes) -> None:
+        if self.me.runs_cells:
+            self._hellos.add(contact, hello)
+        else:
+            contact.answer(hello)
 
     def has_time_for(self, peer: Peer, kind: bytes) -> bool:
         """Neighbours and servers are few. The others share a limit, or they could add up to a flood."""
@@ -334,15 +349,18 @@ class BrokerLinks:
             return
         if contact.peer not in self._too_loud:  # much of its flood may be on the way, and must cost little
             self._count(contact.peer, payload, contact.limit_bytes)
-        if contact.is_shut_out:  # perhaps by that count
+        self._at_its_cost(contact, contact.receive, payload)
+
+    def _at_its_cost(self, contact: Contact, take: Callable[[bytes], None], packet: bytes) -> None:
+        if contact.is_shut_out:
             return
         self._stopwatch.start()
         try:
-            contact.receive(payload)
+            take(packet)
         except Rejected as refusal:
             self.events.drop(refusal.args[0], contact.peer)
         took_s = self._stopwatch.cpu_s()
-        contact.unreported_cpu_s += took_s + _READING_S + _READING_S_A_BYTE * len(payload)
+        contact.unreported_cpu_s += took_s + _READING_S + _READING_S_A_BYTE * len(packet)
         if contact.unreported_cpu_s > REPORT_EVERY_CPU_S:
             used_s, contact.unreported_cpu_s = contact.unreported_cpu_s, 0.0
             self.events.used(contact.peer, used_s)
@@ -425,6 +443,7 @@ class BrokerLinks:
         for session in contact.sessions:
             contact.end(session)
         self._tended.discard(contact)
+        self._hellos.discard(contact.peer)
         del self._contacts[contact.peer], self._by_subject[self._subject_from(peer_name(contact.peer))]
 
     def _send_beacon(self) -> None:

@@ -35,8 +35,9 @@ from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import QUEUE_BYTES, Events, frame_limit_bytes
 from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WELCOME, Session
 
-_FIRST_RETRY_S = 0.4
-_LONGEST_RETRY_S = 20.0  # a host stops there, after seven tries
+FIRST_RETRY_S = 0.4
+RETRY_GROWTH = 4  # a packet is seldom lost, and far more often in a queue or meant for a peer that is down
+LONGEST_RETRY_S = FIRST_RETRY_S * RETRY_GROWTH**3  # a host stops there
 _LOOK_EVERY_S = 1.0  # at a peer for which a limit is running
 _KNOCK_AFTER = 0.75  # of `silence_s`, since a coordinator sent something that has had no answer
 _QUIET_S = 25.0  # before a coordinator knocks at a host that owes it no answer
@@ -88,6 +89,9 @@ class OwnEnd(Protocol):
 
     def has_time_for(self, peer: Peer, kind: bytes) -> bool: ...
 
+    def take_hello(self, contact: "Contact", hello: bytes) -> None:
+        """Has the contact `answer` it, now or in its turn."""
+
     def objection(self, session: Session) -> str | None: ...
 
 
@@ -116,8 +120,8 @@ class Contact:
         """When its quiet calls for a knock."""
         self._is_watched = False
         """Its quiet calls for a knock even while no answer is awaited."""
-        self._retry_s = _FIRST_RETRY_S
-        """Beyond `_LONGEST_RETRY_S`, nothing more is repeated."""
+        self._retry_s = FIRST_RETRY_S
+        """Beyond `LONGEST_RETRY_S`, nothing more is repeated."""
         self.follow_directory()
         self._tend_in(0.0)
 
@@ -148,12 +152,9 @@ class Contact:
 
     def receive(self, packet: bytes) -> None:
         """Raises `Rejected`."""
-        named = packet[SESSION_ID]
-        for session in (self.answered, self.called, self._unconfirmed, None):
-            if session and session.id == named:
-                break
-        if not (session and packet.startswith(PART)):
-            return self._hear_stray(packet[:1], named, session, packet)
+        session = self._session_in(packet)
+        if not (session and packet[:1] == PART):
+            return self._hear_stray(packet[:1], session, packet)
         try:
             frame = session.open(packet, self.limit_bytes)
         except Rejected:
@@ -170,6 +171,18 @@ class Contact:
         if frame:
             self._own.events.frame(self.peer, frame)
 
+    def answer(self, hello: bytes) -> None:
+        """Raises `Rejected`."""
+        if self.peer.role != "host":
+            raise Rejected("wrong_peer")
+        if (session := self._session_in(hello)) is None:
+            session = Session.answer(self._own.membership.identity, self.peer, hello)
+            if reason := self._own.objection(session):
+                raise Rejected(reason)
+            self._unconfirmed = session
+        if session is self._unconfirmed:
+            self._say(session.greeting)
+
     def hear_beacon(self, *, sender_is_new: bool) -> None:
         if not self._heeds(KNOCK):
             return
@@ -184,7 +197,7 @@ class Contact:
 
     def speak_first(self) -> None:
         """This node has just connected to a broker."""
-        self._retry_s = _FIRST_RETRY_S
+        self._retry_s = FIRST_RETRY_S
         self._show_life()
         if self.answered and self._own.expects_a_call(self.peer):
             self._say(KNOCK)  # it may have started again meanwhile, and called in vain
@@ -240,17 +253,26 @@ class Contact:
         now = self._own.now()
         if self.answered and now >= self._doubt_at:
             self._say(KNOCK)
-        if self._retry_s <= _LONGEST_RETRY_S and self._call_or_knock():
+        if self._retry_s <= LONGEST_RETRY_S and self._call_or_knock():
             self._tend_in(self._retry_s * random.uniform(0.5, 1.0))
-            self._retry_s *= 2
+            self._retry_s *= RETRY_GROWTH
             if self._own.me.runs_cells:
-                self._retry_s = min(self._retry_s, _LONGEST_RETRY_S)
+                self._retry_s = min(self._retry_s, LONGEST_RETRY_S)
         elif self.called and (self.called.queued_bytes or self._is_passing()):
             self._tend_in(_LOOK_EVERY_S)
-        else:
-            self._tend_in(max(_LOOK_EVERY_S, self._doubt_at - now))
+        elif (doubted_s := now - self._doubt_at) < 0:
+            self._tend_in(max(_LOOK_EVERY_S, -doubted_s))
+        else:  # each knock waits as long as all before it, since the answers may be in a queue
+            self._tend_in(max(_LOOK_EVERY_S, min(doubted_s, self._knocks_for_s() - doubted_s)))
 
     # What it hears.
+
+    def _session_in(self, packet: bytes) -> Session | None:
+        named = packet[SESSION_ID]
+        for session in (self.answered, self.called, self._unconfirmed):
+            if session and session.id == named:
+                return session
+        return None
 
     def _heeds(self, kind: bytes) -> bool:
         own = self._own
@@ -258,15 +280,15 @@ class Contact:
             return True
         return self._strays.allows(kind, own.now()) and own.has_time_for(self.peer, kind)
 
-    def _hear_stray(self, kind: bytes, named: bytes, session: Session | None, packet: bytes) -> None:
+    def _hear_stray(self, kind: bytes, session: Session | None, packet: bytes) -> None:
         """Takes any packet but a part of one of its sessions."""
         self.unreported_cpu_s += _STRAY_PACKET_S
         if not self._heeds(kind):
             self._own.events.drop("too_many_strays", self.peer)
         elif kind == PART:
-            self._say(RESET + named)
+            self._say(RESET + packet[SESSION_ID])
         elif kind == HELLO:
-            self._answer(session, packet)
+            self._own.take_hello(self, packet)
         elif kind == WELCOME:
             if session and session.credential is None:
                 self._take_welcome(session, packet)
@@ -288,17 +310,6 @@ class Contact:
         self._is_watched = is_coordinator and not fleet.cell_of(host) and fleet.size_of(host) > 1
         self._came_up()
 
-    def _answer(self, session: Session | None, hello: bytes) -> None:
-        if self.peer.role != "host":
-            raise Rejected("wrong_peer")
-        if session is None:
-            session = Session.answer(self._own.membership.identity, self.peer, hello)
-            if reason := self._own.objection(session):
-                raise Rejected(reason)
-            self._unconfirmed = session
-        if session is self._unconfirmed:
-            self._say(session.greeting)
-
     def _take_welcome(self, session: Session, welcome: bytes) -> None:
         session.welcomed(self._own.membership.identity, welcome)
         if reason := self._own.objection(session):
@@ -308,8 +319,8 @@ class Contact:
         self._came_up()
 
     def _came_up(self) -> None:
-        self._retry_s = _FIRST_RETRY_S
-        self._tend_in(_FIRST_RETRY_S)
+        self._retry_s = FIRST_RETRY_S
+        self._tend_in(FIRST_RETRY_S)
         if self.peer.role != self._own.me.role:
             self._own.events.connected(self.peer)
 
@@ -339,9 +350,9 @@ class Contact:
             tells_of_records = membership.holds_records and self.peer.role == "coordinator"
             self.called = Session.call(membership.identity, self.peer, tells_of_records)
             self._called_at = self._own.now()
-            self._tend_in(_FIRST_RETRY_S)
+            self._tend_in(FIRST_RETRY_S)
             if not self._own.keeps_calling(self.peer):
-                self._retry_s = _FIRST_RETRY_S
+                self._retry_s = FIRST_RETRY_S
             self._say(self.called.greeting)
         return self.called
 

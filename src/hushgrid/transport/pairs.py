@@ -66,6 +66,11 @@ class Pairs:
             self._stands_back = stands_back
             self.serve(*self._asked)
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether messages from its hosts are waiting to be read, or its own for a broker to take them."""
+        return any(links.is_behind for links in self._links.values())
+
     def route_to(self, cell: int) -> Route:
         check = self._checks.get(self._pair(cell))
         return check.route() if check else DIRECT

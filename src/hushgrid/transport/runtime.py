@@ -1,8 +1,11 @@
 """The real `World`: one node on one thread, with real links, clocks and a worker thread.
 
 The sockets are read after each millisecond of polls, and again if that took long or the process was paused,
-so a node never takes a peer for silent whose message is already waiting. Nothing that a peer sends can stop
-the node. An exception from `poll` is our own bug, and ends the process for its supervisor to restart.
+so a node never takes a peer for silent whose message is already waiting. A node that is behind with its cells'
+messages reads before it asks again: polls then get only a small share of its time.
+
+Nothing that a peer sends can stop the node.
+An exception from `poll` is our own bug, and ends the process for its supervisor to restart.
 Only `BadInput` is not: it says that a setting has turned out to be wrong, and ends it as a bad config does.
 What each host costs is charged to its budget, and one that overspends is cut off. So is one that
 exceeds its limit on a frame, or on the bytes of a pass.
@@ -68,6 +71,8 @@ _TURN_S = 0.001
 _TIMER_S = 0.001
 _STALE_READ_S = 0.05
 _MOST_REREADS = 4
+_READS_FOR_A_POLL = 7  # times as long, since an answer costs several times as much as its question
+_LONGEST_READ_S = 1.0  # far less than the silence for which a server is given up
 _MOST_LOOPED_BACK = 1 << 16
 _MOST_REASONS = 256
 _OFFENCES: dict[str, Offence] = {
@@ -101,6 +106,8 @@ class NodeRuntime(abc.ABC):
         self._due_at = math.inf
         """Of the next poll. The timer may ring sooner, since most polls put it off."""
         self._poll_booked = False
+        self._reads_until = -math.inf
+        """No poll comes sooner, while the node is behind."""
         self._failure: BaseException | None = None
 
     def _attach(
@@ -336,15 +343,19 @@ class NodeRuntime(abc.ABC):
         if rereads and now - booked_at > _STALE_READ_S:
             self._loop.call_soon(self._poll, now, rereads - 1)
             return
+        if now < self._reads_until and isinstance(hosts := self._links["host"], Pairs) and hosts.is_behind:
+            self._loop.call_soon(self._poll, now, _MOST_REREADS)
+            return
         wait_s = self._poll_node()
         while wait_s <= 0 and time.monotonic() < now + _TURN_S:
             wait_s = self._poll_node()
         if self._node is None:
             return
-        self._poll_booked = False
+        self._poll_booked, ended_at = False, time.monotonic()
+        self._reads_until = ended_at + min(_READS_FOR_A_POLL * (ended_at - now), _LONGEST_READ_S)
         if wait_s <= 0 or self._looped_back:
             return self._wake()
-        self._due_at = time.monotonic() + min(wait_s, _LONGEST_SLEEP_S)
+        self._due_at = ended_at + min(wait_s, _LONGEST_SLEEP_S)
         if self._due_at < self._rings_at:
             self._set_timer()
 

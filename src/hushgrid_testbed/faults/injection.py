@@ -130,12 +130,17 @@ class Relay:
         self.world.send(peers, message)
 
 
+def _one_by_one(draw: np.random.Generator) -> Callable[[], float]:
+    """Returns what gives the same numbers as `draw.random`, in a tenth of the time."""
+    return itertools.chain.from_iterable(iter(lambda: draw.random(16).tolist(), None)).__next__
+
+
 class _SlowWire(Relay):
     """Delay and jitter. A link keeps its order, as TCP does."""
 
     def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
         super().__init__(world)
-        self._faults, self._draw = faults, draw
+        self._faults, self._draw = faults, _one_by_one(draw)
         self._queue: list[tuple[float, int, Peer, m.Message]] = []
         self._free_at: dict[Peer, float] = {}
         self._serial = itertools.count()
@@ -145,7 +150,7 @@ class _SlowWire(Relay):
             self.world.send(peers, message)
             return
         for peer in peers:
-            delay_s = (self._faults.delay_ms + self._faults.jitter_ms * self._draw.random()) / 1000
+            delay_s = (self._faults.delay_ms + self._faults.jitter_ms * self._draw()) / 1000
             self._free_at[peer] = due = max(self.now() + delay_s, self._free_at.get(peer, 0.0))
             heapq.heappush(self._queue, (due, next(self._serial), peer, message))
 
@@ -167,11 +172,12 @@ class _Dice:
     """Draws whether a message meets a fault, and counts those that do."""
 
     def __init__(self, faults: Faults, draw: np.random.Generator, hits: Counter[str]) -> None:
-        self._faults, self._draw, self._hits = faults, draw, hits
+        self._faults, self._draw, self._hits = faults, _one_by_one(draw), hits
 
     def hits(self, fault: str) -> bool:
-        is_hit: bool = self._draw.random() < getattr(self._faults, fault)
-        self._hits[fault] += is_hit
+        is_hit: bool = self._draw() < getattr(self._faults, fault)
+        if is_hit:
+            self._hits[fault] += 1
         return is_hit
 
 
