@@ -141,7 +141,7 @@ class _SlowWire(Relay):
     def __init__(self, world: World, faults: Faults, draw: np.random.Generator) -> None:
         super().__init__(world)
         self._faults, self._draw = faults, _one_by_one(draw)
-        self._queue: list[tuple[float, int, Peer, m.Message]] = []
+        self._queue: list[tuple[float, int, list[Peer], m.Message]] = []
         self._free_at: dict[Peer, float] = {}
         self._serial = itertools.count()
 
@@ -149,21 +149,24 @@ class _SlowWire(Relay):
         if not (self._faults.delay_ms or self._faults.jitter_ms):
             self.world.send(peers, message)
             return
+        due = self.now() + self._faults.delay_ms / 1000
+        if not self._faults.jitter_ms:
+            return heapq.heappush(self._queue, (due, next(self._serial), [*peers], message))
         for peer in peers:
-            delay_s = (self._faults.delay_ms + self._faults.jitter_ms * self._draw()) / 1000
-            self._free_at[peer] = due = max(self.now() + delay_s, self._free_at.get(peer, 0.0))
-            heapq.heappush(self._queue, (due, next(self._serial), peer, message))
+            later = max(due + self._faults.jitter_ms * self._draw() / 1000, self._free_at.get(peer, 0.0))
+            self._free_at[peer] = later
+            heapq.heappush(self._queue, (later, next(self._serial), [peer], message))
 
     def drop(self, peer: Peer) -> None:
         """What was in flight dies with its link."""
-        self._queue = sorted(entry for entry in self._queue if entry[2] != peer)
+        for _, _, peers, _ in self._queue:
+            while peer in peers:
+                peers.remove(peer)
 
     def flush(self) -> float:
         now, queue = self.now(), self._queue
         while queue and queue[0][0] <= now:
-            message, peers = queue[0][3], []
-            while queue and queue[0][0] <= now and queue[0][3] is message:  # so that it is encoded once
-                peers.append(heapq.heappop(queue)[2])
+            _, _, peers, message = heapq.heappop(queue)
             self.world.send(peers, message)
         return max(1e-4, self._queue[0][0] - self.now()) if self._queue else np.inf
 
