@@ -177,19 +177,20 @@ def _draw_rings(fleet: Fleet) -> list[Index]:
 
 def _host_orders(seed: bytes, hosts: int) -> Iterator[Index]:
     """Each host's place in each layer's ring, drawn so that few hosts follow the same host twice."""
-    used = np.empty(0, np.int64)
+    followers = np.empty((LAYERS, hosts), np.int32)
     for layer in range(LAYERS):
-        best: tuple[int, Index, Ints] | None = None
+        best: tuple[int, Index, Index] | None = None
         for attempt in range(min(64, 1 + 100_000 // hosts)):
             order = _shuffle(seed, f"hosts {layer} {attempt}", hosts)
-            pairs = order.astype(np.int64) * hosts + np.roll(order, -1)
-            repeats = int(np.isin(pairs, used).sum())
+            follower = np.empty(hosts, np.int32)
+            follower[order] = np.roll(order, -1)
+            repeats = int((followers[:layer] == follower).any(axis=0).sum())
             if best is None or repeats < best[0]:
-                best = repeats, order, pairs
+                best = repeats, order, follower
             if repeats <= max(0, hosts * (layer + 2 - hosts)):
                 break
         assert best is not None
-        used = np.concatenate([used, best[2]])
+        followers[layer] = best[2]
         yield np.argsort(best[1]).astype(np.int32)
 
 
