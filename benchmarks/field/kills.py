@@ -1,6 +1,6 @@
 """Strikes in mid-clearing, one victim after another at the end of a run.
 
-A server is killed, and stays down until the interval has its record. Every broker starts again at once.
+A server is killed or frozen, and stays down until the interval has its record. Every broker starts again at once.
 A `site` is every server at the leader's, and a `carrier` is a fifth of the emulators. Both freeze, so no
 connection is closed. The site then wakes up, and the homes all start again at once.
 """
@@ -15,7 +15,10 @@ from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.provision import site_of
 from hushgrid_testbed.cluster.stage import read_lines
 
-VICTIMS = ("broker", "concentrator", "leader", "every-broker", "site", "carrier")
+VICTIMS = (
+    "broker", "frozen-broker", "concentrator", "frozen-concentrator", "leader", "frozen-leader",
+    "every-broker", "site", "carrier",
+)  # fmt: skip
 
 _EVERY = 3
 """The interval that is struck, and two more."""
@@ -38,9 +41,9 @@ class Kills:
         if interval in self._due and self._is_mid_clearing(interval):
             victim = self._due.pop(interval)
             self._done[interval] = victim, time.time()
-            names = self._names(victim)
+            names = self._names(victim.removeprefix("frozen-"))
             for name in names:
-                if victim in ("site", "carrier"):
+                if victim in ("site", "carrier") or victim.startswith("frozen-"):
                     nodes.pause(name)
                 else:
                     nodes.kill(name, hold=True)

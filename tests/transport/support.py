@@ -97,13 +97,16 @@ class End:
             self.links = BrokerLinks(loop, config, self.membership, self)
         else:
             self.links = Links(loop, config, self.membership, self._listener, self)
-        self.open = True
+        self.open, self.back = True, []
 
     def frame(self, peer, frame):
         self.frames.append((peer, bytes(frame)))
 
     def connected(self, peer):
         self.events.append(("up", peer))
+
+    def is_back(self, peer):
+        self.back.append(peer)
 
     def disconnected(self, peer):
         self.events.append(("down", peer))

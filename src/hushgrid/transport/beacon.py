@@ -29,7 +29,7 @@ import msgspec
 
 from hushgrid.fleet.broker_access import beacon_subject, guard_subject, new_queue_group
 from hushgrid.transport.link_clock import TICK_S
-from hushgrid.transport.nats import Credentials, NatsClient
+from hushgrid.transport.nats import ANSWER_S, Credentials, NatsClient
 from hushgrid.transport.revocations import GuardFeed
 
 BEACONS = beacon_subject("", "").encode()[:-1]
@@ -38,7 +38,7 @@ BEACON_EVERY_S = 5.0
 LEFT = b"L"
 """How a guard's word to a coordinator starts, if it lists hosts whose connections have ended."""
 
-_CHECK_AFTER_S = BEACON_EVERY_S + 1
+CHECK_AFTER_S = BEACON_EVERY_S + 1
 _FIRST_WAIT_S = 3 * BEACON_EVERY_S  # longer than it takes to replace a leader, or its broker
 _LONGEST_WAIT_S = 120.0  # with no leader at all, a whole fleet keeps dialling
 _SPREAD = 4 / 3
@@ -53,7 +53,9 @@ _GO_BACK_AFTER_S = 15.0  # of a try, and twice as long after each that did not l
 _GO_BACK_WITHIN_S = 900.0
 
 LEAVES_WITHIN_S = _SPREAD * _FIRST_WAIT_S + _LOOK_AGAIN_S
-"""A host leaves a broker so long after the last beacon, at most. It leaves a dead or frozen one sooner."""
+"""A host leaves a broker so long after the last beacon, at most."""
+LEAVES_THE_DEAD_WITHIN_S = CHECK_AFTER_S + ANSWER_S + 2 * TICK_S
+"""The same, if the broker is dead or frozen."""
 
 NewFeed = Callable[[NatsClient], GuardFeed]
 HearLeft = Callable[[list[int]], None]
@@ -181,11 +183,11 @@ class BrokerTrial:
             self._began_at = now
             self._wait_s = min(2 * self._wait_s, _LONGEST_WAIT_S)
             return 0.0
-        if useless_s > _CHECK_AFTER_S and not self._checked:
+        if useless_s > CHECK_AFTER_S and not self._checked:
             self._checked, self.wants_few = True, False
-            self._client.check()
+            self._client.check(within_s=0.0)
             return 0.0
-        return _LOOK_AGAIN_S if self._checked else _CHECK_AFTER_S - useless_s
+        return _LOOK_AGAIN_S if self._checked else CHECK_AFTER_S - useless_s
 
 
 class BrokerWatch:

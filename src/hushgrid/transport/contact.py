@@ -163,6 +163,8 @@ class Contact:
             raise
         if session is self._unconfirmed:
             self._confirm(session)
+        elif frame == b"" and self._own.me.runs_cells:
+            self._own.events.is_back(self.peer)
         self._doubt_at = self._own.now() + _QUIET_S if self._is_watched else math.inf
         if self.peer.role != "host":
             self._own.trial.heard_frame()

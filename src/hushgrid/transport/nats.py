@@ -220,10 +220,10 @@ class NatsClient:
         if len(self._gathered) >= _GATHER_BYTES:
             self._send(b"")
 
-    def check(self) -> None:
-        """Ping the server, unless it says something soon."""
+    def check(self, within_s: float = _PING_AFTER_S) -> None:
+        """Ping the server, unless it says something so soon."""
         if not self._pinged:
-            self._ping_at = min(self._ping_at, self.clock.now() + _PING_AFTER_S)
+            self._ping_at = min(self._ping_at, self.clock.now() + within_s)
 
     def try_another(self, why: str) -> None:
         """Leave this server, if there is another."""

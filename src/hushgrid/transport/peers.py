@@ -30,6 +30,9 @@ class Events(Protocol):
 
     def connected(self, peer: Peer) -> None: ...
 
+    def is_back(self, peer: Peer) -> None:
+        """A host has shown the node that runs its cell that it is there, as it does at a new broker."""
+
     def disconnected(self, peer: Peer) -> None: ...
 
     def drop(self, reason: str, peer: Peer | None) -> None: ...

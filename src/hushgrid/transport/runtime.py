@@ -34,6 +34,7 @@ from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.protocol.messages import (
     Accusation,
     Begin,
+    Echo,
     Gossip,
     Malformed,
     Message,
@@ -106,6 +107,8 @@ class NodeRuntime(abc.ABC):
         self._due_at = math.inf
         """Of the next poll. The timer may ring sooner, since most polls put it off."""
         self._poll_booked = False
+        self._polled_s = 0.0
+        """Since the node last had nothing more to do."""
         self._reads_until = -math.inf
         """No poll comes sooner, while the node is behind."""
         self._failure: BaseException | None = None
@@ -236,6 +239,10 @@ class NodeRuntime(abc.ABC):
             self._superiors.add(peer)
         self._tell(peer, lambda node: node.connected(peer))
 
+    def is_back(self, peer: Peer) -> None:
+        """Its cell hears that as an echo, and can ask again at once for what was lost on the way."""
+        self._tell(peer, lambda node: node.receive(peer, Echo(0)))
+
     def disconnected(self, peer: Peer) -> None:
         self._log_link("disconnected", peer)
         self._superiors.discard(peer)
@@ -352,9 +359,11 @@ class NodeRuntime(abc.ABC):
         if self._node is None:
             return
         self._poll_booked, ended_at = False, time.monotonic()
-        self._reads_until = ended_at + min(_READS_FOR_A_POLL * (ended_at - now), _LONGEST_READ_S)
+        self._polled_s += ended_at - now
         if wait_s <= 0 or self._looped_back:
             return self._wake()
+        self._reads_until = ended_at + min(_READS_FOR_A_POLL * self._polled_s, _LONGEST_READ_S)
+        self._polled_s = 0.0
         self._due_at = ended_at + min(wait_s, _LONGEST_SLEEP_S)
         if self._due_at < self._rings_at:
             self._set_timer()

@@ -48,6 +48,8 @@ class Concentrator:
         self.served: list[int] = []
         """The cells whose hosts link up with this node."""
         self.cells: dict[int, Cell] = {}
+        self.yet_to_tick: set[int] = set()
+        """The cells that the last tick had no time for."""
         self._orders: m.Orders | None = None
         self._is_behind = False
         self._moves: dict[int, int] = {}
@@ -112,15 +114,21 @@ class Concentrator:
         self.cells, self._orders = {}, None
 
     def tick(self) -> bool:
-        """Returns whether a cell has just got a reply."""
+        """Returns whether a cell has just got a reply. Many cells take turns, or it would seem to be dead."""
         self.follow_directory()
-        now = self._context.now()
+        now, due = self._context.now(), self.yet_to_tick & self.cells.keys() or self.cells.keys()
+        self.yet_to_tick, has_replied = set(), False
         if self._orders is None:
             return False
         if self._strays and now - self._strays_told_at >= timeouts.STRAYS_EVERY_S:
             self._strays_told_at = now
             self._tell_strays()
-        return any([cell.tick() for cell in self.cells.values()])  # noqa: C419
+        for number in sorted(due):
+            if self._context.now() > now + timeouts.LEADER_TICK_S and number != min(due):
+                self.yet_to_tick.add(number)
+            else:
+                has_replied |= self.cells[number].tick()
+        return has_replied
 
     def is_calm(self) -> bool:
         """Returns whether the last record has been delivered, and the next gate is still far off."""
@@ -305,7 +313,8 @@ class ConcentratorMachine:
                     self._tick()
         except (Rejected, m.Malformed) as rejection:
             self._context.step.rejected = rejection
-        self._context.step.wake_in_s = self._context.wake_in_s(timeouts.LEADER_TICK_S)
+        at_most_s = 0.0 if self.concentrator.yet_to_tick else timeouts.LEADER_TICK_S
+        self._context.step.wake_in_s = self._context.wake_in_s(at_most_s)
         return self._context.end_step()
 
     def _hear_host(self, host: int, message: m.Message) -> Step:
