@@ -1,6 +1,6 @@
 """Strikes in mid-clearing, one victim after another at the end of a run.
 
-A server is killed or frozen, and stays down until the interval has its record. Every broker starts again at once.
+A server is killed or frozen until the interval has its record. Every broker starts again at once.
 A `site` is every server at the leader's, and a `carrier` is a fifth of the emulators. Both freeze, so no
 connection is closed. The site then wakes up, and the homes all start again at once.
 """

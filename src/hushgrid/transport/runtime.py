@@ -1,11 +1,11 @@
 """The real `World`: one node on one thread, with real links, clocks and a worker thread.
 
 The sockets are read after each millisecond of polls, and again if that took long or the process was paused,
-so a node never takes a peer for silent whose message is already waiting. A node that is behind with its cells'
-messages reads before it asks again: polls then get only a small share of its time.
+so a node never takes a peer for silent whose message is already waiting. A node that is behind with the
+messages of its cells reads before it asks again: polls then get only a small share of its time.
 
-Nothing that a peer sends can stop the node.
-An exception from `poll` is our own bug, and ends the process for its supervisor to restart.
+Nothing that a peer sends can stop the node. An exception from `poll` is our own bug, and ends the process for
+its supervisor to restart.
 Only `BadInput` is not: it says that a setting has turned out to be wrong, and ends it as a bad config does.
 What each host costs is charged to its budget, and one that overspends is cut off. So is one that
 exceeds its limit on a frame, or on the bytes of a pass.
