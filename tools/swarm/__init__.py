@@ -2,7 +2,7 @@
 
     __main__, swarm, load    a process: the homes that it starts and crashes, and what they cost it
     native/, build, views    what a home does in each interval, and what that is told by Python
-    home, seeds              its other answers
+    home                     its other answers
     box, broker, contacts    its machine, its connection and its sessions
     keys, cell               its keys, and what the homes of one cell share
     journal                  the setpoints and prices, for `hushgrid check`

@@ -1,6 +1,6 @@
 """native/module.c. A *seat* is a home's place in this process, from zero. `peers.py` numbers the peers."""
 
-from .views import CellView, ExcerptView, Handicaps, PlanView, Rules
+from .views import CellView, ExcerptView, GraphView, Handicaps, PlanView, Rules
 
 # The kinds of event that `Rules.hear` is given, after the seat and before a peer and some data.
 
@@ -33,23 +33,23 @@ def keep_portable(is_wanted: bool, /) -> None:
     """Has it do without AVX-512, even where there is that."""
 
 def view_cell(source: CellView, /) -> object:
-    """Each of these three returns a handle."""
+    """Each of these four returns a handle."""
 
+def view_graph(source: GraphView, /) -> object: ...
 def view_plan(source: PlanView, /) -> object: ...
 def view_excerpt(source: ExcerptView, /) -> object: ...
 
 # A home's machine.
 
 def install(seat: int, handicaps: Handicaps, certificate: bytes, head: object, /) -> None: ...
-def enrol(seat: int, cell: object, host: int, keys: bytes, /) -> None: ...
+def give_keys(seat: int, keys: bytes, /) -> None: ...
+def adopt(seat: int, cell: object, /) -> None: ...
 def boot(seat: int, life: int, /) -> None: ...
 def crash(seat: int, /) -> None:
     """Loses the sessions, and all that is under way. The socket stays open until `hang_up` or `dial`."""
 
 def stalled_until(seat: int, /) -> float: ...
 def until_saved_s(seat: int, /) -> float: ...
-def saving_s(seat: int, /) -> float | None:
-    """Returns how long its last bid took to save."""
 
 # Its connection.
 
@@ -82,7 +82,6 @@ def send(seat: int, peer: int, frame: bytes, /) -> None:
     """It is counted, and meets the scenario's faults."""
 
 def hear(seat: int, peer: int, frame: bytes, /) -> None: ...
-def hold_seeds(seat: int, exchange: int, edges: bytes, /) -> None: ...
 def standing(seat: int, server: int, /) -> bytes:
     """Returns the frame of an `Acted`."""
 

@@ -30,10 +30,10 @@ log = logging.getLogger("hushgrid.swarm")
 class Broker:
     """It outlives its home's crashes, as the number of its queue group must."""
 
-    __slots__ = ("_address", "_box", "_cell", "_enrolled", "_group", "_hears_few", "_pinged_at", "_state")
+    __slots__ = ("_address", "_box", "_enrolled", "_group", "_hears_few", "_pinged_at", "_state", "cell")
 
     def __init__(self, cell: Cell, enrolled: Enrolled) -> None:
-        self._cell = cell
+        self.cell = cell
         self._enrolled = enrolled
         self._group = random.randrange(QUEUE_GROUPS)
         self._state = "down"
@@ -46,11 +46,11 @@ class Broker:
 
     @property
     def _is_astray(self) -> bool:
-        return self._cell.first_broker not in (None, self._address)
+        return self.cell.first_broker not in (None, self._address)
 
     def start(self, box: Box) -> None:
-        self._box, brokers = box, self._cell.brokers
-        self._address = self._cell.first_broker or brokers[self._enrolled.number % len(brokers)]
+        self._box, brokers = box, self.cell.brokers
+        self._address = self.cell.first_broker or brokers[self._enrolled.number % len(brokers)]
         self._dial()
 
     def log_in(self) -> None:
@@ -62,7 +62,7 @@ class Broker:
             return
         self._state, self._group = "up", (self._group + 1) % QUEUE_GROUPS
         name = f"host-{self._enrolled.number}"
-        beacons, inbox = beacon_subject(self._cell.fleet.cell_number, "*"), subject("*", name)
+        beacons, inbox = beacon_subject(self.cell.fleet.cell_number, "*"), subject("*", name)
         native.write(self._box.seat, f"SUB {beacons} 1\r\nSUB {inbox} {self._group} 2\r\n".encode())
         log.info(CONNECTED, extra={"fields": {"node": name, "address": self._address}})
         speak_first()
@@ -71,7 +71,7 @@ class Broker:
         """Between gates, a home that is astray may follow its concentrator back to their first broker."""
         beacon = _read_beacon(payload)
         self._choose_beacons(few=beacon.broker == self._address and not self._is_astray)
-        is_invited = beacon.is_calm and beacon.broker == self._cell.first_broker
+        is_invited = beacon.is_calm and beacon.broker == self.cell.first_broker
         if self._is_astray and is_invited and random.random() < _GO_BACK_SHARE:
             self.leave("it goes back to its cell's first broker")
 
@@ -91,15 +91,15 @@ class Broker:
         native.hang_up(self._box.seat)
         fields = {"node": f"host-{self._enrolled.number}", "address": self._address, "error": why}
         log.warning("can't use a broker", extra={"fields": fields})
-        others = [each for each in self._cell.brokers if each != self._address]
-        self._state, self._address = "down", random.choice(others or self._cell.brokers)
-        within_s = min(_REDIAL_WITHIN_S_A_HOST * self._cell.fleet.hosts, MOST_REDIAL_S)
+        others = [each for each in self.cell.brokers if each != self._address]
+        self._state, self._address = "down", random.choice(others or self.cell.brokers)
+        within_s = min(_REDIAL_WITHIN_S_A_HOST * self.cell.fleet.hosts, MOST_REDIAL_S)
         self._box.later(random.uniform(0, max(1.0, within_s)), self._dial)
 
     def _choose_beacons(self, *, few: bool) -> None:
         if self.is_up and few != self._hears_few:
             self._hears_few, (old, new) = few, (1, 3) if few else (3, 1)
-            beacons = (sparse_beacon_subject if few else beacon_subject)(self._cell.fleet.cell_number, "*")
+            beacons = (sparse_beacon_subject if few else beacon_subject)(self.cell.fleet.cell_number, "*")
             native.write(self._box.seat, f"SUB {beacons} {new}\r\nUNSUB {old}\r\n".encode())
             native.want_every_beacon(self._box.seat, not few)
 

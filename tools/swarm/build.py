@@ -7,6 +7,7 @@ import shlex
 import subprocess
 import sys
 import sysconfig
+from contextlib import suppress
 from pathlib import Path
 from types import ModuleType
 
@@ -15,13 +16,14 @@ from hushgrid.system.errors import BadInput
 
 _SOURCES = Path(__file__).with_name("native")
 _PROOFS_SOURCES = Path(hushgrid.proof.__file__).with_name("native")
+_FLAGS = "-O3", "-march=native", "-ffp-contract=off", "-fno-math-errno", "-shared", "-fPIC"
 _BUILT = Path(__file__).with_name("build")
 
 
 def built() -> Path:
-    """Returns the module's file, which is named by the sources that it came from. Raises `BadInput`."""
+    """Returns the module's file, which is named by its sources and this processor. Raises `BadInput`."""
     sources = sorted([*_SOURCES.glob("*.[ch]"), *_PROOFS_SOURCES.glob("*.h")])
-    digest = hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()[:16]
+    digest = hashlib.sha256(b"".join([*map(Path.read_bytes, sources), _processor()])).hexdigest()[:16]
     path = _BUILT / f"{digest}{sysconfig.get_config_var('EXT_SUFFIX')}"
     if not path.exists():
         _compile(path)
@@ -34,9 +36,16 @@ def load() -> ModuleType:
     return importlib.util.module_from_spec(spec)
 
 
+def _processor() -> bytes:
+    """Returns the instructions that it has."""
+    with suppress(OSError), Path("/proc/cpuinfo").open("rb") as lines:
+        return next((line for line in lines if line.startswith((b"flags", b"Features"))), b"")
+    return b""
+
+
 def _compile(path: Path) -> None:
     draft = path.with_suffix(f".{os.getpid()}")
-    command = [*shlex.split(os.environ.get("CC", "cc")), "-O3", "-shared", "-fPIC", "-o", str(draft)]
+    command = [*shlex.split(os.environ.get("CC", "cc")), *_FLAGS, "-o", str(draft)]
     command += [f"-I{sysconfig.get_path('include')}", f"-I{_PROOFS_SOURCES}", str(_SOURCES / "module.c")]
     try:
         path.parent.mkdir(exist_ok=True)

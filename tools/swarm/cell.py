@@ -2,7 +2,7 @@
 
 import math
 from functools import lru_cache
-from typing import NamedTuple, Protocol, cast
+from typing import Protocol, cast
 
 import msgspec
 import numpy as np
@@ -10,7 +10,6 @@ import numpy as np
 from hushgrid.consensus.cover import cover_in
 from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.directory import Directory
-from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import host_edges
 from hushgrid.protocol import messages as m
@@ -27,7 +26,7 @@ from hushgrid.transport.membership import ListedKeys
 from .compiled import native
 from .journal import Journal
 from .peers import number_of
-from .views import BidRows, CellView, ExcerptView, PlanView
+from .views import BidRows, CellView, ExcerptView, GraphView, PlanView
 
 
 class Town(Protocol):
@@ -37,22 +36,19 @@ class Town(Protocol):
     journal: Journal
     fresh_for_s: float
 
+    def cell_at(self, number: int, version: int) -> "Cell | None": ...
+
+    def hear_preparation(self, interval: int) -> None: ...
+
     def hear_announcement(self, announce: m.Announce) -> None: ...
 
     def hear_record(self, record: Record) -> None:
         """Each is called before any of a cell's homes has the message, and may crash some."""
 
 
-class Place(NamedTuple):
-    """As much of a `Wiring` as seeds and masks take."""
-
-    fleet: Fleet
-    host: int
-    out: dict[int, int]
-    into: dict[int, int]
-
-
 class Cell(ListedKeys):
+    """One version of a cell's directory."""
+
     def __init__(self, directory: Directory, town: Town) -> None:
         super().__init__(directory)
         self.fleet = fleet = directory.fleet
@@ -68,33 +64,38 @@ class Cell(ListedKeys):
         self._is_here = np.isin(self._host_numbers, town.journal.homes)
         self._membership = cast(Membership, self)
         self._bidding = Bidding(cast(Entries, None), town.feed, cast(Senses, None), self._membership, None)
-        self.usual_places = self._draw_places(())
-        self._places = lru_cache(maxsize=1)(self._draw_places)
         self.bids = lru_cache(maxsize=2)(self._read_bids)
         cover = cover_in(fleet)
+        self._graphs = lru_cache(maxsize=2)(self._graph)
         view = CellView(
-            fleet.version, comes_within_s(fleet), self._host_numbers, cover._has_homes, cover._takes_any,
-            lru_cache(maxsize=2)(self._plan), lru_cache(maxsize=64)(self._excerpt),
-            lru_cache(maxsize=8)(self._own_price),
+            fleet.version, fleet.hosts, comes_within_s(fleet), self._host_numbers, cover._has_homes,
+            cover._takes_any, self._graphs, lru_cache(maxsize=2)(self._plan),
+            lru_cache(maxsize=64)(self._excerpt), lru_cache(maxsize=8)(self._own_price),
         )  # fmt: skip
         self.handle = native.view_cell(view)
+        self._usual = GraphView(None, fleet.hosts, host_edges(fleet))
 
-    def place(self, home: int, stepped_over: list[int]) -> Place:
-        return (self._places(tuple(stepped_over)) if stepped_over else self.usual_places)[home]
+    def retire(self) -> None:
+        """No more homes adopt it. The collector can't see through a handle, so it lets go of its own."""
+        del self.handle
+        self._graphs.cache_clear()
 
-    def _draw_places(self, stepped_over: tuple[int, ...]) -> dict[int, Place]:
-        fleet, edges = self.fleet, host_edges(self.fleet, stepped_over)
-        places = {host: Place(fleet, host, {}, {}) for host in np.flatnonzero(self._is_here).tolist()}
-        out, into = (edges.take(self._is_here[end]) for end in (edges.src, edges.dst))
-        for src, dst, layer in zip(out.src.tolist(), out.dst.tolist(), out.layer.tolist(), strict=True):
-            places[src].out[dst] = layer
-        for src, dst, layer in zip(into.src.tolist(), into.dst.tolist(), into.layer.tolist(), strict=True):
-            places[dst].into[src] = layer
-        return {fleet.host_numbers[host]: place for host, place in places.items()}
+    def neighbours(self, home: int, *, is_sent: bool) -> list[int]:
+        """Returns the numbers of those at one end of its usual edges."""
+        hosts = self._usual.neighbours(self.fleet.own_host[home], is_sent=is_sent)
+        return [self.fleet.host_numbers[host] for host in hosts]
+
+    def _graph(self, interval: int, version: int, packed: bytes) -> object:
+        self._town.hear_preparation(interval)
+        if (cell := self._town.cell_at(self.fleet.cell_number, version)) is None:
+            return None
+        cell.bids(interval)  # so that they are not read after the gate
+        edges = host_edges(cell.fleet, msgspec.msgpack.decode(packed))
+        return native.view_graph(GraphView(cell.handle, cell.fleet.hosts, edges))
 
     def _read_bids(self, interval: int) -> BidRows:
         """Returns the scenario's bids, within the homes' ratings and terms."""
-        homes = np.sort(self._host_numbers[self._is_here])
+        homes = self._host_numbers[self._is_here]
         return BidRows(self._bidding.read_for_holding(interval, homes, None), self.fleet)
 
     def _plan(self, number: int, packed: bytes) -> object:

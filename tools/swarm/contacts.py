@@ -15,13 +15,13 @@ _LONGEST_RETRY_S = 20.0
 
 
 class Contacts:
-    __slots__ = ("_box", "_calls", "_cell", "_enrolled", "_handshakes", "_retry_s", "servers")
+    __slots__ = ("_box", "_calls", "_enrolled", "_handshakes", "_retry_s", "cell", "servers")
 
     def __init__(self, box: Box, cell: Cell, enrolled: Enrolled, handshakes: Handshakes) -> None:
         self.servers: list[int] = []
         """Those that it has a session with."""
         self._box = box
-        self._cell = cell
+        self.cell = cell
         self._enrolled = enrolled
         self._handshakes = handshakes
         self._calls: dict[int, tuple[Handshake, list[bytes]]] = {}
@@ -37,7 +37,7 @@ class Contacts:
 
     def speak_first(self, *, is_setting_up: bool) -> None:
         """The home has just connected to a broker. While a run is set up, it need not wait for a beacon."""
-        heard = self._cell.last_heard
+        heard = self.cell.last_heard
         for peer in {*self._to_call(), *self.servers, *([heard] if heard and is_setting_up else [])}:
             self._show_life_or_call(peer)
         for peer in self._callers():
@@ -45,7 +45,7 @@ class Contacts:
         self._keep_trying()
 
     def hear_beacon(self, server: int) -> None:
-        self._cell.last_heard = server
+        self.cell.last_heard = server
         if server not in self.servers:
             self._show_life_or_call(server)
 
@@ -64,7 +64,7 @@ class Contacts:
         elif kind == RESET:
             self._end(peer, named)
         elif kind == KNOCK:
-            self._cell.last_heard = min(peer, 0) or self._cell.last_heard
+            self.cell.last_heard = min(peer, 0) or self.cell.last_heard
             self._show_life_or_call(peer)
         return False
 
@@ -121,9 +121,7 @@ class Contacts:
             self._retry_in(next_s)
 
     def _to_call(self) -> list[int]:
-        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._enrolled.number]
-        return [*(numbers[host] for host in place.out), *self._cell.servers_to_call]
+        return [*self.cell.neighbours(self._enrolled.number, is_sent=True), *self.cell.servers_to_call]
 
     def _callers(self) -> list[int]:
-        numbers, place = self._cell.fleet.host_numbers, self._cell.usual_places[self._enrolled.number]
-        return [numbers[host] for host in place.into]
+        return self.cell.neighbours(self._enrolled.number, is_sent=False)

@@ -3,6 +3,7 @@
 import logging
 import random
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from types import SimpleNamespace
@@ -28,8 +29,8 @@ from .compiled import native
 from .contacts import Contacts
 from .handshakes import Handshakes
 from .journal import Journal
+from .keys import differ_in_keys, packed_keys
 from .peers import peer_of
-from .seeds import Seeds
 
 log = logging.getLogger("hushgrid.swarm")
 
@@ -40,9 +41,9 @@ class Street(Protocol):
     handshakes: Handshakes
     journal: Journal
 
-    def hear_preparation(self) -> None: ...
-
-    def holds(self, cell: Cell, signed: bytes) -> bool: ...
+    @property
+    def cell_after(self) -> Callable[[Cell, bytes], Cell]:
+        """It returns what a home holds once it has been sent a directory."""
 
 
 @dataclass(slots=True)
@@ -55,20 +56,15 @@ class Lasting:
 
 
 class Home:
-    __slots__ = ("_awaits_the_head", "_contacts", "_seeds", "_street", "box", "lasting")
+    __slots__ = ("_awaits_the_head", "_contacts", "_street", "box", "lasting")
 
     def __init__(self, street: Street, box: Box, lasting: Lasting) -> None:
         self.box = box
         self.lasting = lasting
         self._street = street
         self._contacts = Contacts(box, lasting.cell, lasting.enrolled, street.handshakes)
-        self._seeds = Seeds(box.seat)
         self._awaits_the_head = True
         lasting.broker.start(box)
-
-    def crash(self, *, reset: bool) -> None:
-        self.box.crash(reset=reset)
-        self._seeds.forget()  # they refer back to it, and no collector looks for them
 
     @property
     def is_starting(self) -> bool:
@@ -107,31 +103,34 @@ class Home:
             broker.leave(data.decode(errors="replace"))
 
     def _from_a_neighbour(self, neighbour: int, message: m.Message) -> None:
-        if isinstance(message, m.Seed):
-            self._seeds.hear(neighbour, message)
-        elif isinstance(message, m.AskClock):
+        if isinstance(message, m.AskClock):
             self._send(neighbour, m.Clock(message.asked_at, time.time()))
 
     def _from_a_server(self, server: int, message: m.Message) -> None:
         """It fails on a kind that it does not know, so that a new one can't go unplayed."""
-        cell = self.lasting.cell
-        if isinstance(message, m.Prepare):
-            self._street.hear_preparation()
-            cell.bids(self._next_interval)  # so that they are not read after the gate
-            self._seeds.prepare(
-                server, message, cell.place(self.lasting.enrolled.number, message.stepped_over)
-            )
-        elif isinstance(message, m.Masses):
+        if isinstance(message, m.Masses):
             ratio = m.Ratio(message.pass_id, Mass.sum(map(Mass.read, message.cells)).to_bytes())
             native.hear(self.box.seat, self.lasting.enrolled.number, m.encode(ratio))
         elif isinstance(message, m.Summon):
             self.box.once_saved(self._say_hello, server, message)
-        elif isinstance(message, m.NewDirectory) and self._street.holds(cell, message.signed):
+        elif isinstance(message, m.NewDirectory):
+            self._adopt(self._street.cell_after(self.lasting.cell, message.signed))
             self.box.once_saved(self._acknowledge, server)
         elif isinstance(message, m.SignedHead):
             self._awaits_the_head = False
         elif not isinstance(message, m.SignedTime):
             raise NotImplementedError(f"the swarm can't answer a {type(message).__name__}")
+
+    def _adopt(self, new: Cell) -> None:
+        lasting, old, seat = self.lasting, self.lasting.cell, self.box.seat
+        if new is old or lasting.enrolled.number not in new.fleet.own_host:
+            return
+        if differ_in_keys(lasting.enrolled.number, old.directory, new.directory):
+            native.give_keys(seat, packed_keys(lasting.enrolled, new.directory))
+        native.adopt(seat, new.handle)
+        lasting.cell = lasting.broker.cell = self._contacts.cell = new
+        if (new.fleet.cell_number, new.brokers) != (old.fleet.cell_number, old.brokers):
+            lasting.broker.leave("its directory has moved it")
 
     def _send(self, peer: int, message: m.Message) -> None:
         native.send(self.box.seat, peer, m.encode(message))

@@ -56,11 +56,6 @@ class Journal:
             self.head = parse_record(disk.load("record", interval) or b"")
         self.next_interval = np.full(len(homes), self.head.interval + 1 if self.head else 0, np.int32)
 
-    @property
-    def newest(self) -> int:
-        """The interval of the newest record that any home has had."""
-        return max(self._acts, default=-1)
-
     def acts_on(self, record: Record) -> Acts:
         if record.interval not in self._acts:
             self._acts[record.interval] = Acts(record, len(self.homes))

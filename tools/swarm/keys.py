@@ -3,11 +3,12 @@
 import hashlib
 import struct
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.consensus.members import members_of
+from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.exchange import ExchangeKey
-from hushgrid.fleet.fleet import Fleet
 from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.proof.keys import key_pair
 from hushgrid_testbed.cluster.roster import Enrolled
@@ -15,12 +16,19 @@ from hushgrid_testbed.cluster.roster import Enrolled
 _NOBODY_IS_DOWN = b"\0"  # with an empty bitmap, the member would be kept
 
 
-def packed_keys(home: Enrolled, fleet: Fleet, auditor_key: bytes) -> bytes:
+def differ_in_keys(home: int, old: Directory, new: Directory) -> bool:
+    """A home that has left needs none."""
+    was_kw, is_kw = (each.fleet.rating_of(np.array([home], np.int32))[0] for each in (old, new))
+    differ = was_kw != is_kw or old.auditor.exchange_key != new.auditor.exchange_key
+    return bool(differ and new.fleet.size_of(home))
+
+
+def packed_keys(home: Enrolled, directory: Directory) -> bytes:
     """Returns them as `keys` in native/home.h."""
     key = Ed25519PrivateKey.from_private_bytes(home.key)
-    exchange = ExchangeKey(key)
+    exchange, fleet = ExchangeKey(key), directory.fleet
     member = members_of(fleet, fleet.own_host[home.number], exchange.public, _NOBODY_IS_DOWN).homes
-    seal_key = exchange.seal_key(auditor_key, home.number)
+    seal_key = exchange.seal_key(directory.auditor.exchange_key, home.number)
     assert member and seal_key
     hashed = int.from_bytes(hashlib.sha512(home.key).digest()[:SCALAR_BYTES], "little")
     signing_key = hashed & (2**254 - 8) | 2**254  # clamped, as RFC 8032 says

@@ -15,21 +15,21 @@ from .compiled import native
 class Load:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._phase: Phase = "start"
+        self.phase: Phase = "start"
         self._interval = 0
         self._cpu_s = 0.0
 
     def enter(self, phase: Phase, interval: int) -> None:
         """It ignores a phase that is over. A preparation in mid-clearing belongs to the passes."""
         order = get_args(Phase)
-        if (interval, order.index(phase)) > (self._interval, order.index(self._phase)):
+        if (interval, order.index(phase)) > (self._interval, order.index(self.phase)):
             self.note()
-            self._phase, self._interval = phase, interval
+            self.phase, self._interval = phase, interval
 
     def note(self) -> None:
         before_s, self._cpu_s = self._cpu_s, time.process_time()
         unread_ms, late_ms = (
             np.trim_zeros(np.frombuffer(each, np.uint32), "b").tolist() for each in native.take_waits()
         )
-        line = {"interval": self._interval, "phase": self._phase, "cpu_s": self._cpu_s - before_s}
+        line = {"interval": self._interval, "phase": self.phase, "cpu_s": self._cpu_s - before_s}
         append_line(self._path, line | {"unread_ms": unread_ms, "late_ms": late_ms})

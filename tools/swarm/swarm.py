@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from cryptography import x509
 
-from hushgrid.fleet.directory import open_directory
+from hushgrid.fleet.directory import Directory, open_directory
 from hushgrid.fleet.directory.bundle import Bundle
 from hushgrid.fleet.identity import public_key
 from hushgrid.market.timetable import Timetable
@@ -60,12 +60,16 @@ class Swarm:
         self._load = Load(run.load(number))
         self._rules = Rules(plan, self.journal.next_interval, self._hear)
         self._seats = {home: seat for seat, home in enumerate(homes)}
+        self._cells: dict[tuple[int, int], Cell] = {}
+        """By number and version."""
+        self._has_garbage = False
+        self.cell_after = lru_cache(maxsize=32)(self._cell_after)
         self._lasting: list[Lasting] = []
         """By seat, as the homes are."""
         native.trust(roster.broker_authority)
         native.start(len(homes), self._rules)
         for each in roster.cells:
-            cell = Cell(open_directory(each.directory, self._authority), self)
+            cell = self._cell_of(open_directory(each.directory, self._authority))
             for enrolled in each.homes:
                 self._install(cell, enrolled)
         self._up: dict[int, Home] = {}
@@ -80,6 +84,7 @@ class Swarm:
         for number in (signal.SIGTERM, signal.SIGINT):
             signal.signal(number, self._stop)
         gc.collect()
+        gc.freeze()
         gc.disable()  # a collection would stall every home, and they leave no cycles
         note_start(self._run.starts(self._number), self._run.disk(f"host-{self._number}"))
         self._start_some()
@@ -93,8 +98,11 @@ class Swarm:
 
     # The homes' side.
 
-    def hear_preparation(self) -> None:
-        self._load.enter("before", self.journal.newest + 1)
+    def cell_at(self, number: int, version: int) -> Cell | None:
+        return self._cells.get((number, version))
+
+    def hear_preparation(self, interval: int) -> None:
+        self._load.enter("before", interval)
 
     def hear_announcement(self, announce: m.Announce) -> None:
         if announce.interval > self._announced:
@@ -107,19 +115,17 @@ class Swarm:
         self._load.enter("record", record.interval)
         self._churn.hear_record(record)
 
-    @lru_cache(maxsize=4)  # noqa: B019
-    def holds(self, cell: Cell, signed: bytes) -> bool:
+    def _cell_after(self, cell: Cell, signed: bytes) -> Cell:
         if signed == _NO_DIRECTORY:
-            return True
-        return (
-            open_directory(signed, self._authority, held=cell.directory).fleet.version <= cell.fleet.version
-        )
+            return cell
+        directory = open_directory(signed, self._authority, held=cell.directory)
+        return self._cell_of(directory) if directory.fleet.version > cell.fleet.version else cell
 
     # The churn's side.
 
     def crash(self, home: int, *, reset: bool) -> None:
         if (seat := self._seats[home]) in self._up:
-            self._up.pop(seat).crash(reset=reset)
+            self._up.pop(seat).box.crash(reset=reset)
             self._down.append(seat)
 
     def restart_the_crashed(self) -> None:
@@ -130,6 +136,17 @@ class Swarm:
 
     # Its own work.
 
+    def _cell_of(self, directory: Directory) -> Cell:
+        """It keeps the two newest versions of each. The rest are full of cycles, and so are collected."""
+        key = number, _ = directory.fleet.cell_number, directory.fleet.version
+        if key not in self._cells:
+            for older in sorted(each for each in self._cells if each[0] == number)[:-1]:
+                self._cells.pop(older).retire()
+                self._has_garbage = True
+            self.cell_after.cache_clear()
+            self._cells[key] = Cell(directory, self)
+        return self._cells[key]
+
     def _install(self, cell: Cell, enrolled: Enrolled) -> None:
         seat, number, handicaps = len(self._lasting), enrolled.number, self._churn.handicaps
         line = line_of(number, self._faults, handicaps)
@@ -139,8 +156,8 @@ class Swarm:
         head = self.journal.head
         view = head and native.view_excerpt(ExcerptView(head, self.fresh_for_s, self.journal.acts_on(head)))
         native.install(seat, own, enrolled.certificate, view)
-        keys = packed_keys(enrolled, cell.fleet, cell.directory.auditor.exchange_key)
-        native.enrol(seat, cell.handle, cell.fleet.own_host[number], keys)
+        native.give_keys(seat, packed_keys(enrolled, cell.directory))
+        native.adopt(seat, cell.handle)
         self._lasting.append(Lasting(cell, enrolled, Broker(cell, enrolled)))
 
     def _hear(self, seat: int, kind: int, peer: int, data: bytes) -> None:
@@ -171,4 +188,7 @@ class Swarm:
             self._lasting[seat].broker.mind_the_quiet(heard_at, now)
         if not self._up:
             self._churn.end_the_clearing()  # no home is left to hear the record
+        if self._has_garbage and self._load.phase != "passes":
+            self._has_garbage = False
+            gc.collect()
         self.journal.save(each.cell for each in self._lasting)

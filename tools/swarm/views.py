@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from hushgrid.consensus.members import _name_of
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.graph import Edges
 from hushgrid.market.units import Flags, Floats, Index, among
 from hushgrid.proof import Row, commit_sealed, curve
 from hushgrid.protocol import messages as m
@@ -78,11 +79,16 @@ class Handicaps(NamedTuple):
 
 class CellView(NamedTuple):
     version: int
+    hosts: int
     ratio_within_s: float
     host_numbers: Index
+    """Ascending."""
     has_homes: Flags
     takes_any: Flags
     """Both are as in `Cover`."""
+    graph: Callable[[int, int, bytes], object]
+    """Given the next interval, a version and the packed hosts that are stepped over, it returns the handle of
+    a `GraphView`, or None."""
     plan: Callable[[int, bytes], object]
     """Given a plan's number and its packed `Announce`, it returns the handle of a `PlanView`."""
     excerpt: Callable[[bytes], object]
@@ -91,17 +97,31 @@ class CellView(NamedTuple):
     """Given an interval and a mass, it returns NaN unless that bears the record out."""
 
 
+class GraphView:
+    """Both ends of each edge, by host. An end is a neighbour, a layer, and whether the host sends."""
+
+    def __init__(self, cell: object, hosts: int, edges: Edges) -> None:
+        host, neighbour = np.append(edges.src, edges.dst), np.append(edges.dst, edges.src)
+        columns = neighbour, np.tile(edges.layer, 2), np.arange(len(host)) < len(edges.src)
+        self.cell = cell
+        self.ends = np.column_stack(columns).astype(np.int32)[host.argsort(kind="stable")]
+        self.first_end = _firsts(host, hosts)
+
+    def neighbours(self, host: int, *, is_sent: bool) -> list[int]:
+        ends = self.ends[self.first_end[host] : self.first_end[host + 1]].tolist()
+        return [neighbour for neighbour, _, way in ends if way == is_sent]
+
+
 class BidRows:
     """An interval's bids, by the hosts of a cell."""
 
     def __init__(self, frozen: Frozen, fleet: Fleet) -> None:
         bids, numbers = frozen.sound, np.array(fleet.host_numbers)
-        by_number = numbers.argsort()
-        host = by_number[numbers.searchsorted(bids.agent, sorter=by_number)]
+        host = numbers.searchsorted(bids.agent)
         columns = bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi
         self.whole = frozen.whole
         self.rows = np.column_stack(columns)[host.argsort(kind="stable")]
-        self.first_row = np.bincount(host + 1, minlength=fleet.hosts + 1).cumsum(dtype=np.int32)
+        self.first_row = _firsts(host, fleet.hosts)
         self.has_a_bid = ~among(numbers, np.union1d(frozen.unsound, bids.unsound_agents(fleet.rating_of)))
 
 
@@ -138,6 +158,11 @@ class ExcerptView:
         self.left_out: NDArray[np.int32] = np.ascontiguousarray(record.left_out, np.int32)
         self.has_had_it, self.has_followed = acts.has_had_it, acts.has_followed
         self.acted_at, self.own_price = acts.acted_at, acts.own_price
+
+
+def _firsts(host: NDArray[np.integer], hosts: int) -> Index:
+    """Returns where each host's items start once they are sorted, and then where the last one's end."""
+    return np.bincount(host + 1, minlength=hosts + 1).cumsum(dtype=np.int32)
 
 
 @lru_cache(maxsize=16)

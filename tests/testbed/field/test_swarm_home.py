@@ -9,11 +9,12 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.consensus.masks import SecretEdge, edge_number
+from hushgrid.consensus.masks import SecretEdge, edge_number, hash_of
 from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.consensus.plan import Role
 from hushgrid.consensus.salts import salt_of
 from hushgrid.fleet.exchange import ExchangeKey
+from hushgrid.fleet.graph import Edges
 from hushgrid.market import bids
 from hushgrid.market.traits import Traits
 from hushgrid.proof import Row, commit
@@ -30,26 +31,27 @@ from tests.fleet.support import Signer, cell_draft
 
 pytestmark = pytest.mark.slow
 
-HOME, CELL, PLAN, EXCHANGE, LIFE = 9, -2, 2**62, 77, 5
+HOME, CELL, PLAN, PREPARATION, LIFE = 9, -2, 2**62, 77, 5
 LADDER = [-1024.0, *map(float, range(38)), 3000.0, 4096.0]
 OUT, INTO = [0, 1], [1, 2, 3, 4]
+DRAWN = [(HOME, 0, 0), (HOME, 1, 1), *((src, HOME, 1 + src) for src in [*INTO, 5])]
 
 
 class Bench:
     """It has one home with no connection, so that each frame comes back as unsent."""
 
     def __init__(self, rating_kw: float = 100.0, first_kw: float = 7.25, portable: bool = False) -> None:
+
         from tools.swarm import views  # importing these builds the native module
         from tools.swarm.compiled import native
         from tools.swarm.journal import Acts
         from tools.swarm.keys import packed_keys
-        from tools.swarm.seeds import packed_edges
 
         self._native, self._sent, self.key = native, [], Ed25519PrivateKey.generate()
         hosts = np.arange(10, dtype=np.int32)
-        self.fleet = fleet = (
-            Signer([cell_draft(None, hosts, rating_kw=np.full(10, rating_kw))]).opened().fleet
-        )
+        directory = Signer([cell_draft(None, hosts, rating_kw=np.full(10, rating_kw))]).opened()
+        auditor = SimpleNamespace(exchange_key=ExchangeKey(bytes(range(32))).public)
+        self.fleet = fleet = directory.fleet
         self.bids = bids.Bids.from_rows([
             bids.Row(HOME, "ramp", first_kw, first_kw - 3, 4, 20),
             bids.Row(HOME, "step", 0, -1, 7, 7),
@@ -64,7 +66,8 @@ class Bench:
         )
         self.acts = Acts(self.record, 1)
         cell = views.CellView(
-            fleet.version, 60.0, hosts, np.ones(10, np.bool_), np.zeros(10, np.bool_),
+            fleet.version, 10, 60.0, hosts, np.ones(10, np.bool_), np.zeros(10, np.bool_),
+            lambda *_: native.view_graph(views.GraphView(handle, 10, Edges(*np.transpose(DRAWN)))),
             lambda plan, _: native.view_plan(views.PlanView(plan, self.announce, fleet, rows)),
             lambda _: native.view_excerpt(views.ExcerptView(self.record, 100.0, self.acts)),
             lambda _, mass: 61.5 if mass == b"true" else math.nan,
@@ -72,17 +75,26 @@ class Bench:
         rules = views.Rules(
             Mock(faults=Faults()), np.zeros(1, np.int32), lambda *event: self._sent.append(event)
         )
-        auditor = ExchangeKey(bytes(range(32))).public
-        self.seal_key = ExchangeKey(self.key).seal_key(auditor, HOME)
-        numbers = [*(edge_number(HOME, dst) for dst in OUT), *(edge_number(src, HOME) for src in [*INTO, 5])]
-        *self.edges, uncounted = [SecretEdge(each, n, bytes([n]) * 32) for n, each in enumerate(numbers)]
+        self.seal_key = ExchangeKey(self.key).seal_key(auditor.exchange_key, HOME)
         native.keep_portable(portable)
         native.start(1, rules)
         native.install(0, views.Handicaps(HOME, 0.0, 0.0, math.inf, 0.0, 0.0, 0.0), b"certificate", None)
-        keys = packed_keys(Enrolled(HOME, self.key.private_bytes_raw(), b"", ""), fleet, auditor)
-        native.enrol(0, native.view_cell(cell), HOME, keys)
+        enrolled = Enrolled(HOME, self.key.private_bytes_raw(), b"", "")
+        native.give_keys(0, packed_keys(enrolled, SimpleNamespace(fleet=fleet, auditor=auditor)))
+        native.adopt(0, handle := native.view_cell(cell))
         native.boot(0, LIFE)
-        native.hold_seeds(0, EXCHANGE, packed_edges([uncounted, *self.edges]))
+        self._prepare()
+
+    def _prepare(self) -> None:
+        """One seed is early, and the last is of an edge that no plan counts."""
+        seeds = {(src, HOME): bytes([src]) * 32 for src in [*INTO, 5]}
+        self._native.hear(0, 1, m.encode(m.Seed(PREPARATION, seeds[1, HOME])))
+        self._native.hear(0, CELL, m.encode(m.Prepare(PREPARATION, self.fleet.version, [], 0.0)))
+        for src in INTO[1:]:
+            self._native.hear(0, src, m.encode(m.Seed(PREPARATION, seeds[src, HOME])))
+        *sent, (_, self.ready) = self.answers(m.Seed(PREPARATION, seeds[5, HOME]), sender=5)
+        seeds |= {(HOME, dst): message.seed for dst, message in sent}
+        self.edges = [SecretEdge(edge_number(src, dst), n, seeds[src, dst]) for src, dst, n in DRAWN[:-1]]
 
     def answers(self, message: m.Message, sender: int = CELL) -> list[tuple[int, m.Message]]:
         """Returns what the home says within two steps of proving, and to whom."""
@@ -95,11 +107,25 @@ class Bench:
         return sent
 
     def begin(self, **place: object) -> list[tuple[int, m.Message]]:
-        return self.answers(m.Begin(PLAN, self.announce, EXCHANGE, Role(OUT, INTO, **place), b"", 0.0))
+        return self.answers(
+            m.Begin(PLAN, self.announce, self.ready.exchange, Role(OUT, INTO, **place), b"", 0.0)
+        )
 
     def verify_host(self, host: int, certificate: bytes, statement: bytes, signature: bytes) -> bool:
         self.key.public_key().verify(signature, SIGNATURE_CONTEXT + statement)
         return (host, certificate) == (HOME, b"certificate")
+
+
+def test_it_reports_its_seeds_once_it_has_all_and_repeats_one_that_a_neighbour_lacks() -> None:
+    bench = Bench()
+    hashes = [hash_of(edge.seed) for edge in bench.edges]
+    assert bench.ready.sent == dict(zip(OUT, hashes[:2], strict=True))
+    assert bench.ready.heard == dict(zip([*INTO, 5], [*hashes[2:], hash_of(b"\5" * 32)], strict=True))
+
+    seed, (_, again) = bench.answers(m.Prepare(PREPARATION, bench.fleet.version, [], 0.0, lacking=[1]))
+
+    assert seed == (1, m.Seed(PREPARATION, bench.edges[1].seed))
+    assert (again.exchange, again.sent) == (bench.ready.exchange, bench.ready.sent)
 
 
 @pytest.mark.parametrize(("rating_kw", "first_kw"), [(100.0, 7.25), (20.0, -3.125), (500.0, 500.0)])

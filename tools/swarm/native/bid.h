@@ -17,7 +17,6 @@ typedef struct {
     u8 agents[HASH_BYTES];
 } member;
 
-/* As `seeds.py` packs it. */
 typedef struct __attribute__((packed)) {
     u64 number;
     u8 layer, seed[KEY_BYTES];
@@ -66,7 +65,7 @@ static void round_openly(u8 *roots, const shape *s, const member *who, const dou
     for (int j = 0; j < s->roots; j++) {
         int k = j / s->roots_per_probe;
         u64 aim = k < s->probes ? who->rating - (int64_t)ceil(bid_kw[k] * units_per_kw) : 2 * who->rating;
-        u64 fall = aim > fallen ? aim - fallen : 0, root = sqrt(fall);
+        u64 fall = aim > fallen ? aim - fallen : 0, root = fall ? sqrt(fall) : 0;
         while ((u128)root * root > fall) root--;
         while ((u128)(root + 1) * (root + 1) <= fall) root++;
         fallen += root * root;
@@ -149,13 +148,31 @@ typedef struct {
     bool is_taken_off;
 } drawn_row;
 
+/* As `draw_row` and `add_row` for each. A cell is summed in two halves that have room for all the carries. */
 static void add_drawn(u8 *row, int probes, const drawn_row *rows, int count) {
-    u8 random[CELL_BYTES * probes + SCALAR_DRAW_BYTES], drawn[row_bytes(probes)];
+    enum { HALF_BITS = 53, DRAW_WORDS = SCALAR_DRAW_BYTES / 8 };
+    u64 random[2 * probes + DRAW_WORDS];
+    int64_t low[probes], high[probes];
+    tally blinding[2] = {0};
+    memset(low, 0, sizeof low);
+    memset(high, 0, sizeof high);
     for (const drawn_row *each = rows; each < rows + count; each++) {
-        stream(random, each->key, sizeof random);
-        draw_row(drawn, random, probes, each->bits);
-        add_row(row, drawn, probes, each->is_taken_off);
+        int spare = 128 - each->bits;
+        int64_t flip = -each->is_taken_off;
+        stream((u8 *)random, each->key, sizeof random);
+        for (int k = 0; k < probes; k++) {
+            int64_t below = (random[2 * k] >> spare | random[2 * k + 1] << (64 - spare)) & ((1ULL << HALF_BITS) - 1);
+            int64_t above = (int64_t)random[2 * k + 1] >> (spare + HALF_BITS - 64);
+            low[k] += (below ^ flip) - flip;
+            high[k] += (above ^ flip) - flip;
+        }
+        tally_add(&blinding[each->is_taken_off], random + 2 * probes, DRAW_WORDS);
     }
+    u8 sum[row_bytes(probes)];
+    for (int k = 0; k < probes; k++) memcpy(sum + CELL_BYTES * k, &(u128){((u128)high[k] << HALF_BITS) + low[k]}, CELL_BYTES);
+    scalar net = signed_tally_mod_q(&(signed_tally){blinding[0], blinding[1]});
+    memcpy(sum + CELL_BYTES * probes, &net, SCALAR_BYTES);
+    add_row(row, sum, probes, false);
 }
 
 /* It is that of a home with no traits. */

@@ -10,7 +10,9 @@ static void hear_begin(home *h, int server, reader r) {
     u64 life = m->life;
     int64_t number = read_int(&r);
     piece announce = read_packed(&r);
-    cell_plan *p = view_of(PyObject_CallFunction(h->cell->plan, "Ly#", (long long)number, announce.data, announce.size));
+    const exchange *x = exchange_numbered(h, read_int(&r));
+    PyObject *look_up = (x ? x->cell : h->cell)->plan;
+    cell_plan *p = view_of(PyObject_CallFunction(look_up, "Ly#", (long long)number, announce.data, announce.size));
     if (m->life != life) return let_go(p); /* it has crashed as its interval opened */
     if (h->stall_s && m->stalled_for != number) {
         m->stalled_for = number;
@@ -18,7 +20,7 @@ static void hear_begin(home *h, int server, reader r) {
     }
     if (rules.has_a_period && has_a_slow_disk(h)) /* its own clock has closed the gate */
         save_the_bid(h, p->interval, fmax(0, wall(h) - p->gate_closed_at));
-    if (join(h, server, p, r)) {
+    if (join(h, server, p, x, r)) {
         h->last_pass = (typeof(h->last_pass)){p->interval, p->number, p->gate_closed_at};
         expect_a_ratio(h);
     }
@@ -35,9 +37,11 @@ static void hear_frame(home *h, int peer, piece frame) {
     size_t start_bytes = 2; /* of the array, and of the protocol's number */
     if (peer >= 0) {
         if (IS_TEXT(tag, "Branch")) return hear_branch(h, (piece){(u8 *)frame.data + start_bytes, frame.size - start_bytes});
+        if (IS_TEXT(tag, "Seed")) return hear_seed(h, peer, r);
         if (IS_TEXT(tag, "Ratio")) return hear_ratio(h, frame);
     } else {
         if (IS_TEXT(tag, "Echo") || IS_TEXT(tag, "Ping")) return send_frame(h, peer, frame);
+        if (IS_TEXT(tag, "Prepare")) return hear_prepare(h, peer, r, (reader)frame.data + frame.size);
         if (IS_TEXT(tag, "Begin")) return hear_begin(h, peer, r);
         if (IS_TEXT(tag, "Ask")) return hear_ask(h, peer, r);
         if (IS_TEXT(tag, "Commit")) return hear_commit(h, peer, r);
@@ -116,8 +120,9 @@ static void crash(home *h) {
     cut(&h->line);
     while (h->sessions.count) end_session(&h->sessions, h->sessions.all);
     end_the_pass(h);
-    bytes *runs[] = {&m->exchanges[0].edges, &m->exchanges[1].edges, &m->plans,    &m->early_branches,
-                     &m->early_ratio,        &m->ratio_ways,         &m->ratio_way};
+    end_exchange(&m->exchanges[0]);
+    end_exchange(&m->exchanges[1]);
+    bytes *runs[] = {&m->plans, &m->early_seeds, &m->early_branches, &m->early_ratio, &m->ratio_ways, &m->ratio_way};
     for (size_t i = 0; i < sizeof runs / sizeof *runs; i++) clear(runs[i]);
     *m = (memory){0};
 }

@@ -27,15 +27,11 @@ typedef struct {
 } disk;
 
 typedef struct {
-    int64_t number;
-    bytes edges;
-} exchange;
-
-typedef struct {
     int interval, agreeing, unknown;
     bool is_made;
 } price_check;
 
+typedef struct exchange exchange;
 typedef struct home_pass home_pass;
 
 /* All that a crash wipes. */
@@ -43,10 +39,11 @@ typedef struct {
     u64 life; /* zero while it is down */
     bool has_told;
     disk disk;
-    exchange exchanges[2]; /* the newest first, since a late `Prepare` may be for an earlier one */
+    exchange *exchanges[2]; /* the newest first, since a late `Prepare` may be for an earlier one */
+    int64_t ended_preparation;
     home_pass *pass;
     bytes plans; /* the numbers of those that it has joined or been put out of since the last record */
-    bytes early_branches, early_ratio;
+    bytes early_seeds, early_branches, early_ratio;
     bytes ratio_ways, ratio_way; /* for each pass since the last record, and for that record's */
     int64_t stalled_for;
     bool awaits_the_ratio, took_part;
@@ -63,7 +60,7 @@ typedef struct {
     line line;
     sessions sessions;
     double now, heard_at, rests_until;
-    int number, host;
+    int number;
     bool wants_every_beacon, has_followed;
     double save_s, down_s, stall_s;
     cell *cell;

@@ -118,15 +118,18 @@ static PyObject *py_install(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_enrol(PyObject *self, PyObject *args) {
-    PyObject *handle;
-    int host;
+static PyObject *py_give_keys(PyObject *self, PyObject *args) {
     piece packed;
-    TAKE("OiO&", &handle, &host, to_piece, &packed);
+    TAKE("O&", to_piece, &packed);
     if (packed.size != sizeof h->keys) return PyErr_Format(PyExc_ValueError, "the keys have another size");
-    REPLACE(h->cell, view_of(handle));
-    h->host = host;
     memcpy(&h->keys, packed.data, sizeof h->keys);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_adopt(PyObject *self, PyObject *args) {
+    PyObject *handle;
+    TAKE("O", &handle);
+    REPLACE(h->cell, view_of(handle));
     Py_RETURN_NONE;
 }
 
@@ -151,11 +154,6 @@ static PyObject *py_stalled_until(PyObject *self, PyObject *args) {
 static PyObject *py_until_saved_s(PyObject *self, PyObject *args) {
     TAKE("");
     return PyFloat_FromDouble(until_saved_s(h));
-}
-
-static PyObject *py_saving_s(PyObject *self, PyObject *args) {
-    TAKE("");
-    return h->memory.disk.bid_saved_before ? PyFloat_FromDouble(h->memory.disk.saving_s) : Py_NewRef(Py_None);
 }
 
 /* Connections */
@@ -271,22 +269,6 @@ static PyObject *py_hear(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_hold_seeds(PyObject *self, PyObject *args) {
-    long long number;
-    piece edges;
-    TAKE("LO&", &number, to_piece, &edges);
-    exchange *x = (exchange *)exchange_numbered(h, number), *both = h->memory.exchanges;
-    if (!x) {
-        exchange older = both[1];
-        both[1] = both[0];
-        both[0] = (exchange){number, older.edges};
-        x = both;
-    }
-    clear(&x->edges);
-    append(&x->edges, edges.data, edges.size);
-    Py_RETURN_NONE;
-}
-
 static PyObject *py_standing(PyObject *self, PyObject *args) {
     int server;
     TAKE("i", &server);
@@ -311,15 +293,13 @@ static PyObject *py_sign(PyObject *self, PyObject *args) {
 #define TAKING_ANY(name) {#name, py_##name, METH_VARARGS, NULL}
 
 static PyMethodDef functions[] = {
-    TAKING_ANY(start),         TAKING_ONE(play),          TAKING_ANY(take_waits),   TAKING_ONE(keep_portable),
-    TAKING_ONE(view_cell),     TAKING_ONE(view_plan),     TAKING_ONE(view_excerpt), TAKING_ANY(install),
-    TAKING_ANY(enrol),         TAKING_ANY(boot),          TAKING_ANY(crash),        TAKING_ANY(stalled_until),
-    TAKING_ANY(until_saved_s), TAKING_ANY(saving_s),      TAKING_ANY(dial),         TAKING_ANY(want_every_beacon),
-    TAKING_ANY(write),         TAKING_ANY(hang_up),       TAKING_ONE(quiet_since),  TAKING_ANY(add_session),
-    TAKING_ANY(session_id),    TAKING_ANY(end_session),   TAKING_ANY(say),          TAKING_ANY(seal),
-    TAKING_ANY(send),          TAKING_ANY(hear),          TAKING_ANY(hold_seeds),   TAKING_ANY(standing),
-    TAKING_ANY(last_seen),     TAKING_ANY(sign),         TAKING_ONE(trust),
-    TAKING_ANY(use_huge_pages), {0},
+    TAKING_ANY(use_huge_pages), TAKING_ONE(trust), TAKING_ANY(start), TAKING_ONE(play), TAKING_ANY(take_waits),
+    TAKING_ONE(keep_portable), TAKING_ONE(view_cell), TAKING_ONE(view_graph), TAKING_ONE(view_plan),
+    TAKING_ONE(view_excerpt), TAKING_ANY(install), TAKING_ANY(give_keys), TAKING_ANY(adopt), TAKING_ANY(boot),
+    TAKING_ANY(crash), TAKING_ANY(stalled_until), TAKING_ANY(until_saved_s), TAKING_ANY(dial),
+    TAKING_ANY(want_every_beacon), TAKING_ANY(write), TAKING_ANY(hang_up), TAKING_ONE(quiet_since),
+    TAKING_ANY(add_session), TAKING_ANY(session_id), TAKING_ANY(end_session), TAKING_ANY(say), TAKING_ANY(seal),
+    TAKING_ANY(send), TAKING_ANY(hear), TAKING_ANY(standing), TAKING_ANY(last_seen), TAKING_ANY(sign), {0},
 };
 
 PyMODINIT_FUNC PyInit__native(void) {

@@ -4,7 +4,7 @@
 #pragma once
 #include "bytes.h"
 
-static u8 *write_number(u8 *out, unsigned number) {
+static u8 *write_number(u8 *out, u64 number) {
     if (number >= 10) out = write_number(out, number / 10);
     *out = '0' + number % 10;
     return out + 1;

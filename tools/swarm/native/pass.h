@@ -1,6 +1,6 @@
 /* One plan of one pass at one home. It says what the product's `DevicePass` says, and as soon. */
 #pragma once
-#include "home.h"
+#include "seeds.h"
 
 typedef struct {
     edge edge;
@@ -17,7 +17,7 @@ struct home_pass {
     cell_plan *plan;
     cell *cell;
     int server, host, parent, children, branch_count, edge_count;
-    double wait_s;
+    double wait_s, proved_at;
     bool has_waited, had_the_last_call, has_summed, is_examined, has_evidence, has_left;
     u32 number, bid_sent_in, row_sent_in, sum_sent_in, evidence_sent_in; /* of a `HandIn` */
     bytes row;
@@ -254,13 +254,17 @@ static void end_the_wait(home *h, timer *t) {
     sum_if_due(h, NULL);
 }
 
-static void prove(home *h, timer *t) {
-    home_pass *own = pass_for(h, t->about);
-    if (!own || own->has_left) return;
+static void prove(home *h) {
+    home_pass *own = h->memory.pass;
+    if (own->has_left || own->row.size) return;
     const bid *made = make_bid(h);
     if (own->parent != NO_PARENT || !is_time_to_sum(own)) answer(h, (ask){.bid = true}, made);
     if (!is_time_to_sum(own)) book_for_the_pass(&timers, h, own->wait_s, end_the_wait);
     sum_if_due(h, made);
+}
+
+static void prove_in_turn(home *h, timer *t) {
+    if (pass_for(h, t->about)) prove(h);
 }
 
 static void leave(home_pass *own) {
@@ -318,6 +322,7 @@ static void hear_ask(home *h, int server, reader r) {
     int64_t plan = read_int(&r);
     home_pass *own = pass_for(h, plan);
     if (!own) return refuse(h, server, plan, has_had_plan(h, plan) ? "left_the_pass" : "not_begun");
+    if (h->now >= own->proved_at) prove(h); /* it has waited only for other homes' work */
     ask a = {.heard = read_int(&r)};
     a.bid = read_bool(&r);
     a.row = read_bool(&r);
@@ -340,27 +345,21 @@ static void hear_out(home *h, reader r) {
     if (pass_for(h, plan)) leave(h->memory.pass);
 }
 
-static const edge *edge_numbered(const exchange *x, u64 number) {
-    for (const edge *e = (edge *)x->edges.data; e < (edge *)(x->edges.data + x->edges.size); e++)
-        if (e->number == number) return e;
-    return NULL;
-}
-
 /* Returns NULL if the role has an edge whose seed the home does not hold. */
-static home_pass *take_role(const home *h, const exchange *x, reader r) {
+static home_pass *take_role(const exchange *x, reader r) {
     read_count(&r);
     reader ends[2];
     ends[0] = read_packed(&r).data;
     ends[1] = read_packed(&r).data;
     int edges = read_count(&(reader){ends[0]}) + read_count(&(reader){ends[1]});
     home_pass *own = resized(NULL, sizeof *own + edges * sizeof(counted_edge));
-    *own = (home_pass){.host = h->host, .parent = read_nil(&r) ? NO_PARENT : read_int(&r)};
+    *own = (home_pass){.host = x->host, .parent = read_nil(&r) ? NO_PARENT : read_int(&r)};
     for (int way = 0; way < 2; way++) {
         for (int left = read_count(&ends[way]); left; left--) {
-            u64 other = read_int(&ends[way]), host = h->host;
-            const edge *e = edge_numbered(x, way ? other << 24 | host : host << 24 | other);
+            u32 other = read_int(&ends[way]);
+            const edge *e = held_edge(x, other, !way);
             if (!e) return free(own), NULL;
-            bool hides = h->cell->has_homes[other] || h->cell->takes_any[host];
+            bool hides = x->cell->has_homes[other] || x->cell->takes_any[x->host];
             own->edges[own->edge_count++] = (counted_edge){*e, other, .is_sent = !way, .hides = hides};
         }
     }
@@ -373,38 +372,33 @@ static home_pass *take_role(const home *h, const exchange *x, reader r) {
     return own;
 }
 
-static const exchange *exchange_numbered(const home *h, int64_t number) {
-    const exchange *x = h->memory.exchanges;
-    return x[0].number == number ? &x[0] : x[1].number == number ? &x[1] : NULL;
-}
-
 static bool has_any_bit(piece bitmap) {
     for (size_t i = 0; i < bitmap.size; i++)
         if (((const u8 *)bitmap.data)[i]) return true;
     return false;
 }
 
-/* Returns whether it has just done so. The reader is at the `Begin`'s exchange. */
-static bool join(home *h, int server, cell_plan *p, reader r) {
+/* Returns whether it has just done so. The reader is at the `Begin`'s role. */
+static bool join(home *h, int server, cell_plan *p, const exchange *x, reader r) {
     if (has_had_plan(h, p->plan)) return false;
-    const exchange *x = exchange_numbered(h, read_int(&r));
     reader role = read_nil(&r) ? NULL : read_packed(&r).data;
     bool is_barred = has_any_bit(read_bytes(&r));
-    const char *reason = !x                                                 ? "not_prepared"
-                         : p->interval > next_interval(h)                   ? "not_caught_up"
-                         : p->interval < next_interval(h)                   ? "replayed_announcement"
-                         : !role || is_barred || !p->has_a_bid[h->host] ? "no_bids"
-                                                                            : NULL;
-    home_pass *own = reason ? NULL : take_role(h, x, role);
+    const char *reason = !x                                           ? "not_prepared"
+                         : p->interval > next_interval(h)               ? "not_caught_up"
+                         : p->interval < next_interval(h)               ? "replayed_announcement"
+                         : !role || is_barred || !p->has_a_bid[x->host] ? "no_bids"
+                                                                        : NULL;
+    home_pass *own = reason ? NULL : take_role(x, role);
     if (!own) return refuse(h, server, p->plan, reason ?: "not_prepared"), false;
     end_the_pass(h);
     h->memory.pass = own;
     own->plan = held(p);
-    own->cell = held(h->cell);
+    own->cell = held(x->cell);
     own->server = server;
     own->wait_s = read_double(&r);
     append(&h->memory.plans, &p->plan, sizeof p->plan);
-    book_for_the_pass(&work, h, save_the_bid(h, p->interval, 0) + rules.proving_step_s, prove);
+    own->proved_at = h->now + save_the_bid(h, p->interval, 0) + rules.proving_step_s;
+    book_for_the_pass(&work, h, own->proved_at - h->now, prove_in_turn);
 
     bytes early = h->memory.early_branches;
     h->memory.early_branches = (bytes){0};

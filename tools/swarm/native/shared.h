@@ -77,12 +77,23 @@ typedef struct {
 
 typedef struct {
     view view;
-    int version;
+    int version, hosts;
     double ratio_within_s;
     const int32_t *host_numbers;
     const bool *has_homes, *takes_any;
-    PyObject *plan, *excerpt, *own_price;
+    PyObject *graph, *plan, *excerpt, *own_price;
 } cell;
+
+typedef struct {
+    int32_t neighbour, layer, is_sent;
+} edge_end;
+
+typedef struct {
+    view view;
+    cell *cell;
+    const int32_t *first_end;
+    const edge_end *ends;
+} graph;
 
 typedef struct {
     view view;
@@ -120,7 +131,6 @@ static PyObject *handle_of(const void *filled, size_t size, PyObject *source) {
     return v->handle;
 }
 
-/* It takes over the reference to the handle. */
 static void *view_of(PyObject *handle) { return PyCapsule_GetPointer(checked(handle), NULL); }
 
 static void *held(void *any) { return any ? Py_INCREF(((view *)any)->handle), any : NULL; }
@@ -138,9 +148,14 @@ static void let_go(void *any) {
 
 static PyObject *py_view_cell(PyObject *self, PyObject *source) {
     cell filled = {
-        INTEGER(version), NUMBER(ratio_within_s), ARRAY(host_numbers), ARRAY(has_homes), ARRAY(takes_any),
-        OBJECT(plan), OBJECT(excerpt), OBJECT(own_price),
+        INTEGER(version), INTEGER(hosts), NUMBER(ratio_within_s), ARRAY(host_numbers), ARRAY(has_homes), ARRAY(takes_any),
+        OBJECT(graph), OBJECT(plan), OBJECT(excerpt), OBJECT(own_price),
     };
+    return handle_of(&filled, sizeof filled, source);
+}
+
+static PyObject *py_view_graph(PyObject *self, PyObject *source) {
+    graph filled = {.cell = view_of(object_in(source, "cell")), ARRAY(first_end), ARRAY(ends)};
     return handle_of(&filled, sizeof filled, source);
 }
 
