@@ -35,7 +35,7 @@ Phase = Literal["start", "before", "passes", "record"]
 
 _TOOLS = Path(__file__).parents[3] / "tools"
 SWARM_ENV = {"PYTHONPATH": str(_TOOLS), "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
-_HOMES_WORTH_A_CORE = 2500
+_HOMES_WORTH_A_CORE = 1000
 _SLICES = 4  # so few that a process which is held up is missed as a crowd, and not as dead homes
 _MOST_HOMES_A_PROCESS = 15_000  # each has a socket, and some systems allow a process 20,000
 
