@@ -15,6 +15,7 @@ STOPPED_BY_THE_DEVICE = {
     "fleet of one",
     "edge by edge",
     "plan by plan",
+    "seeds of a later pass",
     "ladder of its own",
     "off the grid",
 }

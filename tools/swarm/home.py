@@ -146,7 +146,7 @@ class Home:
         head = excerpt.record if excerpt else None
         lacked = [head.body] if head and head.interval >= summons.next_interval else []
         said = summons.nonce, self._standing(server), head.hash if head else None, lacked, RELEASE, SPOKEN
-        hello = m.Hello(*said, *last_pass, is_head_signed=head is not None)
+        hello = m.Hello(*said, *last_pass, is_head_signed=head is not None, keeps_seeds=True)
         if summons.spell is not None:
             certificate = self.lasting.enrolled.certificate
             signer = SimpleNamespace(sign=partial(native.sign, self.box.seat), certificate=certificate)

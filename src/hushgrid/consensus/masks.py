@@ -29,6 +29,11 @@ def hash_of(seed: bytes) -> bytes:
     return hashlib.sha256(b"hushgrid seed" + seed).digest()[:_HASH_BYTES]
 
 
+def next_seed(seed: bytes, preparation: int) -> bytes:
+    """Returns an edge's seed in the preparation that follows. It says nothing of the last."""
+    return hashlib.sha256(b"hushgrid next seed %d " % preparation + seed).digest()
+
+
 def mask_from_key(context: Context, key: bytes, layer: int) -> Row:
     return edge_mask(context, key, layer % SECRET_ROUNDS)
 

@@ -31,6 +31,7 @@ from hushgrid_testbed.simulator.cluster import Build, Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.stores import FixedAuditorKeys
 from hushgrid_testbed.transcripts.decoding import decode_pass, passes_in
 from hushgrid_testbed.transcripts.recorder import Entry, Recorder
+from hushgrid_testbed.transcripts.seeds import SeedBook
 
 _LIMIT_S = 300.0  # virtual, for each interval
 _LIMITS = 20.0, 160.0
@@ -91,9 +92,10 @@ class Rehearsal:
         with patch.multiple(looks, FEWEST_HOMES=0, ONE_CELL_IN=2) if len(fleet.cells) > 1 else nullcontext():
             cluster.run(_LIMIT_S * len(bids))
         passes, secrets = passes_in(log.__getitem__, [*log]), FixedAuditorKeys().secrets()
+        seeds = SeedBook(log.__getitem__)
         for interval, record in enumerate(cluster.ledger.records):
             own = (plans for plans in passes if plans[0].announce.interval == interval)
-            transcripts = [decode_pass(fleet, secrets, log.__getitem__, plans) for plans in own]
+            transcripts = [decode_pass(fleet, secrets, log.__getitem__, seeds, plans) for plans in own]
             transcripts = [each for each in transcripts if each.stands_for or self.looks != "only"]
             notes = [line for line in cluster.notes if line["interval"] == interval]
             yield Played(record.to_json(), transcripts, bids[interval], notes)

@@ -27,7 +27,7 @@ STEPS = {
     "coordinator": (*_OF_A_CELL, *_WITH_THE_AUDITOR, "before_append", "after_append"),
     "concentrator": (*_OF_A_CELL, "Sum", "Summed", "Deliver"),
     "auditor": ("Proofs", "AskSeals", "Seals", *_WITH_THE_AUDITOR),
-    "host": ("Prepare", "Seed", "Ready", "Begin", "HandIn"),
+    "host": ("Prepare", "Ready", "Begin", "HandIn"),
 }
 """By role, the steps that every fresh interval has."""
 

@@ -1,14 +1,14 @@
 """From the messages of one pass to its tables. With the auditor's keys, they give every secret in it."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from operator import sub
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from hushgrid.consensus.masks import SECRET_ROUNDS, SecretEdge, edge_number, hash_of
+from hushgrid.consensus.masks import SECRET_ROUNDS, SecretEdge, edge_number
 from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap
@@ -23,6 +23,7 @@ from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid.protocol.opened import to_kw
 from hushgrid.protocol.record import unpack_flags
 from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry
+from hushgrid_testbed.transcripts.seeds import Log, SeedBook
 from hushgrid_testbed.transcripts.tables import (
     OPERATOR,
     Agent,
@@ -35,8 +36,6 @@ from hushgrid_testbed.transcripts.tables import (
 )
 
 Kind = TypeVar("Kind", bound=m.Message)
-Log = Callable[[int], Iterable[Entry]]
-"""It gives all that any node logged about one `Entry.subject`."""
 
 _MOST_SPREAD = 64
 """Every column is masked alike, so this many, evenly spread, are as good to attack as all."""
@@ -69,12 +68,14 @@ def passes_in(log: Log, subjects: Iterable[int]) -> list[list[PlanName]]:
     return [passes[name] for name in sorted(passes)]
 
 
-def decode_pass(fleet: Fleet, secrets: Secrets, log: Log, names: Sequence[PlanName]) -> Transcript:
+def decode_pass(
+    fleet: Fleet, secrets: Secrets, log: Log, seeds: SeedBook, names: Sequence[PlanName]
+) -> Transcript:
     announce = names[0].announce
     granted = _granted([*log(announce.pass_id)])
     last = len(announce.probes) - 1
     kept = sorted({*range(0, last, 1 + last // _MOST_SPREAD), last, *(each.column for each in granted)})
-    plans = [_Plan(fleet, name, log, kept) for name in names]
+    plans = [_Plan(fleet, name, log, seeds, kept) for name in names]
     inputs = [each for plan in plans for each in plan.inputs(secrets)]
     opened = unpack_flags(granted[0].ask.participants if granted else b"", fleet.agents)
     in_the_set = {each.agents[0]: each for each in inputs if _is_its_hosts_part(each, fleet, opened)}
@@ -144,7 +145,7 @@ def _is_its_hosts_part(member: Input, fleet: Fleet, opened: np.ndarray) -> bool:
 
 
 class _Plan:
-    def __init__(self, fleet: Fleet, name: PlanName, log: Log, kept: list[int]) -> None:
+    def __init__(self, fleet: Fleet, name: PlanName, log: Log, seeds: SeedBook, kept: list[int]) -> None:
         self._plan = name.plan
         self._entries = [*log(name.plan)]
         self._kept = np.array(kept)
@@ -152,7 +153,7 @@ class _Plan:
         self._cell = fleet.cell(fleet.cell_of(first.peer.number))
         self._context = pass_context.of_a_plan(name.announce, self._cell, name.plan)
         self._hand_ins = [(entry.node.number, each) for entry, each in _sent(self._entries, m.HandIn)]
-        self.edges = [*self._edges([*log(name.preparation)], first.at)]
+        self.edges = [*self._edges([*log(name.preparation)], seeds, first.at)]
         self.branches = [*{(*each[:3], *each.hosts): each for each in self._branches()}.values()]
 
     def inputs(self, secrets: Secrets) -> Iterator[Input]:
@@ -189,9 +190,9 @@ class _Plan:
             ends = entry.node.number, entry.peer.number
             yield Share(self._plan, share.gossip, *ends, share.round, prices[share.gossip], share.running_sum)
 
-    def _edges(self, preparation: list[Entry], began_at: float) -> Iterator[Edge]:
+    def _edges(self, preparation: list[Entry], book: SeedBook, began_at: float) -> Iterator[Edge]:
         """A host that restarts draws new seeds. Those count whose hashes the cell had last heard."""
-        seeds = {hash_of(each.seed): each.seed for _, each in _sent(preparation, m.Seed)}
+        seeds = book.of(preparation[0].subject)
         heard = {
             entry.peer.number: entry.message.heard
             for entry in preparation
@@ -206,9 +207,12 @@ class _Plan:
         numbers = self._cell.host_numbers
         for src, dst, layer in zip(drawn.src.tolist(), drawn.dst.tolist(), drawn.layer.tolist(), strict=True):
             if numbers[dst] in roles and src in roles[numbers[dst]].into:
-                edge = SecretEdge(edge_number(src, dst), layer, seeds[heard[numbers[dst]][src]])
+                seed, first = seeds[heard[numbers[dst]][src]]
+                edge = SecretEdge(edge_number(src, dst), layer, seed)
+                if edge.number in seeds_shown:
+                    book.shown.add(first)
                 mask = self._thin(edge.mask(self._context).data)
-                shown = edge.number in keys_shown, edge.number in seeds_shown
+                shown = edge.number in keys_shown, first in book.shown
                 yield Edge(
                     self._plan, numbers[src], numbers[dst], layer % SECRET_ROUNDS, edge.seed, mask, *shown
                 )

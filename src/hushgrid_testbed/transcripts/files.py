@@ -16,6 +16,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor.proofs import Secrets
 from hushgrid_testbed.transcripts.decoding import decode_pass, passes_in
 from hushgrid_testbed.transcripts.recorder import NO_PASS, Entry, read_log
+from hushgrid_testbed.transcripts.seeds import SeedBook
 from hushgrid_testbed.transcripts.tables import Transcript
 
 _TABLES: dict[str, Any] = {field.name: get_args(field.type)[0] for field in fields(Transcript)[2:]}
@@ -46,8 +47,9 @@ def convert_logs(logs: Path, fleet: Fleet, secrets: Secrets, folder: Path) -> No
         return (entry for path in sorted(logs.glob(f"{subject}/*")) for entry in read_log(path))
 
     subjects = [int(path.name) for path in logs.glob("*")]
+    seeds = SeedBook(log)
     for begins in passes_in(log, subjects):
-        write_transcript(folder, decode_pass(fleet, secrets, log, begins))
+        write_transcript(folder, decode_pass(fleet, secrets, log, seeds, begins))
     for subject in subjects:
         name = "between-passes" if subject == NO_PASS else str(subject)
         _write(folder / "messages", name, _table(_Message, sorted(_messages(log(subject)))))

@@ -100,7 +100,7 @@ def test_on_a_narrow_ladder_a_far_home_with_a_slow_disk_is_never_left_out(saving
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("moment", ["sending Seed", "sending Begin", "sending HandIn"])
+@pytest.mark.parametrize("moment", ["sending Prepare", "sending Begin", "sending HandIn"])
 def test_generators_that_stall_once_cause_no_shortage(moment):
     cluster = fleet_with(lambda generators, _: generators)
     once_at(cluster, moment, 2, lambda: cluster.network.processes[ODD].pause(2.5))

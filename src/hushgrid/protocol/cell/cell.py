@@ -489,6 +489,14 @@ class Cell:
             standing = self.delivery.hosts.get(cell.host_numbers[host])
             return standing is not None and standing.acted < standing.told
 
+        def may_keep_seeds(host: int) -> bool:
+            """One that has not acted may have crashed unseen, and a liar's seeds may have been shown."""
+            number = cell.host_numbers[host]
+            at = self.delivery.hosts.get(number)
+            return bool(
+                at and at.hello.keeps_seeds and at.acted == interval and number not in self._complaints
+            )
+
         if self._summing and self._summing.interval == interval and self._summing.fleet is cell:
             return self._summing
         self._summing = CellSumming(
@@ -500,6 +508,7 @@ class Cell:
             self._attendance,
             is_up_to_date,
             is_saving,
+            may_keep_seeds,
         )
         return self._summing
 

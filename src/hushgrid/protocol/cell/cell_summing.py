@@ -49,6 +49,7 @@ class CellSumming:
         attendance: Attendance,
         is_up_to_date: Callable[[int], bool],
         is_saving: Callable[[int], bool],
+        may_keep_seeds: Callable[[int], bool],
     ) -> None:
         self.fleet = fleet
         self.interval = interval
@@ -63,7 +64,7 @@ class CellSumming:
         self._grace = Grace(context, fleet, attendance)
         spare_s = max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
         pace = Pace(settings.silence_s, spare_s, membership.fleet.home_count)
-        self.planner = Planner(context, self.roster, pace, self._history.trips, is_up_to_date)
+        self.planner = Planner(context, self.roster, pace, self._history, is_up_to_date, may_keep_seeds)
         self._is_saving = is_saving
         self.planner.take_over(self._own(self._history.lost), self._own(self._history.still_silent))
         self._gossip: CellGossip | None = None

@@ -13,7 +13,8 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.preparation import Preparation, agreed
+from hushgrid.protocol.cell.lasting_seeds import agreed
+from hushgrid.protocol.cell.preparation import Preparation
 
 _FEW_UNTRIED = 0.125
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.lasting_seeds import LastingSeeds
 from hushgrid.protocol.cell.patience import Missed
 from hushgrid.protocol.cell.trips import Trips
 
@@ -18,6 +19,7 @@ class History:
         self.still_silent: set[int] = set()
         """Those of them that were silent, and have not been ready since."""
         self.trips = Trips()
+        self.seeds = LastingSeeds()
         self._answered: set[int] = set()
         """The hosts that answered their last plan within a few seconds."""
         self._planned_at = 0.0
@@ -45,6 +47,7 @@ class History:
 
     def note_hello(self, host: int) -> None:
         self.given_up.discard(host)
+        self.seeds.note_hello(host)
 
     def note_directory_sent(self, hosts: Iterable[int], version: int, now: float) -> None:
         """Each version excuses a host once, however often it says that it lacks it."""

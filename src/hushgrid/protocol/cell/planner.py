@@ -6,6 +6,7 @@ off from their neighbours, and new seeds for those that have restarted.
 
 import math
 from collections.abc import Callable, Iterable, Set
+from functools import partial
 
 import numpy as np
 
@@ -14,10 +15,10 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import Setting
 from hushgrid.protocol.cell.draft import Draft, Terms
+from hushgrid.protocol.cell.history import History
 from hushgrid.protocol.cell.patience import Missed, Pace
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
-from hushgrid.protocol.cell.trips import Trips
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 
@@ -27,10 +28,17 @@ _PREPARATIONS = 3
 
 class Planner:
     def __init__(
-        self, context: Context, roster: Roster, pace: Pace, trips: Trips, is_up_to_date: Callable[[int], bool]
+        self,
+        context: Context,
+        roster: Roster,
+        pace: Pace,
+        history: History,
+        is_up_to_date: Callable[[int], bool],
+        may_keep_seeds: Callable[[int], bool],
     ) -> None:
         """`is_up_to_date` says whether a host is connected, and has the records and the directory."""
-        self.preparation = Preparation(context, roster.fleet, pace, trips)
+        self._new_preparation = partial(Preparation, context, roster.fleet, pace, history, may_keep_seeds)
+        self.preparation = self._new_preparation()
         self.expected: set[int] = set()
         """The hosts that have been invited, and have not been waited for in vain since."""
         self.without_cover: set[int] = set()
@@ -43,7 +51,6 @@ class Planner:
         self._roster = roster
         self._fleet = roster.fleet
         self._pace = pace
-        self._trips = trips
         self._is_up_to_date = is_up_to_date
         self._ticked_at = self._drafted_at = -math.inf
         self._draft: Draft | None = None
@@ -151,7 +158,7 @@ class Planner:
 
     def _prepare_again(self, stepped_over: list[int]) -> Work[None]:
         were_ready = self.ready()
-        self.preparation = Preparation(self._context, self._fleet, self._pace, self._trips, stepped_over)
+        self.preparation = self._new_preparation(stepped_over)
         self.tick(at_once=True)
         for host in self.preparation.invited - were_ready:
             self.preparation.doubt(host)

@@ -6,27 +6,30 @@ always has the hosts that a pass could begin with. Nothing here depends on a bid
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
-
-import numpy as np
+from collections.abc import Callable, Iterable, Sequence
 
 from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.graph import Edges
 from hushgrid.fleet.wiring import host_edges, peers
-from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.closing import Patience
 from hushgrid.protocol.cell.debtors import Debtors
+from hushgrid.protocol.cell.history import History
+from hushgrid.protocol.cell.lasting_seeds import Agreement
 from hushgrid.protocol.cell.patience import MUCH_AT_STAKE, Pace
-from hushgrid.protocol.cell.trips import Trips
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 
 
 class Preparation:
     def __init__(
-        self, context: Context, fleet: Fleet, pace: Pace, trips: Trips, stepped_over: Sequence[int] = ()
+        self,
+        context: Context,
+        fleet: Fleet,
+        pace: Pace,
+        history: History,
+        may_keep_seeds: Callable[[int], bool],
+        stepped_over: Sequence[int] = (),
     ) -> None:
         self.number = context.nonce()
         self.stepped_over = [*stepped_over]
@@ -40,15 +43,17 @@ class Preparation:
         """When a host last became ready."""
         self.has_seen_a_restart = False
         """A host has lost its seeds since it was ready. Only a new preparation mends its edges."""
-        self._exchanges: dict[int, int] = {}
-        """By host: the first that it named."""
+        self._said: dict[int, m.Ready] = {}
+        """By host: its newest, even if it has fallen silent since."""
+        agreement = Agreement(fleet, self.number, self.edges, self._said)
+        self._follows, self._fresh = history.seeds.go_on_to(agreement, may_keep_seeds)
         self._context = context
         self._fleet = fleet
         self._pace = pace
         self._debtors = Debtors(context, fleet, pace.spare_s, self._patience)
         self._absent: set[int] = set()
         self._absent_asked_at = -math.inf
-        self._trips = trips
+        self._trips = history.trips
         self._has_timed_again = False
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
         for src, dst in self.edges.ends():
@@ -67,6 +72,7 @@ class Preparation:
     def forget(self, host: int) -> None:
         """It has gone, restarted or fallen behind, so it must be invited again."""
         self.doubt(host)
+        self.has_seen_a_restart |= self._fresh.pop(host, None) is not None
         self._absent.discard(host)
         self.uninvited |= self.invited & {host}
         self.invited.discard(host)
@@ -107,8 +113,8 @@ class Preparation:
             self._lacking[host] = Resend()
         elif len(message.heard) < len(self.ready[host].heard):
             return  # a later one has overtaken it
-        self.ready[host] = message
-        self.has_seen_a_restart |= self._exchanges.setdefault(host, message.exchange) != message.exchange
+        self.has_seen_a_restart |= self._said.get(host, message).exchange != message.exchange
+        self.ready[host] = self._said[host] = message
         self._debtors.hear(host, has_paid=True)
         self.awaited.discard(host)
         self._absent.discard(host)
@@ -117,7 +123,7 @@ class Preparation:
 
     def extra_trips_s(self, most_usual_s: float = math.inf) -> dict[int, float]:
         """Returns, by host, how much longer its round trip is than the usual one."""
-        hosts, numbers = [*self._exchanges], self._fleet.host_numbers
+        hosts, numbers = [*self._said], self._fleet.host_numbers
         return dict(
             zip(hosts, self._trips.extra_s([numbers[host] for host in hosts], most_usual_s), strict=True)
         )
@@ -141,14 +147,10 @@ class Preparation:
             self._ask(sorted(to_report), [])
 
     def _ask(self, hosts: list[int], lacking: list[int]) -> None:
-        prepare = m.Prepare(self.number, self._fleet.version, self.stepped_over, self._context.now(), lacking)
-        self._context.send(peers(self._fleet, hosts), prepare)
-
-
-def agreed(edges: Edges, ready: Mapping[int, m.Ready]) -> Flags:
-    """Returns the edges whose two ends have given the same hash."""
-    found = [
-        src in ready and dst in ready and ready[src].sent.get(dst, b"") == ready[dst].heard.get(src)
-        for src, dst in edges.ends()
-    ]
-    return np.array(found, np.bool_)
+        terms = self.number, self._fleet.version, self.stepped_over, self._context.now(), lacking
+        alike: defaultdict[tuple[int, ...] | None, list[int]] = defaultdict(list)
+        for host in hosts:
+            alike[tuple(self._fresh[host]) if host in self._fresh else None].append(host)
+        for fresh, some in alike.items():
+            message = m.Prepare(*terms) if fresh is None else m.Prepare(*terms, self._follows, [*fresh])
+            self._context.send(peers(self._fleet, some), message)

@@ -332,6 +332,7 @@ class Device:
             pass_number=last.number if last else 0,
             gate_closed_at=last.gate_closed_at if last else 0.0,
             is_head_signed=self._chain.head is not None and self._chain.head.coordinator is not None,
+            keeps_seeds=True,
         )
         if job.summons.spell is not None:
             statement = hello_statement(job.summons.spell, summary_of(hello))

@@ -153,9 +153,10 @@ class Passes:
         if exchange is None:
             if prepare.version < self.fleet.version and not self.fleet.part:
                 self._context.send([cell], m.NewDirectory(self._membership.signed))
-            exchange = SeedExchange(self._context, cell, prepare.preparation, self._wiring_for(prepare))
+            before = {each.preparation for each in kept}
+            exchange = SeedExchange(self._context, cell, prepare, self._wiring_for(prepare), kept)
             self._exchanges[cell] = [*kept[-1:], exchange]
-            self._ended.extend(each.preparation for each in kept[:-1])
+            self._ended.extend(before - {each.preparation for each in kept[-1:]})
             self._hear_the_early()
         exchange.answer(prepare, self._disk.saving_s)
 

@@ -1,12 +1,13 @@
 """A host's part in a preparation: it sends a seed along each out-edge, and keeps those that it is sent.
 
+Most edges instead go on from their seeds of the last preparation, by a hash that can't be undone.
 No bid can reach this module. Seeds are never saved, so a host that restarts draws new ones.
 """
 
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from hushgrid.consensus.masks import SEED_BYTES, SecretEdge, edge_number, hash_of
+from hushgrid.consensus.masks import SEED_BYTES, SecretEdge, edge_number, hash_of, next_seed
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import Wiring, peers
 from hushgrid.protocol import messages as m
@@ -25,23 +26,33 @@ class Prepared:
 
 
 class SeedExchange:
-    def __init__(self, context: Context, cell: Peer, preparation: int, wiring: Wiring) -> None:
-        """It sends its seeds at once."""
-        self.preparation = preparation
+    def __init__(
+        self, context: Context, cell: Peer, prepare: m.Prepare, wiring: Wiring, held: list["SeedExchange"]
+    ) -> None:
+        """It sends its new seeds at once. The exchange that it follows leaves `held`, with any before it."""
+        self.preparation = prepare.preparation
         self.number = context.nonce()
         self._context = context
         self._cell = cell
         self._wiring = wiring
-        self._sent = {
-            dst: SecretEdge(edge_number(wiring.host, dst), layer, context.entropy(SEED_BYTES))
-            for dst, layer in wiring.out.items()
-        }
+        self._sent: dict[int, SecretEdge] = {}
         self._heard: dict[int, SecretEdge] = {}
+        for at, last in enumerate(held):
+            if prepare.follows == last.preparation:
+                self._sent = _renewed(last._sent, wiring.out, prepare)
+                self._heard = _renewed(last._heard, wiring.into, prepare)
+                del held[: at + 1]
+                break
+        new = [dst for dst in wiring.out if dst not in self._sent]
+        for dst in new:
+            self._sent[dst] = SecretEdge(
+                edge_number(wiring.host, dst), wiring.out[dst], context.entropy(SEED_BYTES)
+            )
         self._asks = 0
         self._cells_clock_s = 0.0
         """What the last `Prepare` said, less this host's clock when it came."""
         self._saving_s: float | None = None
-        self._send_seeds([*self._sent])
+        self._send_seeds(new)
 
     @property
     def _has_all(self) -> bool:
@@ -83,3 +94,13 @@ class SeedExchange:
         asked_at = max(0.0, self._context.now() + self._cells_clock_s)
         ready = m.Ready(self.preparation, self.number, sent, heard, asked_at, self._saving_s)
         self._context.send([self._cell], ready)
+
+
+def _renewed(
+    last: Mapping[int, SecretEdge], layers: Mapping[int, int], prepare: m.Prepare
+) -> dict[int, SecretEdge]:
+    return {
+        other: SecretEdge(edge.number, layers[other], next_seed(edge.seed, prepare.preparation))
+        for other, edge in last.items()
+        if other in layers and other not in prepare.fresh
+    }

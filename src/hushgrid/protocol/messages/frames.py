@@ -14,7 +14,7 @@ from hushgrid.protocol.messages.fields import Count, Malformed, OtherVersion
 from hushgrid.protocol.messages.openings import AskSeals, Proofs, Seals, Workers
 from hushgrid.protocol.messages.orders import CellStates, Orders
 from hushgrid.protocol.messages.outer import OuterFromHosts, OuterMessage
-from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage
+from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage, Prepare
 from hushgrid.protocol.messages.receipts import CheckReceipts, ReceiptsChecked
 from hushgrid.protocol.messages.steps import AskSteps, Steps
 from hushgrid.system.later_additions import Tagged, decode_known
@@ -57,6 +57,8 @@ _UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 
 def encode(message: Message) -> bytes:
+    if type(message) is Prepare and not message.follows:  # 0.3.1 refuses the last two fields
+        return _encoder.encode((IN_A_PASS, ("Prepare", *msgspec.structs.astuple(message)[:-2])))
     return _encoder.encode((_NUMBERS_BY_KIND[type(message)], message))
 
 

@@ -122,6 +122,8 @@ class Hello(BaseMessage, frozen=True, tag="Hello"):
     """Of its `HelloSummary`, for a leader that is taking over."""
     is_head_signed: bool = False
     """Its newest record names its signer. It is part of the statement that every release signs."""
+    keeps_seeds: bool = False
+    """It can read a `Prepare` that follows another."""
 
 
 class HelloSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -66,6 +66,10 @@ class Prepare(InPass, frozen=True, tag="Prepare"):
     """On the cell's clock."""
     lacking: Hosts = []
     """The out-neighbours that have not got this host's seed."""
+    follows: int = 0
+    """The last preparation, if its seeds go on. Both ends of an edge then work the next one out."""
+    fresh: Hosts = []
+    """The neighbours whose edges get new seeds even so."""
 
 
 class Seed(InPass, frozen=True, tag="Seed"):

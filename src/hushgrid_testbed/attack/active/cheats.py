@@ -126,7 +126,7 @@ class _Cheat:
             ]
         )
         if self._chance(0.2):
-            self._operator.prepare([])
+            self._operator.prepare([], renew=self._chance(0.5))
 
     def _asks(self, played: Pass) -> list[Callable[[], object]]:
         operator, host = self._operator, self._victims_host
@@ -200,7 +200,7 @@ class _Cheat:
         for entry in [entry for entry in self._game.log if entry.sent and entry.peer == victim]:
             self._game.carry(entry)
             self._game.settle()
-        self._operator.prepare([])
+        self._operator.prepare([], renew=self._chance(0.5))
 
     def _change_directory(self) -> None:
         """It retires the victim or a few agents. Later passes go by it, or by the old one."""

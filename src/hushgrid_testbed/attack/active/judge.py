@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hushgrid.consensus.masks import next_seed
 from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
@@ -114,7 +115,8 @@ class Judge:
         }
         for joined in everyone:
             joined.check(truth)
-        self._unmasked = [*self._free_of_masks(seeds)]
+        renewals = [entry.message for entry in entries if isinstance(entry.message, m.Prepare)]
+        self._unmasked = [*self._free_of_masks(seeds, renewals)]
 
     def verdict(self, auditors_keys: bool = False, ignoring_blurs: bool = False) -> Verdict:
         """An attacker that is `ignoring_blurs` takes them for zero, so its readings are wrong by them."""
@@ -205,10 +207,14 @@ class Judge:
 
     # The rows.
 
-    def _free_of_masks(self, seeds: set[bytes]) -> Iterator[Equation]:
+    def _free_of_masks(self, seeds: set[bytes], renewals: list[m.Prepare]) -> Iterator[Equation]:
         """Yields, column by column, the sums of rows in which every mask is known or cancels."""
         hand_ins = [hand_in for joined in self._joined for hand_in in joined.hand_ins]
         seeds = seeds.union(*(each.seeds.values() for each in hand_ins))
+        renewed: dict[int, set[bytes]] = defaultdict(set)
+        for last, new in dict.fromkeys((each.follows, each.preparation) for each in renewals if each.follows):
+            renewed[new] |= {next_seed(seed, new) for seed in seeds | renewed[last]}
+        seeds = seeds.union(*renewed.values())
         keys = {key for each in hand_ins for key in each.keys.values()}
         masks: dict[Row, int] = {}
         span = Span()

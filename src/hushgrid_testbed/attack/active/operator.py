@@ -128,9 +128,9 @@ class Operator:
                 )
         return played
 
-    def prepare(self, stepped_over: list[int]) -> None:
-        """Has new seeds sent. Hosts that lack some say so when they are asked again."""
-        self._preparation, self._heard = next(self._nonces), {}
+    def prepare(self, stepped_over: list[int], renew: bool = False) -> None:
+        """Has the last seeds renewed, or new ones sent. Hosts that lack some say so when asked again."""
+        last, self._preparation, self._heard = self._preparation, next(self._nonces), {}
         self._prepared_for = self.fleet, stepped_over, self.handovers
         cells = {
             host: cell_of_host(self.fleet, host) for host in sorted(self.fleet.carrying - {*stepped_over})
@@ -138,7 +138,9 @@ class Operator:
         for _ in range(2):
             self.tell(
                 {
-                    host: m.Prepare(self._preparation, cell.version, _own(cell, stepped_over), 0.0)
+                    host: m.Prepare(
+                        self._preparation, cell.version, _own(cell, stepped_over), 0.0, [], last * renew
+                    )
                     for host, cell in cells.items()
                     if host not in self._heard
                 }

@@ -164,6 +164,26 @@ def plan_by_plan(operator: Operator, victim: int) -> None:
         operator.ask_for_edges(played, {host: neighbours - {kept}})
 
 
+def seeds_of_a_later_pass(operator: Operator, victim: int) -> None:
+    """It takes the victim's row, and has the seeds renewed. Then the neighbours show all the new ones."""
+    host = _host(operator, victim)
+    first = operator.begin(operator.plan(operator.draft(_ladder(operator))), [host])
+    operator.ask_for_rows(first, [host])
+    operator.prepare([], renew=True)
+    later = operator.begin(operator.plan(first.announce), first.neighbours(host))
+    operator.ask_for_edges(later, {other: [host] for other in first.neighbours(host)}, "seeds")
+
+
+def seeds_of_an_earlier_pass(operator: Operator, victim: int) -> None:
+    """The neighbours show the victim's seeds, which are then renewed. Its row is taken only after that."""
+    host = _host(operator, victim)
+    first = operator.plan(operator.draft(_ladder(operator)))
+    operator.begin(first, first.neighbours(host))
+    operator.ask_for_edges(first, {other: [host] for other in first.neighbours(host)}, "seeds")
+    operator.prepare([], renew=True)
+    operator.ask_for_rows(operator.begin(operator.plan(first.announce), [host]), [host])
+
+
 def two_plans(operator: Operator, victim: int) -> None:
     """One pass is run with the victim and without, under the same seals. A second concentrator takes over."""
     played = operator.play(_ladder(operator))
@@ -484,6 +504,8 @@ NAMED: dict[str, Strategy] = {
     "fleet of one": fleet_of_one,
     "edge by edge": edge_by_edge,
     "plan by plan": plan_by_plan,
+    "seeds of a later pass": seeds_of_a_later_pass,
+    "seeds of an earlier pass": seeds_of_an_earlier_pass,
     "two plans": two_plans,
     "two ladders": two_ladders,
     "ladder of its own": ladder_of_its_own,

@@ -16,7 +16,7 @@ from hushgrid.proof.curve import SCALAR_BYTES
 from hushgrid.protocol.auditor import proofs, rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
 from hushgrid.protocol.auditor.log import IntervalLog
-from hushgrid.protocol.device import admission, device_pass
+from hushgrid.protocol.device import admission, device_pass, seeds
 from hushgrid.protocol.device.masking import Masking
 from hushgrid.protocol.messages import Announce
 from hushgrid_testbed.attack.active import strategies
@@ -181,6 +181,9 @@ WEAKENINGS = {
     ),
     "an edge keyed without the plan": Weakening(
         strategies.plan_by_plan, "read_with_keys", _instead(masks, "edge_key", _key_of_no_plan)
+    ),
+    "seeds that last with no ratchet": Weakening(
+        strategies.seeds_of_a_later_pass, "read_with_keys", _instead(seeds, "next_seed", lambda seed, _: seed)
     ),
     "a host that takes any role": Weakening(
         strategies.fleet_of_one, "read_with_keys", _instead(Masking, "covers", lambda *_: True)
