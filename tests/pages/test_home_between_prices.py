@@ -10,10 +10,12 @@ import msgspec
 import pytest
 
 from hushgrid.devices.adapters.charger import TAKES_NO_CHARGE
+from hushgrid.devices.choices import PAUSE
 from hushgrid.market.events import Event
 from hushgrid.market.outlook import HOUR
 from hushgrid.services.home.events import HomeEvents
 from hushgrid.services.home.page import views
+from hushgrid.services.home.status import ForecastHour
 from tests.devices.homes import AGENT, BATTERY, PLUGGED_IN, Agent, each_restart, fresh
 
 BASE = "[devices.base]\nincludes = []\n"
@@ -125,6 +127,14 @@ def test_an_event_says_what_it_pays_and_that_a_pause_forfeits_that(tmp_path):
     assert all(each in page_of(agent) for each in ("£0.400 more per kWh", "enrolled kW", "need do nothing"))
     agent.home._choices.choose({"pause": "on"})
     assert "counts as opting out" in page_of(agent) and "need do nothing" not in page_of(agent)
+
+
+@pytest.mark.parametrize("starts_in_s", [-10, 1800])
+def test_the_price_is_held_only_against_an_hour_that_has_begun(tmp_path, starts_in_s):
+    agent = agent_with(tmp_path, "")
+    clear(agent)
+    status = status_of(agent, forecast=[ForecastHour(time.time() + starts_in_s, 900.0)])
+    assert ("that was expected" in views.home(status, [PAUSE], agent.ports)) == (starts_in_s < 0)
 
 
 def test_the_page_says_what_the_operator_and_the_auditor_learn(tmp_path):

@@ -52,6 +52,11 @@ def test_it_says_when_power_should_be_cheapest_and_if_the_price_has_left_the_for
     assert "well above the €0.120" in html and "well above" not in page(outlooks=outlooks, price=100.0)
 
 
+def test_the_price_is_not_held_against_an_hour_that_has_not_begun():
+    html = page(outlooks=[SignedOutlook(36, 90.0, 40.0, "ab", (20,) * 24)])
+    assert html.count("<rect") == 24 and "that was expected" not in html
+
+
 @pytest.mark.parametrize("fields", [{"status": "stale", "reason": "deadline"}, {"after_s": 900}])
 def test_an_old_price_does_not_look_live(fields):
     assert "No price now" in page(**fields) and "No price now" not in page()

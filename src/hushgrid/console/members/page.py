@@ -96,8 +96,7 @@ def _market(head: Record | None, charter: Charter, timetable: Timetable, now: fl
             "problem",
         )
     hours = [(hour.starts_at, hour.price) for hour in forecast_of(head, timetable) if hour.ends_at > now]
-    expected = hours[0][1] if hours else None
-    yield card("market", "Price now", [tariff.headline(head.price, is_live, expected), note])
+    yield card("market", "Price now", [tariff.headline(head.price, is_live, hours, now), note])
     usual = f"The usual price is about {tariff.per_kwh(tariff.usual_price + tariff.fee)} per kWh"
     yield card("outlook", "Outlook", [paragraph(usual * bool(outlook.signature)), tariff.forecast(hours)])
     yield card("events", "Peak events", _events(head, tariff, timetable, now))

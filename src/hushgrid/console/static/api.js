@@ -11,8 +11,8 @@ function noAnswer() {
 async function answer(path, options) {
   const response = await fetch(`api/${path}`, options).catch(noAnswer);
   if (response.status === 401) location.reload();
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.detail);
+  const body = await response.json().catch(() => (response.ok ? noAnswer() : null));
+  if (!response.ok) throw new Error(body?.detail ?? `A proxy answered with status ${response.status}, in place of the console's server.`);
   return body;
 }
 

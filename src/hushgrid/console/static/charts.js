@@ -82,9 +82,15 @@ function overTime(rows, periodS, zoom) {
   const x = rows.map((row) => onAxis(row.gate_closed_at + stepS / 2));
   const shapes = staleBands(rows, stepS, onAxis);
   const seconds = (text) => new Date(`${text.length > 10 ? text.replace(" ", "T") : `${text}T00:00`}Z`) / 1000 - offsetS(to);
+  // This line can't be seen. It puts the interval's number under the pointer.
+  const numbers = {
+    y: rows.map(() => 0), yaxis: "y3", mode: "lines", line: { width: 0 }, showlegend: false,
+    customdata: rows.map((row) => row.interval), hovertemplate: "interval %{customdata:,}<extra></extra>",
+  };
+  const yaxis3 = { overlaying: "y", visible: false, fixedrange: true };
   return (id, traces, layout) => {
     const xaxis = timeAxis({ fixedrange: !canDrag(), range: [onAxis(from), onAxis(to + stepS)] });
-    draw(id, traces.map((trace) => ({ x, ...trace })), { xaxis, shapes, ...layout });
+    draw(id, [...traces, numbers].map((trace) => ({ x, ...trace })), { xaxis, yaxis3, shapes, ...layout });
     const chart = byId(id);
     chart.removeAllListeners("plotly_relayout").removeAllListeners("plotly_doubleclick");
     chart.on("plotly_doubleclick", () => zoom());

@@ -13,6 +13,7 @@ import { byId, clock, dated, number, power, seconds, showFailure } from "./text.
 import { showTimes } from "./times.js";
 
 const POLL_MS = 1000;
+const OLD_AFTER_S = 10;
 let latest, schedule, forecast, charted, heardAt;
 
 function tile(id, value, note) {
@@ -146,11 +147,19 @@ async function showParts(health) {
   byId("in-part").textContent = failure ? `Part of this page may be out of date: ${failure.message}` : "";
 }
 
+// A device that wakes shows what it last had. That is greyed until an answer comes.
+function greyIfOld() {
+  if (document.hidden || !(Date.now() / 1000 - heardAt > OLD_AFTER_S)) return;
+  document.body.classList.add("cut-off");
+  tile("state", "Unknown", "no contact");
+}
+
 async function poll() {
+  const askedAt = Date.now() / 1000;
   const answers = await Promise.all([get("health"), heardAt || loadNames()]).catch(showNoContact);
   document.body.classList.toggle("cut-off", !answers);
   if (answers) {
-    heardAt = Date.now() / 1000;
+    heardAt = askedAt;
     [latest] = answers;
     await showParts(latest);
   }
@@ -168,4 +177,6 @@ async function verify() {
 
 byId("verify").addEventListener("click", verify);
 byId("sign-out").addEventListener("click", () => signOut().catch((error) => showFailure("You are still signed in.", error)));
+document.addEventListener("visibilitychange", greyIfOld);
+setInterval(greyIfOld, POLL_MS);
 poll();

@@ -1,6 +1,6 @@
 """Prices as a member knows them: per kWh, with the fee, in the cooperative's currency."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from html import escape
 from typing import Literal, NamedTuple
 
@@ -39,8 +39,11 @@ class Tariff(NamedTuple):
             return "usual"
         return "cheap" if price < self.usual_price else "expensive"
 
-    def headline(self, price: float, is_live: bool, expected: float | None) -> str:
-        """Returns HTML that gives what a kWh costs, from the market's price and the forecast of it."""
+    def headline(
+        self, price: float, is_live: bool, hours: Sequence[tuple[float, float]], wall_s: float
+    ) -> str:
+        """Returns HTML that gives what a kWh costs. `hours` are the forecast's that are not over."""
+        expected = hours[0][1] if hours and hours[0][0] <= wall_s else None
         cost, level = escape(self.per_kwh(price + self.fee)), self.level(price)
         if not is_live:
             last = f"<p class=faint>The last was {cost} per kWh.</p>"

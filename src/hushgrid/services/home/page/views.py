@@ -1,5 +1,6 @@
 """The home's page, for someone who has never heard of a bid or a setpoint."""
 
+import time
 from collections.abc import Mapping, Sequence
 from html import escape
 
@@ -115,12 +116,12 @@ def _without_a_price(holds_until: float | None, alone: str) -> str:
 def _price(status: HomeStatus) -> str:
     live_price, tariff = status.live_price, status.tariff
     price = status.household.price if live_price is None else live_price
-    expected = status.forecast[0].price if status.forecast else None
+    hours = [(hour.starts_at, hour.price) for hour in status.forecast]
     parts = [
         "<p class=old><strong>No price now</strong></p>"
         if price is None
-        else tariff.headline(price, live_price is not None, expected),
+        else tariff.headline(price, live_price is not None, hours, time.time()),
         check_line(status),
-        tariff.forecast((hour.starts_at, hour.price) for hour in status.forecast),
+        tariff.forecast(hours),
     ]
     return card("market", "Price now", parts)
