@@ -47,6 +47,7 @@ _BEAT_WITHIN_S = BEACON_EVERY_S + 2 * TICK_S
 _FROM_A_GUARD = guard_subject("").encode()
 _NAMED_FOR_S = 10.0  # a guard repeats itself at each look
 _LOOK_AGAIN_S = 2.0
+_CROSSES_WITHIN_S = 3.0  # from broker to broker, so that a burst of beacons is no cut
 _LEADER_STAYS_LONGER = 4  # times, at a useless broker; or it and the hosts could keep changing places
 _GO_BACK_SHARE = 0.2  # at each beacon
 _GO_BACK_AFTER_S = 15.0  # of a try, and twice as long after each that did not last
@@ -257,16 +258,19 @@ class _Listener:
         self._hear_left = hear_left
         self._heard_elsewhere = 0
         """Beacons that the others have heard since this one last did."""
+        self._ahead_at = 0.0
+        """When they got to be more than one beacon ahead."""
         self.guards: dict[bytes, tuple[float, dict[int, str]]] = {}
         """When each last spoke, and whom it named."""
         self.client = NatsClient(loop, [address], 0, credentials, self)
         self.feed = new_feed(self.client)
 
     def state(self) -> BrokerState:
-        """Each of the others may hear one beacon just before this one does."""
+        """Each of the others may hear one beacon, or a burst, just before this one does."""
         if not self.client.up:
             return "down"
-        return "cut_off" if self._heard_elsewhere >= len(self._listeners) else "up"
+        is_behind = self._heard_elsewhere >= len(self._listeners)
+        return "cut_off" if is_behind and time.monotonic() > self._ahead_at + _CROSSES_WITHIN_S else "up"
 
     def broker_up(self, address: str) -> None:
         self._heard_elsewhere = 0
@@ -288,6 +292,8 @@ class _Listener:
             return
         for listener in self._listeners.values():
             listener._heard_elsewhere += 1
+            if listener._heard_elsewhere == len(self._listeners):
+                listener._ahead_at = time.monotonic()
         self._heard_elsewhere = 0
 
     def broker_has_room(self) -> None:
