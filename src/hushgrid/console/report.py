@@ -4,6 +4,7 @@ import msgspec
 
 from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.protocol.coordinator.health import Health
+from hushgrid.services.coordinator.units import HeardUnits
 from hushgrid.transport.beacon import BrokerState
 
 SILENT_AFTER_S = 10.0
@@ -27,6 +28,7 @@ class Report(msgspec.Struct, frozen=True):
     """By cell, a place in `sites`. It is None for a cell that no concentrator runs."""
     gossip_unused: bool = False
     generators: list[int] = []
+    units: dict[int, HeardUnits] = {}
     homes_needed: int | None = None
     min_homes: int = 0
     lowered_share: LoweredShare | None = None

@@ -12,13 +12,14 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from hushgrid.devices import lessons
+from hushgrid.devices import engine_states, lessons
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.following import Build, Response, Seen, for_the_next_car, is_near, judged
 from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Claim, Rank
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.engine import Engine
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import SwitchedHeatPump
 from hushgrid.devices.models.modal_battery import ModalBattery, Mode
@@ -94,6 +95,12 @@ class Appliance:
     """How many of a car's stays had ended when it was last judged."""
     leaves_in_h: float = 0.0
     """Of a car, when it was last judged. So the order of cars does not change between gates."""
+    state: engine_states.State | None = None
+    """Of an engine, once it has been read at a gate."""
+    is_ramping_out: bool = False
+    """It is a generator whose outage has begun."""
+    is_switched_off: bool = False
+    """It is a generator that is out. It still bids, since it may be back at any gate."""
     bidding: TimedCalls = field(default_factory=TimedCalls)
     planning: TimedCalls = field(default_factory=TimedCalls)
     """Apart, so that a late plan costs no bid."""
@@ -102,7 +109,8 @@ class Appliance:
     def recalled(cls, name: str, port: Port) -> "Appliance":
         """Returns one that knows what was learnt of it before a restart."""
         peak = _NO_PEAK._replace(value=lessons.recalled_peak_kw(port))
-        return cls(name, port, response=lessons.recalled(port), stay_peak=peak)
+        state = engine_states.recalled(port) if isinstance(port.model, Engine) else None
+        return cls(name, port, response=lessons.recalled(port), stay_peak=peak, state=state)
 
     @property
     def is_meter(self) -> bool:
@@ -111,6 +119,25 @@ class Appliance:
     @property
     def is_a_generator(self) -> bool:
         return isinstance(self.port.model, Generator)
+
+    @property
+    def is_on(self) -> bool:
+        """Returns whether a generator is bid to give power. An engine with no state goes on as it is."""
+        if isinstance(engine := self.port.model, Engine):
+            return self.state.is_on if self.state else engine.is_giving(self.port.fixed_kw())
+        return not self.is_ramping_out
+
+    @property
+    def has_tripped(self) -> bool:
+        return self.state is not None and self.state.phase == "tripped"
+
+    def is_to_run(self, power_kw: float) -> bool | None:
+        """Returns what an engine is told beside that setpoint. One that won't ramp down is told to stop."""
+        if not isinstance(self.port.model, Engine):
+            return None
+        is_starting = self.state is not None and self.state.phase == "starting"
+        is_unloading = power_kw < 0 and not self.response.strays
+        return not self.is_switched_off and (self.is_on or is_starting or is_unloading)
 
     @property
     def is_an_idle_car(self) -> bool:
@@ -216,7 +243,7 @@ class Appliance:
 
     def model_bid(self, outlook: Outlook) -> list[Segment]:
         """Raises `DeviceProblem`."""
-        outlook = outlook._replace(read_at=self.port.read_at())
+        outlook = outlook._replace(read_at=self.port.read_at(), is_on=self.is_on)
         model, reading = self.measured_model, self.port.last_reading()
 
         def segments() -> list[Segment]:
@@ -337,9 +364,11 @@ class Appliance:
 
     def _way_kw(self, told: Told, at: float) -> tuple[float, float]:
         """Returns a generator's power as it got that command, and where half its ramp takes it by then."""
-        assert isinstance(self.port.model, Generator)
+        generator = self.port.model
+        assert isinstance(generator, Generator)
         from_kw = self.port.powers.around(told.at, told.at)[0].value
-        moved_kw = float(self.port.model.ramp_kw_per_min) / 120 * (at - told.at)
+        ramp = generator.ramp_kw_per_min if told.low_kw < from_kw else generator.down_kw_per_min
+        moved_kw = float(ramp) / 120 * (at - told.at)
         return from_kw, min(max(told.low_kw, from_kw - moved_kw), from_kw + moved_kw)
 
     def _by_its_progress(self, seen: Seen, at: float, settle_s: float) -> Seen:

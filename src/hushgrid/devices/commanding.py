@@ -103,6 +103,7 @@ class Commander:
         command = Command(
             device.to_tell_kw(steering.power_kw), is_stale, lapse.ends_at, lapse.ends_at + GRACE_S
         )
+        command = command._replace(run=device.is_to_run(steering.power_kw))
         if isinstance(device.port.model, ModalBattery):
             command = command._replace(mode=self._note_mode(device, steering, lapse, now))
         else:

@@ -11,6 +11,7 @@
 - While setpoints are only held, the owner's choices count at once, since the market has balanced nothing.
 - A generator's narrowed limits count once a record shows the same imbalance, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
+  In the ramp before an outage it still takes part, and is bid down to zero.
 - After a restart, a setpoint is taken up under the terms of its interval. It is stale while it has to be cut.
 - A hold reads a second bid. A record that comes after it goes back to the first, or is taken up likewise.
 - If the host's time leaps ahead, as after a suspension, then bids, setpoints and readings age as much.
@@ -29,12 +30,14 @@ from functools import partial
 
 import numpy as np
 
+from hushgrid.devices import engine_states
 from hushgrid.devices.adapters.port import PAUSED_S, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import FUSE_SHARE_TO_PLAN_ON, Bidder
 from hushgrid.devices.commanding import GRACE_S, Commander, Lapse, Orders
 from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.engine import Engine, expected_prices
 from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, power_at, to_bids
 from hushgrid.devices.models.solar import Solar
@@ -92,7 +95,7 @@ class Household:
         `rating_of` gives the rating that bids are cut to. A generator, which is public, needs none.
         """
         self._objection, self._pays_fee = objection, pays_fee
-        self._rating_of = rating_of
+        self._rating_of, self._limits = rating_of, limits
         self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes, main_fuse)
         self._commander = Commander(self._bidder, period_s)
         self._devices = self._bidder.devices
@@ -127,6 +130,8 @@ class Household:
         self._late_cars = LateCars(self._bidder)
         self._gaps = Gaps(self._devices)
         self._is_released = False
+        self.out_from = math.inf
+        """The interval from which its generators are to ramp down, by the operator's order."""
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
         self.awaits_fresh = False
@@ -141,11 +146,10 @@ class Household:
     def has_a_failing_generator(self) -> bool:
         """At the latest bid, one could not be read, or did not do as it was told."""
         generators = (device for device in self._devices if device.is_a_generator)
-        return any(each.problem or each.response.strays or each.response.was_far_off for each in generators)
-
-    def take_terms(self, terms: HomeTerms) -> None:
-        """For a household that takes no outlook, and so no fee. It still has its envelope."""
-        self.take_outlook(FIRST_OUTLOOK, replace(terms, fee=0.0))
+        return any(
+            each.problem or each.response.strays or each.response.was_far_off or each.has_tripped
+            for each in generators
+        )
 
     def take_outlook(self, outlook: SignedOutlook, terms: HomeTerms) -> None:
         with self._lock:
@@ -233,7 +237,7 @@ class Household:
 
     def status(self) -> HouseholdStatus:
         with self._lock:
-            devices = {device.name: status_of(device, *self._notes(device)) for device in self._devices}
+            devices = {it.name: status_of(it, self._period_s, *self._notes(it)) for it in self._devices}
             if (latest := self._latest) is None:
                 return HouseholdStatus(None, None, None, 0, devices)
             is_fresh = self._is_fresh() and not any(each.is_resumed for each in self._commander.orders.cut)
@@ -300,6 +304,8 @@ class Household:
         if (latest := self._latest) and latest.interval != setpoints.interval:
             self._imbalance_before_kw = latest.imbalance_kw or 0.0
         self._latest, self._acted_at, self._is_released = setpoints, self._now(), False
+        for device in self._devices:
+            device.is_switched_off = self._is_switched_off()
         self._period_ends_at, self._period_over_at = self._wall() + left_s, self._now() + left_s
         self._set_back = SetBack(self._now, self._wall)
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
@@ -383,7 +389,36 @@ class Household:
         if is_new_interval := self._bid_at > self._judged_at + self._period_s / 2:
             self._judged_at = self._bid_at
             self._gaps.count(self._now())
+        self._start_and_stop(is_new_interval)
         self._make_bids(is_new_interval)
+
+    def _start_and_stop(self, is_new_interval: bool) -> None:
+        out_in = 0 if self._is_switched_off() else self.out_from - self._interval
+        for device in (each for each in self._devices if each.is_a_generator):
+            device.is_ramping_out = self._interval >= self.out_from
+            engine, power_kw = device.port.model, device.port.latest("power_kw")
+            if not (is_new_interval and isinstance(engine, Engine)) or power_kw is None:
+                continue
+            price = self._last_price()
+            gate = engine_states.Gate(
+                self._interval,
+                self._period_s,
+                power_kw,
+                was_loaded=(device.held_kw or 0.0) < 0,
+                is_steered=not (device.is_unsteered or device.port.paused),
+                prices=None if price is None else expected_prices(self._outlook_over(self._period_s), price),
+                out_in=out_in,
+            )
+            device.state = engine_states.at_a_gate(engine, device.state, gate)
+            engine_states.keep(device.port, device.state)
+
+    def _last_price(self) -> float | None:
+        """Returns that of the last interval, if it took part. A shortage has the cap, a surplus the floor."""
+        if (latest := self._latest) is None or latest.interval != self._interval - 1:
+            return None
+        if latest.imbalance_kw:
+            return self._limits[latest.imbalance_kw > 0]
+        return latest.price if _are_fresh(latest) else None
 
     def _make_bids(self, is_new_interval: bool) -> None:
         self._models = self._present_models()

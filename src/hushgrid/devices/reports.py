@@ -5,14 +5,18 @@ import math
 from collections import deque
 from collections.abc import Sequence
 from statistics import fmean
+from typing import Literal
 
 import msgspec
 
+from hushgrid.devices import engine_states
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
-from hushgrid.devices.limits import SAME_KW, Room
+from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Room
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.engine import Engine
+from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.modal_battery import ModalBattery, Mode
 from hushgrid.devices.rooms import Rooms
 
@@ -26,6 +30,14 @@ _GAP_KW = 0.3
 _LASTING_INTERVALS = 3
 
 log = logging.getLogger(__name__)
+
+
+class GeneratorStatus(msgspec.Struct, frozen=True):
+    state: engine_states.Phase | Literal["failing", "paused"]
+    most_kw: float
+    """What it could ramp up to. It is zero unless it is on, and is steered."""
+    free_from: int | None
+    """The interval in which an engine's start time or least time ends."""
 
 
 class DeviceStatus(msgspec.Struct, frozen=True):
@@ -43,6 +55,7 @@ class DeviceStatus(msgspec.Struct, frozen=True):
     """The most that its model asked for, before its home's limits cut that to `bid`."""
     is_resumed: bool = False
     """Its setpoint was taken up late, as after a restart, so `bid` does not explain it."""
+    generator: GeneratorStatus | None = None
 
 
 class HouseholdStatus(msgspec.Struct, frozen=True):
@@ -53,7 +66,7 @@ class HouseholdStatus(msgspec.Struct, frozen=True):
     devices: dict[str, DeviceStatus]
 
 
-def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
+def status_of(device: Appliance, period_s: float, *notes: str | None) -> DeviceStatus:
     bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
     setpoint_kw = None if (command := device.port.command) is None else command.setpoint_kw
     problem = device.problem or device.port.silence or device.response.problem
@@ -61,7 +74,24 @@ def status_of(device: Appliance, *notes: str | None) -> DeviceStatus:
     paused = device.paused or (device.port.paused and command is None and not device.is_meter)
     wished_kw = float(sum(segment.p_max_kw for segment in device.own_bid))
     said = [note for note in notes if note]
-    return DeviceStatus(bid, setpoint_kw, problem, paused, said, mode, wished_kw, device.is_resumed)
+    generator = _generator_status(device, period_s)
+    return DeviceStatus(
+        bid, setpoint_kw, problem, paused, said, mode, wished_kw, device.is_resumed, generator
+    )
+
+
+def _generator_status(device: Appliance, period_s: float) -> GeneratorStatus | None:
+    if not isinstance(model := device.port.model, Generator):
+        return None
+    if device.is_unsteered and not device.has_tripped:
+        return GeneratorStatus("paused" if device.paused else "failing", 0.0, None)
+    is_on = device.is_on and not device.is_switched_off
+    most_kw = min(float(model.max_kw), device.response.gives.cap_kw) * is_on
+    if isinstance(model, Engine) and (state := device.state):
+        return GeneratorStatus(state.phase, most_kw, engine_states.free_from(model, state, period_s))
+    if is_on:
+        return GeneratorStatus("running", most_kw, None)
+    return GeneratorStatus("stopping" if device.port.fixed_kw() < -METER_NOISE_KW else "off", 0.0, None)
 
 
 def why_cut(device: Appliance) -> str:

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from sunspec2.modbus.modbus import ModbusClientException, ModbusClientTCP
+from sunspec2.modbus.modbus import FUNC_READ_HOLDING, FUNC_READ_INPUT, ModbusClientException, ModbusClientTCP
 
 _TIMEOUT_S = 10.0
 _BRIEF_TIMEOUT_S = 1.0
@@ -83,8 +83,9 @@ class Modbus:
         self.dead_ends: set[tuple[int, int]] = set()
         """Each unit and address at which a scan has failed twice, so that the next need wait only once."""
 
-    def read(self, unit: int, address: int, count: int) -> bytes:
-        data: bytes = self._request(unit, self._read_exactly, address, count)
+    def read(self, unit: int, address: int, count: int, is_input: bool = False) -> bytes:
+        function = FUNC_READ_INPUT if is_input else FUNC_READ_HOLDING
+        data: bytes = self._request(unit, self._read_exactly, address, count, function)
         return data
 
     def write(self, unit: int, address: int, data: bytes) -> None:
@@ -104,8 +105,8 @@ class Modbus:
         with self._lock:
             self._client.disconnect()
 
-    def _read_exactly(self, address: int, count: int) -> bytes:
-        data: bytes = self._client.read(address, count)
+    def _read_exactly(self, address: int, count: int, function: int) -> bytes:
+        data: bytes = self._client.read(address, count, function)
         if len(data) != 2 * count:
             raise _Misfit(f"it gave {len(data)} bytes for {count} registers")
         return data

@@ -317,7 +317,7 @@ def _is_running_out(command: Command | None, left_s: float) -> bool:
 def _is_news(command: Command | None, left_s: float, sent: Command | None) -> bool:
     """The times of one that is running out change only with the clock, and it is about to be replaced."""
     if command and sent and _is_running_out(command, left_s):
-        return (command.setpoint_kw, command.stale, command.mode) != (sent.setpoint_kw, sent.stale, sent.mode)
+        return command._replace(ends_at=sent.ends_at, valid_until=sent.valid_until) != sent
     return command != sent
 
 
@@ -332,5 +332,6 @@ def _payload(command: Command | None, left_s: float, is_over: bool) -> bytes:
             "valid_until": command.valid_until,
             "valid_for_s": round(max(0.0, left_s + command.valid_until - command.ends_at), 1),
             **({"mode": command.mode} if command.mode else {}),
+            **({} if command.run is None else {"run": command.run}),
         }
     )

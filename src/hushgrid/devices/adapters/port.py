@@ -85,6 +85,8 @@ class Command(NamedTuple):
     """Unix seconds. Unless renewed by then, the device must go back to its own default."""
     mode: Mode | None = None
     """For a battery that has only modes: the one that it is to be in now."""
+    run: bool | None = None
+    """For an engine: whether it is to be turning, which it must be before it can give power."""
 
 
 class _Given(NamedTuple):

@@ -14,11 +14,12 @@ import msgspec
 
 from hushgrid.devices.adapters.plausible import Doubt, doubts
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW, Port
-from hushgrid.devices.adapters.sources import Source, check_parts, evcc_sources
+from hushgrid.devices.adapters.sources import UNITS, Source, check_parts, evcc_sources
 from hushgrid.devices.adapters.sunlight import Sunlight
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.engine import Engine
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.heat_pump import HeatPump, SwitchedHeatPump
 from hushgrid.devices.models.modal_battery import ModalBattery
@@ -38,12 +39,22 @@ KINDS: dict[str, type[Model]] = {
     "solar": Solar,
     "water_heater": WaterHeater,
 }
+_OF_AN_ENGINE = {*Engine.__struct_fields__} - {*Generator.__struct_fields__}
 _NAME = r"^[A-Za-z0-9_-]{1,48}\Z"
+_REGISTER_TYPES = {
+    "uint16": (">H", 2**16 - 1),
+    "int16": (">h", 2**15 - 1),
+    "uint32": (">I", 2**32 - 1),
+    "int32": (">i", 2**31 - 1),
+    "float32": (">f", 3e38),
+}
+"""The form of each, and the most that it holds."""
 
 log = logging.getLogger(__name__)
 
 Name = Annotated[str, msgspec.Meta(pattern=_NAME)]
 PortNumber = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+Address = Annotated[int, msgspec.Meta(ge=0, le=65534)]
 
 
 class MqttConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -98,6 +109,56 @@ class SunSpecConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Of a meter: -1 if it counts export as positive. None goes by its maker."""
 
 
+class PowerRegister(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    address: Address
+    type: Literal["uint16", "int16", "uint32", "int32", "float32"]
+    unit: Literal["W", "kW", "MW"]
+    scale: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)] = 1.0
+    """A count of 1 stands for so many of that unit."""
+    low_word_first: bool = False
+    input: bool = False
+    """It is an input register, and not a holding register."""
+
+    @property
+    def form(self) -> str:
+        return _REGISTER_TYPES[self.type][0]
+
+    @property
+    def step_kw(self) -> float:
+        return self.scale * UNITS["kw"][self.unit][0]
+
+    @property
+    def most_kw(self) -> float:
+        return _REGISTER_TYPES[self.type][1] * self.step_kw
+
+    @property
+    def holding(self) -> range:
+        """Returns the addresses of the holding registers that it takes."""
+        return range(self.address, self.address + (0 if self.input else 1 if "16" in self.type else 2))
+
+
+class ModbusConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    host: Annotated[str, msgspec.Meta(min_length=1, max_length=253)]
+    output: PowerRegister
+    setpoint: PowerRegister
+    run: Address | None = None
+    heartbeat: Address | None = None
+    port: PortNumber = 502
+    unit: Annotated[int, msgspec.Meta(ge=0, le=255)] = 1
+
+    def __post_init__(self) -> None:
+        if self.setpoint.input:
+            raise ValueError("the setpoint must be in a holding register")
+        used = [
+            *self.output.holding,
+            *self.setpoint.holding,
+            *{self.run} - {None},
+            *{self.heartbeat} - {None},
+        ]
+        if len({*used}) < len(used):
+            raise ValueError("output, setpoint, run and heartbeat must each have registers of their own")
+
+
 class SgReadyConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The label's states are 1 (blocked), 2 (normal), 3 (asked to run) and 4 (told to run)."""
 
@@ -145,6 +206,7 @@ class Wiring(msgspec.Struct, frozen=True):
     preset: str | None = None
     ocpp: ChargerConfig | None = None
     sunspec: SunSpecConfig | None = None
+    modbus: ModbusConfig | None = None
     sg_ready: SgReadyConfig | None = None
     relay: RelayConfig | None = None
     evcc: EvccConfig | None = None
@@ -155,7 +217,7 @@ class Wiring(msgspec.Struct, frozen=True):
 
     @property
     def steered_over_mqtt(self) -> bool:
-        return self.ocpp is None and self.sunspec is None
+        return self.ocpp is None and self.sunspec is None and self.modbus is None
 
     @property
     def switched_topics(self) -> tuple[str, ...]:
@@ -202,10 +264,14 @@ def parse_device(name: str, table: dict[str, Any], where: str) -> Device:
             model_class = SwitchedHeatPump
         if model_class is Battery and (wiring.evcc or "modes" in settings):
             model_class = ModalBattery
+        if model_class is Generator and settings.keys() & _OF_AN_ENGINE:
+            model_class = Engine
         model: Model = msgspec.convert(settings, model_class)
     except msgspec.ValidationError as error:
         raise BadInput(f"{where}: {error}") from error
     report(doubts(model), where)
+    if wiring.modbus and isinstance(model, Generator):
+        _check_registers(wiring.modbus, model, where)
     readings = [*model.readings(), *(PHASE_AMPS + PHASE_KW if isinstance(model, BaseLoad) else ())]
     if "power_kw" not in readings:
         raise BadInput(f"{where}: the readings of {wiring.kind} must include power_kw")
@@ -241,7 +307,26 @@ def report(found: Iterable[Doubt], where: str) -> None:
         log.warning("%s: %s", where, doubt.text)
 
 
+def _check_registers(config: ModbusConfig, model: Generator, where: str) -> None:
+    for name, register in ("output", config.output), ("setpoint", config.setpoint):
+        if register.most_kw < model.max_kw or (
+            register.type != "float32" and register.step_kw > model.max_kw / 50
+        ):
+            raise BadInput(
+                f"{where}: modbus.{name} holds up to {register.most_kw:g} kW in steps of "
+                f"{register.step_kw:g}, which does not suit max_kw. Check its type, unit and scale"
+            )
+    if isinstance(model, Engine) and config.run is None:
+        raise BadInput(f"{where}: give modbus.run, the register that starts and stops it")
+    if not isinstance(model, Engine) and config.run is not None:
+        raise BadInput(f"{where}: only a generator with a start_cost starts and stops, so remove modbus.run")
+
+
 def _check_kind(wiring: Wiring, where: str) -> None:
+    if wiring.modbus is not None and wiring.kind != "generator":
+        raise BadInput(f'{where}: only kind = "generator" can have a modbus table')
+    if wiring.modbus is not None and (wiring.topics or wiring.preset):
+        raise BadInput(f"{where}: its registers give its reading, so remove topics and preset")
     if wiring.sunspec is not None and wiring.kind not in ("base", "battery", "solar"):
         raise BadInput(f'{where}: only kind = "base", "battery" or "solar" can have a sunspec table')
     if wiring.sunspec is not None and wiring.sunspec.sign and wiring.kind != "base":

@@ -12,11 +12,13 @@ import math
 import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
+from functools import cache
 from typing import Any, NamedTuple
 
 import msgspec
 
 from hushgrid.devices.adapters.modbus import Modbus
+from hushgrid.devices.adapters.plant_registers import PlantLink
 from hushgrid.devices.adapters.port import PHASE_AMPS, POLL_S, DeviceProblem, uptime
 from hushgrid.devices.adapters.settings import Device, SunSpecConfig
 from hushgrid.devices.adapters.sunspec_models import Models, in_short
@@ -60,11 +62,16 @@ def _tables(registers: Registers) -> list[dict[str, Any]]:
     return tables
 
 
-def links_to(devices: Sequence[Device]) -> list["SunSpecLink"]:
-    """One for each SunSpec device among those. Those at one address share a connection."""
-    wired = [(config, device) for device in devices if (config := device.wiring.sunspec)]
-    connections = {(config.host, config.port): Modbus(config.host, config.port) for config, _ in wired}
-    return [SunSpecLink(config, device, connections[config.host, config.port]) for config, device in wired]
+def links_to(devices: Sequence[Device]) -> list["SunSpecLink | PlantLink"]:
+    """One for each Modbus device among those. Those at one address share a connection."""
+    connection = cache(Modbus)
+    links: list[SunSpecLink | PlantLink] = []
+    for device in devices:
+        if config := device.wiring.sunspec:
+            links.append(SunSpecLink(config, device, connection(config.host, config.port)))
+        if plant := device.wiring.modbus:
+            links.append(PlantLink(plant, device, connection(plant.host, plant.port)))
+    return links
 
 
 class _Scanned(NamedTuple):

@@ -52,6 +52,8 @@ class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_kw: NotNegative = 0.0
     cost: CostCurve | None = None
     bands: tuple[Band, ...] = ()
+    ramp_down_kw_per_min: Positive | None = None
+    """If it differs from the ramp up."""
 
     def __post_init__(self) -> None:
         if (self.cost is None) == (not self.bands):
@@ -64,25 +66,46 @@ class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.bands and np.any(self.bands[-1].up_to_kw != self.max_kw):
             raise ValueError("the last band must end at max_kw")
 
+    @property
+    def down_kw_per_min(self) -> Numbers:
+        return self.ramp_kw_per_min if self.ramp_down_kw_per_min is None else self.ramp_down_kw_per_min
+
     def readings(self) -> Ranges:
         return {"power_kw": (-METER_SLACK * self.max_kw, 0.1 * self.max_kw)}
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
         output_kw = np.maximum(-reading["power_kw"], 0.0)
-        reach_kw = self.ramp_kw_per_min * 60 * max(0.0, outlook.interval_h - outlook.age_h("power_kw"))
-        low_kw = np.clip(self.min_kw, output_kw - reach_kw, output_kw + reach_kw)
-        high_kw = np.clip(self.max_kw, output_kw - reach_kw, output_kw + reach_kw)
+        minutes, age_min = 60 * outlook.interval_h, 60 * outlook.age_h("power_kw")
+        up_kw = np.maximum(0.0, self.ramp_kw_per_min * minutes - self.down_kw_per_min * age_min)
+        down_kw = np.maximum(0.0, self.down_kw_per_min * minutes - self.ramp_kw_per_min * age_min)
+        low_kw = np.clip(self.min_kw * outlook.is_on, output_kw - down_kw, output_kw + up_kw)
+        high_kw = np.clip(self.max_kw * outlook.is_on, output_kw - down_kw, output_kw + up_kw)
+        if not outlook.is_on:
+            return self._offer(low_kw, high_kw)
         if outlook.shortage_at is not None:
             far_kw = self._output_kw(np.nextafter(outlook.shortage_at, np.inf))
-            wanted_kw = np.minimum(output_kw + reach_kw / 2, far_kw - reach_kw)
+            wanted_kw = np.minimum(output_kw + up_kw / 2, far_kw - up_kw)
             low_kw = np.clip(wanted_kw, low_kw, low_kw + outlook.room_kw)
         if outlook.surplus_at is not None:
             far_kw = self._output_kw(outlook.surplus_at)
-            wanted_kw = np.maximum(output_kw - reach_kw / 2, far_kw + reach_kw)
+            wanted_kw = np.maximum(output_kw - down_kw / 2, far_kw + down_kw)
             high_kw = np.clip(wanted_kw, high_kw - outlook.room_kw, high_kw)
         return self._offer(low_kw, high_kw)
 
-    def _output_kw(self, price: float) -> Numbers:
+    def margin_an_hour(self, prices: Numbers) -> Numbers:
+        """Returns what it earns beyond its costs while it runs, at its best output for each price."""
+        output_kw = self._output_kw(prices)
+        return prices * output_kw / 1000 - self.cost_an_hour(output_kw)
+
+    def cost_an_hour(self, output_kw: Numbers) -> Numbers:
+        if self.cost is not None:
+            return self.cost.marginal(output_kw / 2) * output_kw / 1000
+        return (
+            sum((step.p_max_kw - step.p_min_kw) * step.price_lo for step in self._offer(0.0, output_kw))
+            / 1000
+        )
+
+    def _output_kw(self, price: Numbers) -> Numbers:
         """At that price, if it had no ramp limit."""
         output_kw: Numbers = 0.0
         for most_kw, least_kw, *prices in self._offer(self.min_kw, self.max_kw):

@@ -80,6 +80,8 @@ class Outlook(NamedTuple):
     """The price cap, while a shortage lasts."""
     surplus_at: float | None = None
     """The price floor, while a surplus lasts."""
+    is_on: bool = True
+    """For a generator: it is to give power. Otherwise it is bid down to zero."""
     starts_at: float = 0.0
     read_at: Mapping[str, float] = {}
     """When each reading was taken, in seconds on the same clock as `starts_at`."""

@@ -15,3 +15,4 @@ from hushgrid.protocol.messages.passes import *  # noqa: F403
 from hushgrid.protocol.messages.receipts import *  # noqa: F403
 from hushgrid.protocol.messages.steps import *  # noqa: F403
 from hushgrid.protocol.messages.totals import *  # noqa: F403
+from hushgrid.protocol.messages.units import *  # noqa: F403

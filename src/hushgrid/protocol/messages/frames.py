@@ -17,6 +17,7 @@ from hushgrid.protocol.messages.outer import OuterFromHosts, OuterMessage
 from hushgrid.protocol.messages.passes import PassFromHosts, PassMessage, Prepare
 from hushgrid.protocol.messages.receipts import CheckReceipts, ReceiptsChecked
 from hushgrid.protocol.messages.steps import AskSteps, Steps
+from hushgrid.protocol.messages.units import Units
 from hushgrid.system.later_additions import Tagged, decode_known
 
 OUTER = 10
@@ -37,8 +38,8 @@ BetweenServers = (
     | Workers
 )
 """Servers upgrade one at a time, so these keep the rules of `outer` too."""
-Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps | AskClock | Clock
-SentByHosts = OuterFromHosts | PassFromHosts | Steps | AskClock | Clock
+Message = OuterMessage | BetweenServers | PassMessage | AskSteps | Steps | AskClock | Clock | Units
+SentByHosts = OuterFromHosts | PassFromHosts | Steps | AskClock | Clock | Units
 """None of these takes much more memory than its bytes. Some of the operator's do."""
 
 _NUMBERS_BY_KIND = {kind: IN_A_PASS if issubclass(kind, PassMessage) else OUTER for kind in get_args(Message)}

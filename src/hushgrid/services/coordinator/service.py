@@ -20,10 +20,10 @@ from hushgrid.protocol.world import Node, World
 from hushgrid.services.console_process import console_beside
 from hushgrid.services.coordinator.checked_store import CheckedStore
 from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
-from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid.services.coordinator.meter import MqttMeter
 from hushgrid.services.coordinator.mirroring import mirroring
 from hushgrid.services.coordinator.timekeeper import storing_times
+from hushgrid.services.coordinator.units import CoordinatorWithUnits
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.services.saved_copies import SAVE_EVERY_S, SavedCopies
 from hushgrid.system.errors import BadInput
@@ -66,7 +66,7 @@ def serve(
             stack.callback(meter.stop)
 
         def build(world: World) -> Node:
-            node = Coordinator(
+            node = CoordinatorWithUnits(
                 world,
                 config.number,
                 runtime.membership,
@@ -124,7 +124,7 @@ def _sites(directory: Directory) -> dict[str, object]:
 def _write_health(
     config: CoordinatorConfig,
     runtime: Runtime,
-    coordinator: Coordinator,
+    coordinator: CoordinatorWithUnits,
     meter: MqttMeter | None,
     posts: Posts,
 ) -> None:
@@ -153,6 +153,7 @@ def _write_health(
         **_sites(directory),
         "gossip_unused": gossip_unused,
         "generators": directory.generators,
+        "units": coordinator.units,
         "homes_needed": homes_needed(fleet.min_homes, fleet.min_share, counted),
         "min_homes": fleet.min_homes,
         "lowered_share": lowered,

@@ -108,6 +108,11 @@ def load_home(path: Path, asks_later: bool = False) -> HomeConfig:
             if part in addresses:
                 raise BadInput(f"{where}: another device of its kind has that sunspec address")
             addresses.add(part)
+        if (plant := device.wiring.modbus) is not None:
+            register = plant.host, plant.port, plant.unit, str(plant.setpoint.address)
+            if register in addresses:
+                raise BadInput(f"{where}: another generator has its setpoint in that register")
+            addresses.add(register)
         if isinstance(device.port.model, BaseLoad):
             is_by_the_fuse = "max_kw" not in file.devices[device.name] and fuse_kw < math.inf
             most_kw = math.inf if is_by_the_fuse else device.port.ranges["power_kw"][1]

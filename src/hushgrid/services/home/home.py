@@ -23,6 +23,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.record import Record
+from hushgrid.protocol.signing import outlook_for
 from hushgrid.protocol.world import Membership, Node, World
 from hushgrid.services.home import reasons
 from hushgrid.services.home.chore import Chore
@@ -39,6 +40,7 @@ from hushgrid.services.home.status import (
     sitting_out,
 )
 from hushgrid.services.home.traffic import CountingWorld
+from hushgrid.services.home.units import LOOK_EVERY_S, UnitReports
 from hushgrid.services.host.host import Host
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.services.host.journal_entry import Damaged
@@ -81,6 +83,8 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             traits=traits_of([device.port.model for device in config.devices]),
         )
         home.start()
+        if any(isinstance(device.port.model, Generator) for device in config.devices):
+            runtime.every(LOOK_EVERY_S, home.report_units)
         homes.append(home)
         return home.host
 
@@ -112,6 +116,7 @@ class _Home:
         self.world = CountingWorld(runtime, config.host.peer)
         self._started_at = runtime.now()
         self._ports = ports
+        self._units = UnitReports(ports)
         self._reach = runtime.reach
         self._noting, self._showing = Chore("notes"), Chore("status")
         self._choices = Choices(
@@ -186,7 +191,7 @@ class _Home:
         self.adapters.await_first_readings()
         self.adapters.catch_up()
         if not self.take_outlook:
-            self._household.take_terms(self._membership.fleet.terms_at(interval))
+            self._read_the_record(interval)
         self._apply_opt_out(interval)
         opts_out = self._is_paused and self._events.has_one_in(interval)
         self._choices_at_gate = self._choices.values()
@@ -235,6 +240,12 @@ class _Home:
         self._note(setpoints)
         self._household.resume(setpoints, lasts_s)
 
+    def report_units(self) -> None:
+        """Call on the node's thread."""
+        is_public = self._is_public(self.host.device.agents)
+        if is_public and (units := self._units.due(self._status.household, self.world.now())):
+            self.world.send([peer for peer in self.host.linked if peer.role == "coordinator"], units)
+
     def close(self) -> None:
         self._household.release()
         self.adapters.close()
@@ -274,7 +285,12 @@ class _Home:
         if self.take_outlook:
             self.take_outlook(saved.outlook if saved and saved.outlook else FIRST_OUTLOOK, terms)
         else:
-            self._household.take_terms(terms)
+            self._read_the_record(interval)
+
+    def _read_the_record(self, interval: int) -> None:
+        """Generators alone pay no fee and hide in no crowd, so any signed outlook will do for them."""
+        outlook = outlook_for(interval, self.host.newest_record[0], self._membership)
+        self._household.take_outlook(outlook, replace(self._membership.fleet.terms_at(interval), fee=0.0))
 
     def _left_s(self, interval: int) -> float | None:
         """None unless our clock, which may be wrong, says that this interval is under way."""

@@ -142,6 +142,7 @@ def describe(status: HomeStatus) -> str:
         setpoint = "own default" if device.setpoint_kw is None else f"{device.setpoint_kw:+.2f} kW"
         lines.append(f"  {name:<12} {setpoint:>12}   bid: {describe_bid(device)}")
         lines += [f"  {'':<12} mode: {device.mode}"] if device.mode else []
+        lines += [f"  {'':<12} state: {device.generator.state}"] if device.generator else []
         if device.problem:
             lines.append(f"  {'':<12} PROBLEM: {device.problem}")
         lines += [f"  {'':<12} NOTE: {note}" for note in device.notes]

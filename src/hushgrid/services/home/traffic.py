@@ -39,6 +39,7 @@ NAMES: dict[type, str] = {
     m.Estimate: "estimate of the sealed total",
     m.Ratio: "ratio",
     m.Steps: "generator's next step",
+    m.Units: "generator's state and output",
     m.AskMasses: "request for the ratio",
 }
 """What its owner is told of each kind that a host sends."""

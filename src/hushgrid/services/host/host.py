@@ -5,6 +5,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import peers
 from hushgrid.market.own_prices import OwnPrices
 from hushgrid.market.setpoints import Setpoints
@@ -57,6 +58,8 @@ class Host(Driver):
         """The newest that its devices worked out."""
         self.protocol_problem: str | None = None
         """Why it sits out, if its release does not speak the protocol of its cell's pass."""
+        self.linked: set[Peer] = set()
+        """The servers that it is connected to."""
         self._entries = entries = Entries(journal, world)
         self._bidding = Bidding(entries, equipment, world, membership, take_outlook)
         last_told = last_told or LastTold()
@@ -89,6 +92,14 @@ class Host(Driver):
         """And why it was refused, if it was."""
         memory = self._store.state.memory
         return memory.head, memory.fault
+
+    def connected(self, peer: Peer) -> None:
+        self.linked.add(peer)
+        super().connected(peer)
+
+    def disconnected(self, peer: Peer) -> None:
+        self.linked.discard(peer)
+        super().disconnected(peer)
 
     def poll(self) -> float:
         wake_in_s = super().poll()

@@ -25,6 +25,7 @@ MEANINGS = {
     "ratio": "A scrambled total of all homes, passed on so that each can check the price.",
     "request for the ratio": "Asks a neighbour for the total of all homes.",
     "generator's next step": "Says how far a generator will move, while power is short or in surplus.",
+    "generator's state and output": "Tells the operator what a generator that is enrolled as one is doing.",
     "proof": (
         "Shows that your home's figures are within its limit, without showing the figures. "
         "It also carries your kinds of device, which only the auditor can read."

@@ -28,6 +28,12 @@ _TAKES_NO_CHARGE = (
     "It is offered power and takes none, so it is probably full. If not, check whether it has a timer of its "
     "own, or ask whoever set it up to raise its least current, `min_amps`."
 )
+_WHY_IT_GIVES = {
+    "off": "It is off, until a start would pay and it is free to make one.",
+    "starting": "It is starting, as the prices ahead will pay for that.",
+    "stopping": "It is ramping down to stop.",
+    "tripped": "It stopped by itself, or did not start. It will be tried again after a rest.",
+}
 _WHY_LET_GO: dict[SmartControl, str] = {
     "paused": "Smart control is paused, so it follows its own settings.",
     "opted out": "You have opted out of this peak event, so it follows its own settings.",
@@ -190,6 +196,8 @@ def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
             if is_turned_down
             else "It is free to make all that it can from the sun."
         )
+    if generator := seen.status.generator:
+        return _WHY_IT_GIVES.get(generator.state, "It gives what pays at this price, within its limits.")
     if seen.has_a_new_choice:
         return _NEW_CHOICE
     is_hurried = isinstance(model, Car) and model.charge_now
