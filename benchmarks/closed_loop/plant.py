@@ -44,6 +44,9 @@ class _Owners:
         owns = (self._random.random(day.agents) < share) & (np.arange(day.agents) < day.homes)
         self.agents = agents[owns[agents]]
 
+    def draw_anew(self, *stream: int) -> None:
+        self._random = np.random.default_rng([self._day.seed, *stream])
+
     def uniform(self, low: float, high: float) -> Floats:
         return self._random.uniform(low, high, self._day.agents)[self.agents]
 
@@ -107,7 +110,7 @@ class Batteries:
 class Houses:
     def __init__(self, day: Day, agents: Index) -> None:
         owners = _Owners(day, agents, 3, 0.45)
-        self.agents, self._day = owners.agents, day
+        self.agents, self.day = owners.agents, day
         min_c, loss = owners.uniform(18.5, 20), owners.uniform(0.1, 0.25)
         self.model = HeatPump(
             max_kw=loss * owners.uniform(11, 15),
@@ -121,14 +124,14 @@ class Houses:
         self.indoor_c = min_c + owners.uniform(0.3, 0.7) * (self.model.max_c - min_c)
 
     def reading(self, interval: int) -> Reading:
-        return {"indoor_c": self.indoor_c, "outdoor_c": self._day.outdoor_c(self._day.hour(interval))}
+        return {"indoor_c": self.indoor_c, "outdoor_c": self.day.outdoor_c(self.day.hour(interval))}
 
     def step(self, interval: int, power_kw: Floats) -> Breaches:
-        model, substeps = self.model, max(1, round(self._day.interval_h / _SUBSTEP_H))
-        step_h, course_c = self._day.interval_h / substeps, []
-        for hour in self._day.hour(interval) + step_h * np.arange(substeps):
+        model, substeps = self.model, max(1, round(self.day.interval_h / _SUBSTEP_H))
+        step_h, course_c = self.day.interval_h / substeps, []
+        for hour in self.day.hour(interval) + step_h * np.arange(substeps):
             gain_kw = model.cop * power_kw - self.true_loss_kw_per_c * (
-                self.indoor_c - self._day.outdoor_c(hour)
+                self.indoor_c - self.day.outdoor_c(hour)
             )
             self.indoor_c = self.indoor_c + gain_kw * step_h / model.mass_kwh_per_c
             course_c.append(self.indoor_c)
@@ -140,34 +143,37 @@ class Houses:
 
 
 class Cars:
-    def __init__(self, day: Day, agents: Index) -> None:
+    def __init__(self, day: Day, agents: Index, trip: int = 0) -> None:
+        """With another `trip`, the same cars come and go at other times, and need another charge."""
         owners = _Owners(day, agents, 4, 0.3)
         self.agents, self._day = owners.agents, day
         self.model = Car(max_amps=np.where(owners.uniform(0, 1) < 0.7, 32.0, 16.0))
         self.full_kw = self.model.max_amps * self.model.kw_per_amp
-        self._arrives_h = np.clip(owners.normal(18.25, 1.5), 13, 23)
+        if trip:
+            owners.draw_anew(4, trip)
+        self.arrives_h = np.clip(owners.normal(18.25, 1.5), 13, 23)
         # One in ten goes out again the same evening, with hardly any slack.
         overnight_h, evening_h = (
             np.clip(owners.normal(31.25, 1), 28, 35),
-            self._arrives_h + owners.uniform(2, 4),
+            self.arrives_h + owners.uniform(2, 4),
         )
-        self._leaves_h = np.where(owners.uniform(0, 1) < 0.1, evening_h, overnight_h)
-        possible_kwh = self.full_kw * (self._leaves_h - self._arrives_h - day.interval_h)
+        self.leaves_h = np.where(owners.uniform(0, 1) < 0.1, evening_h, overnight_h)
+        possible_kwh = self.full_kw * (self.leaves_h - self.arrives_h - day.interval_h)
         self.needed_kwh = np.minimum(np.exp(owners.normal(2.3, 0.6)), 0.95 * possible_kwh)
 
     def reading(self, interval: int) -> Reading:
         hour = self._day.hour(interval)
-        at_home = (self._arrives_h <= hour) & (hour < self._leaves_h)
-        return {"needed_kwh": np.maximum(self.needed_kwh, 0) * at_home, "leaves_in_h": self._leaves_h - hour}
+        at_home = (self.arrives_h <= hour) & (hour < self.leaves_h)
+        return {"needed_kwh": np.maximum(self.needed_kwh, 0) * at_home, "leaves_in_h": self.leaves_h - hour}
 
     def step(self, interval: int, power_kw: Floats) -> Breaches:
         hour, interval_h = self._day.hour(interval), self._day.interval_h
-        at_home_h = np.clip(self._leaves_h - hour, 0, interval_h) * (self._arrives_h <= hour)
+        at_home_h = np.clip(self.leaves_h - hour, 0, interval_h) * (self.arrives_h <= hour)
         amps, share = self.model.current(power_kw)
         drawn_kwh = amps * self.model.kw_per_amp * np.minimum(share * interval_h, at_home_h)
         self.needed_kwh = self.needed_kwh - drawn_kwh
         return {
-            "car not ready, kWh": np.where(self._leaves_h <= hour + interval_h, self.needed_kwh, 0.0),
+            "car not ready, kWh": np.where(self.leaves_h <= hour + interval_h, self.needed_kwh, 0.0),
             "charger beyond its rating, kW": np.maximum(-power_kw, power_kw - self.full_kw),
             "charging an absent car, kW": np.where(at_home_h > 0, 0.0, power_kw),
         }

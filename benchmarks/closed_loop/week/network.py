@@ -31,7 +31,14 @@ _REPLACED = ("Air_", "Soil_", "HLS_")
 
 
 class Network:
-    def __init__(self, grid: str, seed: int, in_step: bool = False) -> None:
+    def __init__(
+        self,
+        grid: str,
+        seed: int,
+        in_step: bool = False,
+        first_day: int = _FIRST_DAY,
+        intervals: int = INTERVALS,
+    ) -> None:
         self.seed = seed
         self._net = net = simbench.get_simbench_net(f"1-MVLV-{grid}-all-2-sw")
         is_household = net.load.profile.str.startswith("H0")
@@ -53,9 +60,9 @@ class Network:
         self._home_roofs, self._other_roofs = (
             self._weights(roofs[own], "p_mw") for own in (at_home, ~at_home)
         )
-        quarters = 4 * (24 * _FIRST_DAY + FIRST_HOUR) + np.arange(INTERVALS + 2) / 3
+        quarters = 4 * (24 * first_day + FIRST_HOUR) + np.arange(intervals + 2) / 3
         self._profiles = np.column_stack(
-            [np.interp(quarters, np.arange(len(each)), each) for each in self._year.T]
+            [np.interp(quarters % len(each), np.arange(len(each)), each) for each in self._year.T]
         )
         for table in net.load, net.sgen, net.storage:
             table.drop(table.index, inplace=True)
@@ -70,6 +77,10 @@ class Network:
             used = by_home.any(axis=0)
             arrays += [self._profiles[:, used], by_home[:, used]]
         return District(*arrays, self.seed)
+
+    def others_kw(self) -> Floats:
+        """The net load outside the market at each gate, with no losses."""
+        return self._profiles @ np.asarray((self._businesses - self._other_roofs).sum(axis=0)).ravel()
 
     def flow(self, interval: int, home_kw: Floats) -> tuple[float, float, Floats]:
         """The import, the load outside the market, and each transformer's loading in percent."""

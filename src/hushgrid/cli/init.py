@@ -24,6 +24,7 @@ from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.fleet.ledger_access import CLIENTS_FILES
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.market.shaping import USUAL_RAMP_PRICE, USUAL_RAMP_SHARE
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.services.coordinator.config import NO_LIMIT_KW, GridConfig
 from hushgrid.system.errors import BadInput
@@ -40,6 +41,8 @@ _GRID_FLAGS = {
     "peak_price": "per MWh (default 400)",
     "export_spread": "export earns this much less than the wholesale price (default 5)",
     "wholesale_price": "per MWh, wherever none has been posted (default 100)",
+    "ramp_kw": "the import's largest step between two intervals (default: a twentieth of the limit; 0: any)",
+    "ramp_price": f"per MWh, for a larger step (default {USUAL_RAMP_PRICE:g})",
 }
 _NO_CONNECTION = (
     "say how the market meets the grid, since that sets its price: give --island if it has no connection, or "
@@ -159,7 +162,9 @@ def _grid(arguments: argparse.Namespace) -> GridConfig | None:
     limit_kw = given.get("limit_kw", NO_LIMIT_KW)
     usual = dict.fromkeys(("limit_kw", "target_kw", "export_limit_kw"), limit_kw)
     terms = usual | {"peak_price": 400.0, "export_spread": 5.0} | given
-    range_kw = min(_METER_RANGE * max(limit_kw, terms["export_limit_kw"]) or MAX_AGENT_KW, MAX_AGENT_KW)
+    size_kw = max(limit_kw, terms["export_limit_kw"])
+    terms.setdefault("ramp_kw", USUAL_RAMP_SHARE * size_kw)
+    range_kw = min(_METER_RANGE * size_kw or MAX_AGENT_KW, MAX_AGENT_KW)
     try:
         return msgspec.convert(terms | {"meter_range_kw": range_kw}, GridConfig)
     except msgspec.ValidationError as error:

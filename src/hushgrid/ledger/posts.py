@@ -175,8 +175,9 @@ class Posts:
     def _with(self, stored: Stored, post: Post, signed: Signed) -> Stored:
         """The operator's next prices or order end an alarm that asked for them."""
         posts = standing((*stored.posts, signed))[1]
-        if post.prices and sum(len(each.body) + len(each.certificate) for each in posts) > MOST_POST_BYTES:
-            raise OverflowError("Too many posts of prices are waiting for their gates")
+        is_full = sum(len(each.body) + len(each.certificate) for each in posts) > MOST_POST_BYTES
+        if is_full and (post.prices or post.nominations):
+            raise OverflowError(f"Too many posts of {post.kind} are waiting for their gates")
         return Stored(
             posts,
             was_damaged=stored.was_damaged and post.kind == "reading",
@@ -226,11 +227,13 @@ class Posts:
         if was_damaged and not (self._last and self._last[1].stored.was_damaged):
             log.warning("something that was posted beside the ledger is damaged or forged, and is not used")
         stored = Stored(posts, was_damaged, revoked, found.restored)
+        stolen_keys = len(directory.charter.stolen_keys)
         posted = replace(
             posted,
             was_damaged=was_damaged,
             revoked=doubted | revoked,
             restored=found.restored,
-            price_posts=PricePosts(tuple(stored.price_posts()), len(directory.charter.stolen_keys)),
+            price_posts=PricePosts(tuple(stored.price_posts()), stolen_keys),
+            nomination_posts=PricePosts(tuple(stored.nomination_posts()), stolen_keys),
         )
         return _View(stored, posted)

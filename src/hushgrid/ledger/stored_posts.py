@@ -76,6 +76,12 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
                 Stretch.posted_at(span.first, span.end, each.at) for span in post_in(each).prices
             )
 
+    def nomination_posts(self) -> Iterator[Stretch]:
+        for each in self.posts:
+            yield from joined(
+                Stretch.posted_at(span.first, span.end, each.at) for span in post_in(each).nominations
+            )
+
     def _priced_at(self) -> float:
         return max((each.at for each in self.posts if post_in(each).prices), default=float("-inf"))
 

@@ -3,6 +3,7 @@
 It has a fixed *residual*, which is the load that nobody schedules. It sells up to the target at the wholesale
 price, up to the limit at a premium, and without limit at the cap. It buys up to the export limit a little
 under the wholesale price, and without limit at the floor. So some price always balances the market.
+A ramp limit and a nomination add further steps: see `shaping`.
 
 It takes no part in the consensus. Whoever holds a total of the fleet adds this bid to it.
 """
@@ -10,6 +11,7 @@ It takes no part in the consensus. Whoever holds a total of the fleet adds this 
 import dataclasses
 import math
 from functools import lru_cache
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -17,6 +19,7 @@ import numpy as np
 
 from hushgrid.market.bracket import Bracket, bracket_between
 from hushgrid.market.price_grid import price_grid
+from hushgrid.market.shaping import Shape
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE, Floats, Limits
 
 UNLIMITED_KW = 1e9
@@ -24,6 +27,7 @@ UNLIMITED_KW = 1e9
 RESIDUAL_STEP_KW = 100.0
 """It hides the homes that were left out. journal/design/coarse-residual.md measures smaller steps."""
 _DIGITS = 6
+_SLACK_KW = 10**-_DIGITS
 
 Row = tuple[int, str, float, float, float, float]
 """With the fields of `bids.Row`. A coordinator may not import that module."""
@@ -73,7 +77,7 @@ class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return reading_kw is not None and abs(reading_kw) <= self.meter_range_kw
 
 
-class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """One interval's. Its power is the residual less the import, so positive for consumption."""
 
     terms: Terms
@@ -81,15 +85,16 @@ class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     residual_kw: float = 0.0
     meter_stale: bool = False
     """The meter was silent, or its reading absurd, so the residual is an older one."""
+    shape: Shape | None = None
 
     def rows(self, limits: Limits, agent: int = 0, unlimited_kw: float = UNLIMITED_KW) -> list[Row]:
         """Its devices are `residual` and `grid`. The power of `grid` is the import, negated."""
         terms, (floor, cap) = self.terms, limits
         steps = [
             (0.0 if terms.island else unlimited_kw, 0.0, floor),
-            (terms.export_limit_kw, 0.0, self.wholesale_price - terms.export_spread),
-            (0.0, -terms.target_kw, self.wholesale_price),
-            (0.0, terms.target_kw - terms.limit_kw, self.wholesale_price + terms.peak_price),
+            *self._steps(-terms.export_limit_kw, 0.0, self.wholesale_price - terms.export_spread),
+            *self._steps(0.0, terms.target_kw, self.wholesale_price),
+            *self._steps(terms.target_kw, terms.limit_kw, self.wholesale_price + terms.peak_price),
             (0.0, -unlimited_kw, cap),
         ]
         rows = [(agent, "residual", self.residual_kw, self.residual_kw, 0.0, 0.0)]
@@ -98,9 +103,23 @@ class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             rows.append((agent, "grid", most_kw, least_kw, clipped, clipped))
         return rows
 
+    def _steps(self, from_kw: float, to_kw: float, price: float) -> list[tuple[float, float, float]]:
+        """Cuts one stretch of import at the bands' edges. No band keeps the import above the target."""
+        rises, residual_kw = [], self.residual_kw
+        for band in self.shape.bands if self.shape else ():
+            rises.append((min(band.low_kw + residual_kw, self.terms.target_kw), -band.down_price, 0.0))
+            rises.append((band.high_kw + residual_kw, 0.0, band.up_price))
+        edges_kw = [from_kw, *sorted({kw for kw, _, _ in rises if from_kw < kw < to_kw}), to_kw]
+        steps = []
+        for low_kw, high_kw in pairwise(edges_kw):
+            own_price = price + math.fsum(below if low_kw < kw else above for kw, below, above in rises)
+            width_kw = high_kw - low_kw
+            steps.append((width_kw, 0.0, own_price) if from_kw < 0 else (0.0, -width_kw, own_price))
+        return steps
+
     def power_kw(self, price: float, limits: Limits) -> float:
         """At a step's own price, its upper end. Only a price beyond the cap is past the step at the cap."""
-        return math.fsum(least if price > step else most for _, _, most, least, step, _ in self.rows(limits))
+        return _power_kw(self.rows(limits), price)
 
     def import_kw(self, price_lo: float, price_hi: float, fill: float, limits: Limits) -> float:
         """By a record's bracket and fill, as a device finds its setpoint. Negative for export."""
@@ -122,9 +141,18 @@ class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             "wholesale_price": self.wholesale_price,
             "residual_kw": self.residual_kw,
             "meter_stale": self.meter_stale,
+            "shape": self.shape,
             "import_kw": import_kw,
             "over_limit_kw": self.terms.over_limit_kw(import_kw),
         }
+
+
+def _power_kw(rows: list[Row], price: float) -> float:
+    return math.fsum(least if price > step else most for _, _, most, least, step, _ in rows)
+
+
+def coarse_kw(exact_kw: float) -> float:
+    return RESIDUAL_STEP_KW * round(exact_kw / RESIDUAL_STEP_KW)
 
 
 def ends_kw(bid: GridBid | None, bracket: Bracket, limits: Limits) -> tuple[float, float]:
@@ -150,8 +178,7 @@ def with_a_coarse_residual(
     The exact residual shows what the homes that were left out draw. It is rounded only where the grid takes
     up the difference, at the same two prices and within its limits. Otherwise both are returned as they are.
     """
-    coarse_kw = RESIDUAL_STEP_KW * round(bid.residual_kw / RESIDUAL_STEP_KW)
-    coarse = msgspec.structs.replace(bid, residual_kw=coarse_kw)
+    coarse = msgspec.structs.replace(bid, residual_kw=coarse_kw(bid.residual_kw))
     market = with_grid(bracket, coarse, limits)
     if min(market.total_lo_kw, -market.total_hi_kw) <= bound_kw:
         return bid, bracket
@@ -159,7 +186,7 @@ def with_a_coarse_residual(
     assert due
     moved = dataclasses.replace(bracket, price=due.price, fill=due.fill)
     least_kw, most_kw = (bid.residual_kw - end_kw for end_kw in ends_kw(bid, bracket, limits))
-    is_taken_up = least_kw <= moved.net_kw + bid.residual_kw <= most_kw
+    is_taken_up = least_kw - _SLACK_KW <= moved.net_kw + bid.residual_kw <= most_kw + _SLACK_KW
     is_within_limits = not any(map(bid.terms.over_limit_kw, (least_kw, most_kw)))
     return (coarse, moved) if is_taken_up and is_within_limits else (bid, bracket)
 
@@ -189,10 +216,11 @@ def curve_kw(bid: GridBid | None, limits: Limits) -> Floats:
     """Its power at each price of the public grid. Zero if there is no bid."""
     curve = np.zeros(len(price_grid(limits)))
     if bid:
-        steps = np.array([row[4] for row in bid.rows(limits)])
+        rows = bid.rows(limits)
+        steps = np.array([row[4] for row in rows])
         _, first, between = np.unique(
             np.searchsorted(np.sort(steps), price_grid(limits)), return_index=True, return_inverse=True
         )
-        curve = np.array([bid.power_kw(price, limits) for price in price_grid(limits)[first]])[between]
+        curve = np.array([_power_kw(rows, price) for price in price_grid(limits)[first]])[between]
     curve.flags.writeable = False
     return curve

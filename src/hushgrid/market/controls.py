@@ -18,16 +18,17 @@ from typing import Annotated, Any, Literal, Self
 import msgspec
 
 from hushgrid.market.bracket import Bracket
-from hushgrid.market.connection import GridBid, Terms, next_bid
+from hushgrid.market.connection import GridBid, Terms, coarse_kw, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
 from hushgrid.market.events import Call, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
 from hushgrid.market.price_marks import PriceMark, PricePosts
 from hushgrid.market.requests import Followed, Listing
+from hushgrid.market.shaping import NO_RAMP, Nomination, Ramp, RampKeys, next_shape
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
 
-Kind = Literal["prices", "controls", "reading"]
+Kind = Literal["prices", "controls", "reading", "nominations"]
 
 MOST_CHANGES = 100
 """Between two gates."""
@@ -62,6 +63,8 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     events: Annotated[Events, msgspec.Meta(max_length=MOST_LISTED)] = ()
     """A record that has none leaves the key out, so that those from before events keep their hashes."""
     supplier: Followed | None = None
+    ramp: RampKeys = {}
+    """Those keys of the config's `Ramp` that the operator has replaced."""
 
     @property
     def number(self) -> int:
@@ -77,6 +80,7 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     generators: dict[int, bool] = {}
     """True takes one out, and false brings it back."""
     terms: dict[str, float] = {}
+    """By a key of `Terms` or of `Ramp`."""
     restores_terms: bool = False
     """To the config's."""
     call: Call | None = None
@@ -94,7 +98,7 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     def describe(self, before: Terms | None = None) -> str:
         parts = [f"generator {agent} {'out' if out else 'back'}" for agent, out in self.generators.items()]
         for name, value in self.terms.items():
-            old = f" from {getattr(before, name):.12g}" if before else ""
+            old = f" from {getattr(before, name):.12g}" if hasattr(before, name) else ""
             parts.append(f"{name}{old} to {value:.12g}")
         if self.restores_terms:
             parts.append("back to the config's terms")
@@ -109,11 +113,12 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     def applied_to(self, before: Controls | None, configured: Terms | None, gate: Gate) -> Controls:
         """With this as the only change. One that is impossible or not allowed is listed, and does nothing."""
         out = set(before.generators_out if before else ())
-        terms = before.terms if before else None
+        terms, ramp = (before.terms, before.ramp) if before else (None, RampKeys())
         in_force = terms_in_force(configured, before) if configured else None
         step = old = _step_of(before)
         try:
-            terms, step = self._terms_after(terms, in_force), self._events_after(step, in_force, gate)
+            after = self._terms_after(terms, ramp, in_force), self._events_after(step, in_force, gate)
+            (terms, ramp), step = after
         except (ValueError, TypeError) as error:
             what = f"{REFUSED}{self.describe()}, as {error}"
         else:
@@ -121,20 +126,25 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             what = ", ".join(followed) or self.describe(in_force)
             out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
-        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed)
+        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed, ramp)
 
     def _events_after(self, step: Step, in_force: Terms | None, gate: Gate) -> Step:
         if (self.call or self.listing) and (in_force is None or in_force.island):
             raise ValueError("this market is an island")
         return follow(self.listing, gate) if self.listing else ordered(step, self.call, self.cancel, gate)
 
-    def _terms_after(self, terms: Terms | None, in_force: Terms | None) -> Terms | None:
+    def _terms_after(
+        self, terms: Terms | None, ramp: RampKeys, in_force: Terms | None
+    ) -> tuple[Terms | None, RampKeys]:
         if not self.terms:
-            return None if self.restores_terms else terms
+            return (None, {}) if self.restores_terms else (terms, ramp)
         if in_force is None or in_force.island:
             raise ValueError("this market is an island")
-        values: dict[str, Any] = msgspec.structs.asdict(in_force) | self.terms
-        return Terms(**values)
+        others: dict[str, Any] = dict(self.terms)
+        given: Any = {name: float(others.pop(name)) for name in Ramp.__struct_fields__ if name in others}
+        ramp = ramp | given
+        Ramp(**ramp)  # it checks them
+        return Terms(**msgspec.structs.asdict(in_force) | others) if others else terms, ramp
 
 
 class Reading(msgspec.Struct, frozen=True):
@@ -175,6 +185,7 @@ class AtGate(msgspec.Struct, frozen=True):
     price_mark: PriceMark | None = None
     lacks_its_price: bool = False
     """A confirmed price may have been lost, so the interval must not be cleared."""
+    nomination_mark: PriceMark | None = None
 
     @property
     def generators_out(self) -> tuple[int, ...]:
@@ -182,9 +193,9 @@ class AtGate(msgspec.Struct, frozen=True):
 
     def figures(self, at: Bracket | None, limits: Limits, last_import_kw: float | None) -> dict[str, Any]:
         """A record's fields."""
-        return {"controls": self.controls, "price_mark": self.price_mark} | (
-            self.bid.figures(at, limits, last_import_kw) if self.bid else {}
-        )
+        marks = {"price_mark": self.price_mark, "nomination_mark": self.nomination_mark}
+        grid = self.bid.figures(at, limits, last_import_kw) if self.bid else {}
+        return {"controls": self.controls} | marks | grid
 
 
 class Restored(msgspec.Struct, frozen=True):
@@ -216,6 +227,9 @@ class Posted(msgspec.Struct, frozen=True):
     """By an order's `at`. If no record has listed it by then, it was lost, and no old copy brings it back."""
     price_posts: PricePosts | None = None
     """Which post has each price. Without these, a record has no mark."""
+    nominations: tuple[Nomination, ...] = ()
+    """In order. No two overlap."""
+    nomination_posts: PricePosts = PricePosts((), 0)
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -255,6 +269,9 @@ class Posted(msgspec.Struct, frozen=True):
     def wholesale_price(self, interval: int) -> float | None:
         covering = (span.price for span in reversed(self.wholesale) if span.first <= interval < span.end)
         return next(covering, None)
+
+    def nomination(self, interval: int) -> Nomination | None:
+        return next((each for each in self.nominations if each.first <= interval < each.end), None)
 
     def waiting(self, recorded: Controls | None, interval: int) -> list[Order]:
         """`recorded` are the newest record's controls, and `interval` is the next."""
@@ -323,10 +340,13 @@ class Posted(msgspec.Struct, frozen=True):
         last: AtGate,
         scheduled_kw: float | None,
         rules: EventRules = NO_EVENTS,
+        ramp: Ramp = NO_RAMP,
+        is_private: bool = False,
     ) -> AtGate:
-        """`terms` are the config's, and so is the `tariff`, which applies where no price has been posted.
+        """`terms` and `ramp` are the config's, as is the `tariff`, which applies where no price is posted.
 
         `last` is from the record before, and `scheduled_kw` is its net power, or None if it is stale.
+        If the fleet `is_private`, the bands show no more of the meter's reading than a coarse residual does.
         """
         controls = self.controls_after(last.controls, terms, interval, rules)
         if terms is None:
@@ -340,11 +360,21 @@ class Posted(msgspec.Struct, frozen=True):
             reading.import_kw if reading else None,
             scheduled_kw,
         )
-        if self.price_posts is None or terms.island:
+        if terms.island:
+            return AtGate(bid, controls)
+        shown = coarse_kw if is_private else float
+        last_kw = scheduled_kw if last.bid else None
+        if last.bid and scheduled_kw is None and reading and not bid.meter_stale:
+            last_kw = shown(reading.import_kw - bid.residual_kw)
+        ramp, before = ramp_in_force(ramp, controls), last.bid.shape if last.bid else None
+        shape = next_shape(before, interval, ramp, self.nomination(interval), last_kw, shown(bid.residual_kw))
+        bid = msgspec.structs.replace(bid, shape=shape)
+        if self.price_posts is None:
             return AtGate(bid, controls)
         mark = self.price_posts.mark_after(last.price_mark, interval)
         lacks_its_price = self.price_posts.lacks(last.price_mark, interval)
-        return AtGate(bid, controls, mark, lacks_its_price)
+        nominated = self.nomination_posts.mark_after(last.nomination_mark, interval)
+        return AtGate(bid, controls, mark, lacks_its_price, nominated)
 
 
 def _applied(
@@ -373,6 +403,10 @@ def checked(data: bytes) -> bytes:
     """What `with_checksum` was given. Empty if it is damaged."""
     body = data[_HEADER_BYTES:]
     return body if data == with_checksum(body) else b""
+
+
+def ramp_in_force(configured: Ramp, controls: Controls | None) -> Ramp:
+    return msgspec.structs.replace(configured, **controls.ramp) if controls else configured
 
 
 def terms_in_force(configured: Terms, controls: Controls | None) -> Terms:

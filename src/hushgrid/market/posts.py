@@ -1,4 +1,4 @@
-"""One post of prices, of an order or of a meter's reading, and what a series of them comes to.
+"""One post of prices, nominations, an order or a meter's reading, and what a series of them comes to.
 
 A post is never rewritten, so it keeps the signature of the coordinator that took it. What is in force follows
 from the series alone, so an old post that turns up again undoes no later one.
@@ -6,37 +6,46 @@ from the series alone, so an old post that turns up again undoes no later one.
 
 from collections.abc import Iterator, Sequence
 from itertools import groupby, pairwise
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 
 from hushgrid.market.controls import MOST_CHANGES, Kind, Order, Posted, Reading, Span
+from hushgrid.market.shaping import Nomination
+
+Period = TypeVar("Period", Span, Nomination)
 
 
 class Post(msgspec.Struct, frozen=True, omit_defaults=True):
-    """It has prices, an order or a reading."""
+    """It has prices, nominations, an order or a reading."""
 
     prices: tuple[Span, ...] = ()
     next_interval: int = 0
-    """When those were posted. Any price that had ended by then is forgotten."""
+    """When those were posted. Any price or nomination that had ended by then is forgotten."""
     order: Order | None = None
     last_interval: int | None = None
     """The last whose record may list that order."""
     reading: Reading | None = None
+    nominations: tuple[Nomination, ...] = ()
 
     @property
     def kind(self) -> Kind:
+        if self.nominations:
+            return "nominations"
         return "prices" if self.prices else "controls" if self.order else "reading"
 
     def reaches(self, interval: int) -> bool:
-        """Whether it could set a price or a control of that interval, or of a later one."""
+        """Whether it could set a price, a nomination or a control of that interval, or of a later one."""
         is_pending = self.order is not None and (self.last_interval is None or self.last_interval >= interval)
-        return is_pending or any(span.end > interval for span in self.prices)
+        return is_pending or any(span.end > interval for span in self.prices + self.nominations)
 
 
 def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
     """What the posts, oldest first, come to, and the places in the series of those that it rests on."""
-    prices = list(_uncovered_prices(posts))
+    next_interval = max((post.next_interval for post in posts), default=0)
+    prices = list(_uncovered([post.prices for post in posts], next_interval))
+    nominations = list(_uncovered([post.nominations for post in posts], next_interval))
     by_time = {post.order.at: (place, post.order) for place, post in enumerate(posts) if post.order}
     orders = dict(by_time[at] for at in sorted(by_time)[-MOST_CHANGES:])
     ends = {order.at: posts[place].last_interval for place, order in orders.items()}
@@ -49,28 +58,29 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
         reading=posts[read[0]].reading if read else None,
         wholesale=tuple(span for _, span in prices),
         last_intervals={at: last for at, last in ends.items() if last is not None},
+        nominations=tuple(each for _, each in nominations if each.import_kw is not None),
     )
-    return posted, {*(place for place, _ in prices), *orders, *read}
+    return posted, {*(place for place, _ in prices + nominations), *orders, *read}
 
 
 def posts_in(posted: Posted) -> list[Post]:
     """A series that comes to `posted`."""
     prices = [Post(prices=posted.wholesale)] if posted.wholesale else []
     orders = [Post(order=each, last_interval=posted.last_intervals.get(each.at)) for each in posted.orders]
-    return prices + orders + ([Post(reading=posted.reading)] if posted.reading else [])
+    nominations = [Post(nominations=posted.nominations)] if posted.nominations else []
+    return prices + nominations + orders + ([Post(reading=posted.reading)] if posted.reading else [])
 
 
-def _uncovered_prices(posts: Sequence[Post]) -> Iterator[tuple[int, Span]]:
-    """Each stretch of intervals with its newest price, and the place of the post that gave it."""
-    spans = [(place, span) for place, post in enumerate(posts) for span in post.prices]
+def _uncovered(posts: Sequence[Sequence[Period]], next_interval: int) -> Iterator[tuple[int, Period]]:
+    """Each stretch of intervals with its newest figures, and the place of the post that gave them."""
+    spans = [(place, span) for place, post in enumerate(posts) for span in post]
     edges = sorted({edge for _, span in spans for edge in (span.first, span.end)})
     numbers = {edge: number for number, edge in enumerate(edges)}
     newest = np.full(len(edges), -1)
     for index, (_, span) in enumerate(spans):
         newest[numbers[span.first] : numbers[span.end]] = index
-    next_interval = max((post.next_interval for post in posts), default=0)
     for index, group in groupby(zip(newest.tolist(), pairwise(edges), strict=False), lambda each: each[0]):
         pieces = [piece for _, piece in group]
         if index >= 0 and pieces[-1][1] > next_interval:
             place, span = spans[index]
-            yield place, Span(pieces[0][0], pieces[-1][1], span.price)
+            yield place, msgspec.structs.replace(span, first=pieces[0][0], end=pieces[-1][1])

@@ -5,6 +5,7 @@ may hold what the ledger last gave it, so the meter may read anything between th
 """
 
 import math
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from hushgrid_testbed.check.devices import Blame, Conduct, Offers
 from hushgrid_testbed.check.evidence import Terms
 from hushgrid_testbed.check.orders import GUARD_INTERVALS
 from hushgrid_testbed.check.records import Entry
+from hushgrid_testbed.check.shaping import edges_kw, premium_at, wrong_bands
 
 UNLIMITED_KW = 1e9
 """As docs/grid.md has it."""
@@ -33,12 +35,21 @@ def grid_curves(terms: Terms, entry: Entry) -> Curves:
     residual_kw = entry.residual_kw or 0.0
     rows = [
         (residual_kw, residual_kw, 0.0),
-        (0.0, -limits.target_kw, price),
-        (0.0, limits.target_kw - limits.limit_kw, price + limits.peak_price),
         (0.0, -UNLIMITED_KW, math.inf),
-        (limits.export_limit_kw, 0.0, price - limits.export_spread),
         (0.0 if limits.island else UNLIMITED_KW, 0.0, -math.inf),
     ]
+    within_kw = np.clip(edges_kw(entry), -limits.export_limit_kw, limits.limit_kw).tolist()
+    for low_kw, high_kw in pairwise(
+        sorted({-limits.export_limit_kw, 0.0, limits.target_kw, limits.limit_kw, *within_kw})
+    ):
+        middle_kw = (low_kw + high_kw) / 2
+        premium = premium_at(entry, middle_kw)
+        if middle_kw < 0:
+            rows.append((high_kw - low_kw, 0.0, price - limits.export_spread + premium))
+        else:
+            rows.append(
+                (0.0, low_kw - high_kw, price + limits.peak_price * (middle_kw > limits.target_kw) + premium)
+            )
     most_kw, least_kw, steps = np.array(rows).T
     steps = np.clip(steps, terms.price_floor, terms.price_cap)
     return Curves(most_kw, least_kw, steps, steps)
@@ -114,6 +125,9 @@ class Connection:
                 blame.say(1, "an island has no meter, yet the record has a residual or calls it stale")
         elif entry.interval == (previous.interval + 1 if previous else 0):
             self._judge_residual(entry, previous, limits.meter_range_kw, blame)
+            rounding_kw = _STEP_KW / 2 * (entry.homes_enrolled >= _ROUNDED_FROM_HOMES)
+            for what in wrong_bands(grid.shaping, entry, previous, self._reading_kw, rounding_kw):
+                blame.say(2, what)
 
     def read_the_meter(
         self, entry: Entry, scheduled: Flags, power_kw: Floats, offers: Offers, conduct: Conduct
@@ -153,7 +167,8 @@ class Connection:
         """Returns whether the grid gives the true import too, at the record's prices, within its limits."""
         if entry.price_lo is None or entry.price_hi is None or entry.homes_enrolled < _ROUNDED_FROM_HOMES:
             return False
-        curves, true_kw = grid_curves(self._terms, entry), (entry.import_kw or 0.0) + off_kw
+        unrounded = replace(entry, residual_kw=(entry.residual_kw or 0.0) + off_kw)
+        curves, true_kw = grid_curves(self._terms, unrounded), (entry.import_kw or 0.0) + off_kw
         least_kw = -float(curves.most_kw(entry.price_lo)[1:].sum())
         most_kw = -float(curves.least_kw(entry.price_hi)[1:].sum())
         is_rounded = (entry.residual_kw or 0.0) % _STEP_KW == 0 and abs(off_kw) <= _STEP_KW / 2 + _WATT_KW

@@ -17,6 +17,7 @@ from hushgrid.market.units import Flags
 from hushgrid_testbed.check.devices import Blame
 from hushgrid_testbed.check.evidence import Terms
 from hushgrid_testbed.check.records import Entry
+from hushgrid_testbed.check.shaping import further_field
 
 GUARD_INTERVALS = 288
 """A peak event's guard lasts for a day before and after it, as docs/events.md has it."""
@@ -31,6 +32,7 @@ class Orders:
         self._carried_out = 0
         self._out: set[int] = set()
         self._grid_terms: GridTerms | None = None
+        self._ramp: dict[str, float] = {}
         self._events: dict[int, Call] = {}
         """By first interval. One that was cancelled while it ran ends there."""
         self._suppliers: set[int] = set()
@@ -70,10 +72,12 @@ class Orders:
 
     def _carry_out(self, order: Order, interval: int) -> None:
         self._out = {agent for agent in {*self._out, *order.generators} if order.generators.get(agent, True)}
-        if order.terms and self._terms.grid:
-            self._grid_terms = replace(self._grid_terms or self._terms.grid.terms, **order.terms)
+        self._ramp |= {name: value for name, value in order.terms.items() if name.startswith("ramp_")}
+        others = {name: value for name, value in order.terms.items() if name not in self._ramp}
+        if others and self._terms.grid:
+            self._grid_terms = replace(self._grid_terms or self._terms.grid.terms, **others)
         elif order.restores_terms:
-            self._grid_terms = None
+            self._grid_terms, self._ramp = None, {}
         if order.cancel is not None:
             self._cancel(order.cancel, interval)
         if order.call:
@@ -96,6 +100,8 @@ class Orders:
         if (terms := controls.terms if controls else None) != self._grid_terms:
             shown, true = (each and asdict(each) for each in (terms, self._grid_terms))
             yield f"the controls' terms are {shown}, and the orders give {true}"
+        if (ramp := further_field(entry, "ramp")) != self._ramp:
+            yield f"the controls' ramp is {ramp}, and the orders give {self._ramp}"
         events = controls.events if controls else ()
         listed = (
             Call(first, end if cancelled is None else cancelled, cap_kw, guard_kw)

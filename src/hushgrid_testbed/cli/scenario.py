@@ -42,12 +42,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--intervals", type=int, default=Recipe.intervals, help="of 5 minutes; default %(default)s")
     add("--start-hour", type=float, default=Recipe.start_hour, help="time of day; default %(default)s")
     add("--seed", type=int, default=Recipe.seed, help="draws the fleet and the weather")
-    # These three gain tests of harder markets (not measured). They are off so that the default is a usual
-    # day. Turn on the first two to test the search (journal/design/price-search.md), and --grid to test the
-    # connection (journal/design/grid.md).
+    # These four gain tests of harder markets (not measured). They are off so that the default is a usual
+    # day. Turn on the first two to test the search (journal/design/price-search.md), and the others to test
+    # the connection (journal/design/grid.md and ramp-and-schedule.md).
     add("--price-jumps", action="store_true", help="hundredfold spikes, and plunges below zero")
     add("--inelastic", action="store_true", help="a market in which 0.1%% of demand moves the price 6%%")
     add("--grid", action="store_true", help="a grid connection, with hourly prices and a peak target")
+    add("--shaped", action="store_true", help="with --grid: a ramp limit, and some nominated half hours")
     add("--rating-kw", type=float, metavar="KW", help="of each home that it fits; otherwise `run` chooses")
     add(
         "--min-share",

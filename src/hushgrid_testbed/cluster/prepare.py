@@ -29,7 +29,7 @@ from hushgrid.market.units import Index
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.concentrator.config import ConcentratorConfig
-from hushgrid.services.coordinator.config import CoordinatorConfig, GridConfig
+from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import NodeConfig
@@ -184,7 +184,7 @@ def prepare(
                 number=peer.number,
                 ledger=stores.ledger,
                 tuning=options.tuning,
-                grid=GridConfig.of(settings.grid),
+                grid=scenario.grid.config if scenario.grid else None,
                 http=http,
             )
         emulated = options.field and peer.role == "host"

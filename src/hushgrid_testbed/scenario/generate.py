@@ -7,7 +7,7 @@ import numpy as np
 from hushgrid.market.units import Index
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
-from hushgrid_testbed.scenario.grid import sample_grid
+from hushgrid_testbed.scenario.grid import sample_grid, shaped
 from hushgrid_testbed.scenario.placement import spread
 from hushgrid_testbed.scenario.ratings import largest_bids_kw
 from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
@@ -50,6 +50,7 @@ def generate(folder: Path, recipe: Recipe) -> None:
     grid = (
         sample_grid(recipe.homes, recipe.intervals, recipe.start_hour, recipe.seed) if recipe.grid else None
     )
+    grid = shaped(grid) if grid and recipe.shaped else grid
     rating_kw = None
     if recipe.rating_kw is not None:
         fits = largest_bids_kw(sample_bids(recipe), len(generator)) <= recipe.rating_kw
@@ -74,6 +75,7 @@ def _check(recipe: Recipe) -> None:
             fewest_generators <= recipe.generators <= 100_000
         ),
         "--grid takes at most 6000000 --homes": not recipe.grid or recipe.homes <= 6_000_000,
+        "--shaped needs --grid": recipe.grid or not recipe.shaped,
         "--start-hour must be from 0 to 24": 0 <= recipe.start_hour <= 24,
         "--rating-kw must be above 0": recipe.rating_kw is None or recipe.rating_kw > 0,
         "--liars must not exceed --homes": recipe.faults.liars <= recipe.homes,

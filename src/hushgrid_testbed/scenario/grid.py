@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -17,8 +18,10 @@ from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.events import MOST_A_MONTH, Programme
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.shaping import USUAL_RAMP_SHARE, Nomination, Ramp
 from hushgrid.market.units import MAX_PRICE, Floats
 from hushgrid.protocol.record import Record
+from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.scenario.columns import ColumnFile, table_path
 
@@ -33,15 +36,35 @@ _PRICES_BY_HOUR = (
 )  # fmt: skip
 
 
+class Shaping(Ramp, frozen=True):
+    """The `[shaping]` table: the config's ramp limit, and what the operator nominates."""
+
+    nominations: tuple[Nomination, ...] = ()
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        edges = [edge for each in self.nominations for edge in (each.first, each.end - 0.5)]
+        if edges != sorted(edges) or any(each.import_kw is None for each in self.nominations):
+            raise ValueError("`nominations` must be in order, must not overlap, and each needs its kW")
+
+
 class Grid(NamedTuple):
     terms: Terms
     wholesale_price: Floats
     other_kw: Floats
     """Both are by interval. This is NaN where the meter is silent."""
+    shaping: Shaping = Shaping()
+
+    @property
+    def config(self) -> GridConfig:
+        terms, shaping = msgspec.structs.asdict(self.terms), self.shaping
+        return GridConfig(**terms, ramp_kw=shaping.ramp_kw, ramp_price=shaping.ramp_price)
 
 
-def read_grid(folder: Path, terms: Terms | None, intervals: int) -> Grid | None:
+def read_grid(folder: Path, terms: Terms | None, intervals: int, shaping: Shaping | None) -> Grid | None:
     path = table_path(folder, "grid")
+    if shaping and (terms is None or terms.island):
+        raise BadInput(f"{folder / 'scenario.toml'}: [shaping] needs a [grid] table that is no island's")
     if terms is None:
         if path.exists():
             raise BadInput(f"{path}: it needs a [grid] table in scenario.toml")
@@ -56,7 +79,7 @@ def read_grid(folder: Path, terms: Terms | None, intervals: int) -> Grid | None:
     price, order = rows.floats("wholesale_price"), np.argsort(rows.integers("interval"))
     rows.refuse(np.abs(price) > MAX_PRICE, lambda at: f"wholesale_price is {price[at]}, beyond {MAX_PRICE:g}")
     other_kw = rows.batch.column("other_kw").cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
-    return Grid(terms, price[order], other_kw[order])
+    return Grid(terms, price[order], other_kw[order], shaping or Shaping())
 
 
 def write_grid(folder: Path, grid: Grid) -> None:
@@ -75,6 +98,13 @@ def sample_grid(homes: int, intervals: int, start_hour: float, seed: int) -> Gri
     other_kw = homes * (0.4 - 0.15 * np.cos((hour - 1) * math.tau / 24)) * rng.normal(1, 0.01, intervals)
     terms = Terms(homes, 1.5 * homes, 0.5 * homes, peak_price=400.0, export_spread=5.0)
     return Grid(terms, np.array(_PRICES_BY_HOUR, np.float64)[hour.astype(int)], other_kw)
+
+
+def shaped(grid: Grid) -> Grid:
+    """Returns it with the ramp limit that `init` gives, and a nomination for every other half hour."""
+    starts, target_kw = range(6, len(grid.other_kw), _INTERVALS_AN_HOUR), grid.terms.target_kw
+    nominations = tuple(Nomination(first, first + 6, 0.8 * target_kw, 100.0, 100.0) for first in starts)
+    return grid._replace(shaping=Shaping(USUAL_RAMP_SHARE * grid.terms.limit_kw, nominations=nominations))
 
 
 class Meter:
@@ -107,10 +137,12 @@ class Meter:
         self.interval = record.interval + 1
 
     def post(self, data: bytes) -> bytes:
-        """Adds its reading, and the next interval's price, to what has been posted."""
+        """Adds its reading, and the next interval's price and nomination, to what has been posted."""
         interval = self.interval
         price = Span(interval, interval + 1, float(self._grid.wholesale_price[interval]))
         posted = Posted.from_bytes(data).with_prices([price], interval)
+        due = tuple(each for each in self._grid.shaping.nominations if each.first <= interval < each.end)
+        posted = msgspec.structs.replace(posted, nominations=due or posted.nominations)
         if not math.isnan(self._reading_kw):
             posted = posted.with_reading(Reading(interval - 1, self._reading_kw))
         return posted.to_bytes()

@@ -43,6 +43,7 @@ class Recipe:
     price_jumps: bool = False
     inelastic: bool = False
     grid: bool = False
+    shaped: bool = False
     rating_kw: float | None = None
     """Of each home whose bids fit it. The others' are left to the run."""
     min_share: float = 0.0

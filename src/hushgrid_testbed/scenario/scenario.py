@@ -26,7 +26,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.bid_file import BidFile, write_bids
 from hushgrid_testbed.scenario.columns import Chunk, ColumnFile, Kind, table_path
-from hushgrid_testbed.scenario.grid import Grid, read_grid, write_grid
+from hushgrid_testbed.scenario.grid import Grid, Shaping, read_grid, write_grid
 from hushgrid_testbed.scenario.ratings import enrolled_ratings, largest_bids_kw
 
 MAX_HOSTS = 100_000
@@ -60,6 +60,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     min_homes: int = 1
     min_share: float = 0.0
     grid: Terms | None = None
+    shaping: Shaping | None = None
     faults: Faults = msgspec.field(default_factory=Faults)
 
 
@@ -118,7 +119,7 @@ def load_scenario(folder: Path) -> Scenario:
     links_path = table_path(folder, "links")
     links = _read_links(links_path, host) if links_path.exists() else None
     bid_file = BidFile(table_path(folder, "bids"), settings.intervals, len(generator))
-    grid = read_grid(folder, settings.grid, settings.intervals)
+    grid = read_grid(folder, settings.grid, settings.intervals, settings.shaping)
     return Scenario(folder, settings, generator, host, links, bid_file, envelopes_kw, rating_kw, grid)
 
 
@@ -153,10 +154,11 @@ def write_scenario(
     write_bids(folder / "bids.parquet", bids)
     if grid is not None:
         write_grid(folder, grid)
-        settings = msgspec.structs.replace(settings, grid=grid.terms)
+        shaping = None if grid.shaping == Shaping() else grid.shaping
+        settings = msgspec.structs.replace(settings, grid=grid.terms, shaping=shaping)
     # Last, so that an interrupted write is not taken for a scenario.
     market = msgspec.to_builtins(settings)
-    tables = {name: market.pop(name) for name in ("grid", "faults")}
+    tables = {name: market.pop(name) for name in ("grid", "shaping", "faults")}
     text = "".join(f"\n[{name}]\n{_toml_keys(table)}" for name, table in tables.items() if table)
     (folder / "scenario.toml").write_text(_toml_keys(market) + text, "utf-8")
 

@@ -24,7 +24,6 @@ from hushgrid.protocol.messages import Message
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.concentrator.concentrator import ConcentratorNode
-from hushgrid.services.coordinator.config import GridConfig
 from hushgrid.services.coordinator.coordinator import Coordinator
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults, FaultyCoordinator, FaultyHost, Relay
@@ -204,7 +203,7 @@ class Cluster:
         ledger = VirtualLedger(
             store, process.true_now, partial(self.network.is_cut, process.peer, LEDGER), moment
         )
-        grid = GridConfig.of(setup.grid.terms if setup.grid else None)
+        grid = setup.grid.config if setup.grid else None
         membership = self._membership(
             process, setup.fleet, auditors=setup.auditors, concentrators=range(setup.concentrators)
         )

@@ -14,13 +14,15 @@ from hushgrid.market.controls import Order, Posted
 from hushgrid.market.events import Call
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.requests import Listing, Request
+from hushgrid.market.shaping import Nomination
 from hushgrid_testbed.check.evidence import Given
-from hushgrid_testbed.scenario.grid import Grid
+from hushgrid_testbed.scenario.grid import Grid, Shaping
 from hushgrid_testbed.simulator.cluster import Cluster, Setup
 
 _CHANGE_A_MOMENT = 0.03
 _EVENT_A_MOMENT = 0.05
 _MOST_KW = 1e7
+_PRICES = (0.0, 0.01, 5.0, 200.0, 1e5)
 
 
 def with_grid(seed: int, setup: Setup) -> Setup:
@@ -41,6 +43,22 @@ def with_grid(seed: int, setup: Setup) -> Setup:
     return dataclasses.replace(setup, grid=Grid(terms, np.array(prices), np.array(others_kw)))
 
 
+def with_shaping(seed: int, setup: Setup) -> Setup:
+    """Two connections in three get a ramp limit, and nominations that may be far beyond their limits."""
+    draw, grid = random.Random(f"shaping {seed}"), setup.grid
+    if grid is None or grid.terms.island or draw.random() < 1 / 3:
+        return setup
+    size_kw = max(grid.terms.limit_kw, grid.terms.export_limit_kw)
+    nominations = tuple(
+        Nomination(
+            first, first + draw.randint(1, 3), size_kw * draw.uniform(-1, 1.5), *draw.sample(_PRICES, 2)
+        )
+        for first in range(draw.randint(0, 2), len(grid.other_kw), 3)
+    )
+    shaping = Shaping(**_ramp(draw, size_kw), nominations=nominations)
+    return dataclasses.replace(setup, grid=grid._replace(shaping=shaping))
+
+
 class Operator:
     """Gives orders at the worst moments, and keeps them for the judge.
 
@@ -53,6 +71,7 @@ class Operator:
         self._cluster = cluster
         self._configured = cluster.setup.grid.terms
         self._draw = random.Random(f"controls {seed}")
+        self._has_a_ramp = cluster.setup.grid.shaping != Shaping()
         self._events = drawn_events(seed, self._configured) if cluster.setup.fleet.programme else iter(())
         self._draw_for_events = random.Random(f"moments of events {seed}")
         self._others, cluster.on_moment = cluster.on_moment, self._moment
@@ -71,6 +90,7 @@ class Operator:
         out = {agent: self._draw.random() < 0.2 for agent in generators}
         terms = {} if self._configured.island else asdict(_terms(self._draw, self._configured.limit_kw))
         terms.pop("island", None)
+        terms |= _ramp(self._draw, self._configured.limit_kw) if self._has_a_ramp else {}
         self._give(Order("drawn", 0.0, out, terms))
 
     def _order_an_event(self) -> None:
@@ -110,6 +130,10 @@ def drawn_events(seed: int, terms: Terms) -> Iterator[Order]:
         yield from (called(0), called(3 * HOUR), called(0), Order("drawn", 0.0, cancel=0))
     else:
         yield from (listed(0), listed(0, 3, 4), listed(0, 3, 4), listed(3, 4))
+
+
+def _ramp(draw: random.Random, size_kw: float) -> dict[str, float]:
+    return {"ramp_kw": size_kw * draw.choice([0.0, 0.001, 0.05, 0.5]), "ramp_price": draw.choice(_PRICES)}
 
 
 def _terms(draw: random.Random, size_kw: float) -> Terms:

@@ -23,7 +23,7 @@ from hushgrid_testbed.scenario.ratings import largest_bids_kw, ratings_for
 from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
 from hushgrid_testbed.simulator.cheats import CHEATS, Cheat
 from hushgrid_testbed.simulator.cluster import Setup, make_fleet
-from hushgrid_testbed.simulator.grid import with_grid
+from hushgrid_testbed.simulator.grid import with_grid, with_shaping
 from hushgrid_testbed.simulator.machines import EPOCH
 
 Severity = Literal["mild", "standard", "harsh"]
@@ -90,11 +90,11 @@ def draw_story(seed: int, homes: int | None = None, cells: bool = False, grid: b
 
 
 def in_full(story: Story) -> Story:
-    """Returns it with the auditor's default rules, faults of brokers and, on a grid connection, peak events.
+    """Returns it with the auditor's default rules, faults of brokers and all that a grid connection has.
 
     These have draws of their own. A test that pins the seed of an earlier failure plays it without them.
     """
-    setup = story.setup
+    setup = with_shaping(story.seed, story.setup)
     programme = PROGRAMME if setup.grid and not setup.grid.terms.island else None
     fleet = with_kinds_counted(
         dataclasses.replace(setup.fleet, min_share=DEFAULT_MIN_SHARE, programme=programme)

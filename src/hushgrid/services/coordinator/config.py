@@ -1,7 +1,7 @@
 """A coordinator's TOML file. Read it with `transport.config.load_config`."""
 
 from pathlib import Path
-from typing import Annotated, Any, Self
+from typing import Annotated, Any
 
 import msgspec
 
@@ -9,6 +9,7 @@ from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory.charter import Charter
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.connection import Terms
+from hushgrid.market.shaping import USUAL_RAMP_PRICE, Ramp
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.transport.config import NodeConfig
@@ -45,15 +46,20 @@ class GridConfig(Terms, frozen=True):
     wholesale_price: float = 100.0
     """Where none has been posted."""
     mqtt: MeterMqtt | None = None
+    ramp_kw: float = 0.0
+    """`init` gives one. Without this key there is no limit, since a home on 0.3.1 can't follow it."""
+    ramp_price: float = USUAL_RAMP_PRICE
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if self.ramp.ramp_kw and self.island:
+            raise ValueError("an island has no import, so it can't have a `ramp_kw`")
         if not abs(self.wholesale_price) <= MAX_PRICE:
             raise ValueError(f"`wholesale_price` must be within ±{MAX_PRICE:g}, not {self.wholesale_price}")
 
-    @classmethod
-    def of(cls, terms: Terms | None) -> Self | None:
-        return cls(**msgspec.structs.asdict(terms)) if terms else None
+    @property
+    def ramp(self) -> Ramp:
+        return Ramp(self.ramp_kw, self.ramp_price)
 
     @property
     def has_no_limit(self) -> bool:

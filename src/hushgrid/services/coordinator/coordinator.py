@@ -5,8 +5,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
+from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.market.controls import AtGate, Posted
 from hushgrid.market.event_rules import EventRules
+from hushgrid.market.shaping import NO_RAMP
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
 from hushgrid.protocol.coordinator.coordinator import CoordinatorMachine
@@ -107,10 +109,11 @@ class Coordinator(CellsDriver):
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
         fleet = self._membership.fleet
         rules = EventRules(fleet.programme, self._timetable, fleet.calendar)
+        shaping = self._grid.ramp if self._grid else NO_RAMP, fleet.home_count >= PRIVATE_HOMES
         if previous is None:
-            return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules)
-        last = AtGate(previous.grid, previous.controls, previous.price_mark)
-        return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw, rules)
+            return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules, *shaping)
+        last = AtGate(previous.grid, previous.controls, previous.price_mark, False, previous.nomination_mark)
+        return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw, rules, *shaping)
 
     def _append(self, record: Record) -> Record | None:
         try:
