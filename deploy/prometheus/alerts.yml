@@ -30,6 +30,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The posted wholesale prices have run out or been lost, so the config's price or a backup's is in use.
+      - alert: HushgridNominationsLost
+        expr: max by (job) (hushgrid_problem{code="nominations_lost"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Every copy of some nominations is gone, so their periods clear without them.
       - alert: HushgridNoDayAhead
         expr: max by (job) (hushgrid_problem{code="no_day_ahead"}) == 1
         labels: {severity: warning}

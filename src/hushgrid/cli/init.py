@@ -41,7 +41,7 @@ _GRID_FLAGS = {
     "peak_price": "per MWh (default 400)",
     "export_spread": "export earns this much less than the wholesale price (default 5)",
     "wholesale_price": "per MWh, wherever none has been posted (default 100)",
-    "ramp_kw": "the import's largest step between two intervals (default: a twentieth of the limit; 0: any)",
+    "ramp_kw": "the import's largest step between two intervals (default: 7%% of the limit; 0 for any)",
     "ramp_price": f"per MWh, for a larger step (default {USUAL_RAMP_PRICE:g})",
 }
 _NO_CONNECTION = (
@@ -163,7 +163,7 @@ def _grid(arguments: argparse.Namespace) -> GridConfig | None:
     usual = dict.fromkeys(("limit_kw", "target_kw", "export_limit_kw"), limit_kw)
     terms = usual | {"peak_price": 400.0, "export_spread": 5.0} | given
     size_kw = max(limit_kw, terms["export_limit_kw"])
-    terms.setdefault("ramp_kw", USUAL_RAMP_SHARE * size_kw)
+    terms.setdefault("ramp_kw", round(USUAL_RAMP_SHARE * size_kw, 3))
     range_kw = min(_METER_RANGE * size_kw or MAX_AGENT_KW, MAX_AGENT_KW)
     try:
         return msgspec.convert(terms | {"meter_range_kw": range_kw}, GridConfig)

@@ -28,6 +28,7 @@ GRANT_S = 3600
 _GRANTS_A_CLIENT = 8
 _COOKIE_S = 30 * 86400
 _PEOPLE: tuple[Role, ...] = ("operator", "viewer")
+_ANYONE_READS = "/api/events", "/api/nominations"
 _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/schedule": _PEOPLE,
     "/api/history": _PEOPLE,
@@ -40,6 +41,8 @@ _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/controls": _PEOPLE,
     "/api/alarms/": ("operator",),
     "/api/alarms": _PEOPLE,
+    "/api/days/": _PEOPLE,
+    "/api/metered": _PEOPLE,
     "/api/meter": ("operator", "meter"),
     "/api/prices": ("operator", "meter"),
     "/api/log": _PEOPLE,
@@ -89,7 +92,7 @@ class Keyring:
 
 
 def roles_for(path: str, method: str) -> tuple[Role, ...]:
-    if path == "/" or (path.startswith("/api/events") and method.upper() == "GET"):
+    if path == "/" or (path.startswith(_ANYONE_READS) and method.upper() == "GET"):
         return _PEOPLE
     return next((roles for start, roles in _ROLES_BY_PREFIX.items() if path.startswith(start)), ("operator",))
 

@@ -15,11 +15,12 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from hushgrid.console import alarm_routes, api, audit, controls, openadr, page, stream
+from hushgrid.console import alarm_routes, api, audit, controls, days, openadr, page, stream
 from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
 from hushgrid.console.board import Board
 from hushgrid.console.events.routes import routes as event_routes
 from hushgrid.console.metrics import ClusterMetrics
+from hushgrid.console.nominations.routes import routes as nomination_routes
 from hushgrid.console.replies import bodies, refusal
 from hushgrid.console.settings import HttpConfig
 from hushgrid.protocol.ledger import Unavailable
@@ -44,6 +45,8 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     archive, metrics = api.Archive(board), ClusterMetrics(board, keyring)
     app.include_router(api.routes(board, archive))
     app.include_router(controls.routes(board))
+    app.include_router(nomination_routes(board))
+    app.include_router(days.routes(board, archive))
     app.include_router(alarm_routes.routes(board))
     app.include_router(event_routes(board, archive))
     app.include_router(stream.routes(board, keyring))

@@ -20,9 +20,15 @@ from hushgrid.console.damage import Damage
 from hushgrid.console.diagnosis import diagnose
 from hushgrid.console.health_views import ClusterHealth, Standing
 from hushgrid.console.layout import Layout, layout_of
+from hushgrid.console.metered import MeterBook
 from hushgrid.console.orders import Orders
 from hushgrid.console.problems.ledger import SHARED_KEY, overdue
-from hushgrid.console.problems.market import control_problems, price_problems, ven_problems
+from hushgrid.console.problems.market import (
+    control_problems,
+    nomination_problems,
+    price_problems,
+    ven_problems,
+)
 from hushgrid.console.problems.problem import Problem
 from hushgrid.console.records import RECENT_RECORDS, Recent, Records
 from hushgrid.console.reissue import Reissue, reissue
@@ -68,6 +74,7 @@ class Board:
         """Why the supplier's events have not all been called."""
         self._directory = signer.directory
         self.records = Records(self.reader, self.posts.auditors_time)
+        self.meter_book = MeterBook(self.records)
         self._catching_up = CatchingUp(config.timetable)
         self._read_at: float | None = None
         """When its thread last finished a look at the ledger, by the monotonic clock."""
@@ -201,6 +208,7 @@ class Board:
             health.problems.append(SHARED_KEY)
         if self.grid and not self.grid.island:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
+            health.problems.extend(nomination_problems(recent.head, self.posted))
         health.problems.sort(key=lambda problem: problem.severity != "critical")
         standing = self._standing(health, health.problems, recent)
         timed = self.times.newest()

@@ -40,6 +40,7 @@ from hushgrid.market.controls import (
     Posted,
     Reading,
     Span,
+    ramp_in_force,
     terms_in_force,
 )
 from hushgrid.market.following import Gate
@@ -82,17 +83,37 @@ class NewReading(Body):
     """When it was taken: Unix seconds or milliseconds, or ISO 8601."""
 
 
-class NewPrices(Body):
+class NewPeriods(Body):
+    """When a series of equal periods starts."""
+
+    starts_at: AwareDatetime | None = None
+    first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
+    step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] | None = None
+    """How long each lasts. Up to 25 prices may go without it, and then each lasts an hour."""
+
+    def edges(self, count: int, timetable: Timetable, usual_step_s: float | None = None) -> list[int]:
+        """Returns the first interval of each period, and the one after the last."""
+        period_s = timetable.period_s or NOMINAL_PERIOD_S
+        if self.first_interval is not None and self.starts_at is None:
+            start = float(self.first_interval)
+        elif self.first_interval is None and self.starts_at is not None and timetable.period_s:
+            start = (self.starts_at.timestamp() - timetable.first_gate_at) / period_s
+        else:
+            raise HTTPException(400, "Give either first_interval or, if gates have a period, starts_at.")
+        if (step_s := self.step_s or usual_step_s) is None:
+            raise HTTPException(400, f"step_s: say how long each of the {count} periods lasts, such as 900.")
+        if step_s < period_s:
+            raise HTTPException(400, f"step_s: must be at least the period, {period_s:g} s.")
+        return [first_interval_priced(start + step * step_s / period_s) for step in range(count + 1)]
+
+
+class NewPrices(NewPeriods):
     prices: Annotated[
         list[Annotated[Number, Field(ge=-MAX_PRICE, le=MAX_PRICE)]],
         Field(min_length=1, max_length=_MOST_PRICES),
     ]
-    step_s: Annotated[Number, Field(gt=0, le=_LONGEST_STEP_S)] | None = None
-    """How long each price lasts. Up to 25 prices may go without it, and then each lasts an hour."""
     per: Annotated[str, Field(max_length=40)] | None = None
     """Their unit, such as `MWh`, `kWh` or `ct/kWh`. A post that names none is refused."""
-    starts_at: AwareDatetime | None = None
-    first_interval: Annotated[int, Field(ge=0, le=_LAST_INTERVAL)] | None = None
 
 
 class NewTerms(Body):
@@ -104,6 +125,8 @@ class NewTerms(Body):
     peak_price: Number | None = None
     export_spread: Number | None = None
     meter_range_kw: Number | None = None
+    ramp_kw: Number | None = None
+    ramp_price: Number | None = None
 
 
 class GeneratorOrder(Body):
@@ -175,7 +198,8 @@ class Writer:
         board = self._board
         board.meet_the_auditor()
         head = board.reader.head()
-        after = head.price_mark.newest_at + BETWEEN_POSTS_S if head and head.price_mark else 0.0
+        marks = (head.price_mark, head.nomination_mark) if head else ()
+        after = max((mark.newest_at + BETWEEN_POSTS_S for mark in marks if mark), default=0.0)
 
         def make(posted: Posted) -> Post | None:
             wait.check()
@@ -262,19 +286,16 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
     async def post_prices(body: NewPrices, request: Request, response: Response) -> FiledPrices:
         """Wholesale prices. An interval takes the one that covers its gate. Later posts win."""
         connection(board)
-        spans = _spans(body, board.timetable)
+        count = len(body.prices)
+        edges = body.edges(count, board.timetable, 3600.0 if count <= _HOURS_OF_A_LONG_DAY else None)
+        spans = list(map(Span, edges, edges[1:], _per_mwh(body)))
         firsts = []
 
         def edit(posted: Posted, head: Record | None) -> Post:
             next_interval = head.interval + 1 if head else 0
             if spans[-1].end <= (first := board.next_gate(head)):
                 raise HTTPException(400, f"These prices all end before the next interval, {first}.")
-            present = max(next_interval, board.timetable.interval_at(board.records.clock.now()) or 0)
-            period_s = board.timetable.period_s or NOMINAL_PERIOD_S
-            if spans[-1].end > present + 1 + _MOST_PRICES * _LONGEST_STEP_S / period_s:
-                raise HTTPException(
-                    400, f"These prices end over {_MOST_PRICES} days ahead. Check their start."
-                )
+            check_not_far_ahead(board, spans[-1].end, head)
             to_come = [
                 Span(max(span.first, first), span.end, span.price) for span in spans if span.end > first
             ]
@@ -298,10 +319,19 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         )
 
 
+def check_not_far_ahead(board: Board, end: int, head: Record | None) -> None:
+    present = max(
+        head.interval + 1 if head else 0, board.timetable.interval_at(board.records.clock.now()) or 0
+    )
+    period_s = board.timetable.period_s or NOMINAL_PERIOD_S
+    if end > present + 1 + _MOST_PRICES * _LONGEST_STEP_S / period_s:
+        raise HTTPException(400, f"These periods end over {_MOST_PRICES} days ahead. Check their start.")
+
+
 def _pending(board: Board, posted: Posted, head: Record | None) -> set[Span]:
     """Returns the prices in force, and still to come, that a post which the auditor lacks has set."""
     lacking = defaultdict(list)
-    for span in board.posts.pending_prices():
+    for span in (span for post in board.posts.pending() for span in post.prices):
         lacking[span.price].append(span)
     next_interval = head.interval + 1 if head else 0
     return {
@@ -350,7 +380,7 @@ def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
         connection(board)
         if not (given := body.model_dump(exclude_none=True)):
             raise HTTPException(400, "Give at least one of the terms.")
-        for name in given.keys() & {"peak_price", "export_spread"}:
+        for name in given.keys() & {"peak_price", "export_spread", "ramp_price"}:
             if given[name] > (most := board.layout.price_range):
                 raise HTTPException(
                     400, f"{name}: must be at most {most:,.0f} per MWh, the cap less the floor."
@@ -421,24 +451,6 @@ def gate_to_come(board: Board, posted: Posted, head: Record | None, first: int) 
     return posted.gate_to_come(recorded, terms, interval, board.event_rules, first)
 
 
-def _spans(body: NewPrices, timetable: Timetable) -> list[Span]:
-    period_s = timetable.period_s or NOMINAL_PERIOD_S
-    if body.first_interval is not None and body.starts_at is None:
-        start = float(body.first_interval)
-    elif body.first_interval is None and body.starts_at is not None and timetable.period_s:
-        start = (body.starts_at.timestamp() - timetable.first_gate_at) / period_s
-    else:
-        raise HTTPException(400, "Give either first_interval or, if gates have a period, starts_at.")
-    if body.step_s is None and len(body.prices) > _HOURS_OF_A_LONG_DAY:
-        raise HTTPException(
-            400, f"step_s: say how long each of the {len(body.prices)} prices lasts, such as 900."
-        )
-    if (step_s := body.step_s or 3600.0) < period_s:
-        raise HTTPException(400, f"step_s: must be at least the period, {period_s:g} s.")
-    edges = [first_interval_priced(start + step * step_s / period_s) for step in range(len(body.prices) + 1)]
-    return list(map(Span, edges, edges[1:], _per_mwh(body)))
-
-
 def _per_mwh(body: NewPrices) -> list[float]:
     try:
         factor = factor_to_mwh(body.per or "")
@@ -457,14 +469,15 @@ def _state(board: Board, posted: Posted) -> ControlsState:
     controls = controls_to_come(board, posted, recent.head)
     is_connected = grid is not None and not grid.island
     terms = terms_in_force(grid.terms, controls) if grid and is_connected else None
+    ramp = msgspec.structs.asdict(ramp_in_force(grid.ramp, controls)) if grid else {}
     next_gate = board.next_gate(recent.head)
     price, reading = posted.wholesale_price(next_gate), posted.reading
     starts = posted.starts(*controls_and_next_interval(recent.head))
     is_read = reading is not None and reading.interval >= next_gate - 1 and math.isfinite(reading.import_kw)
     return ControlsState(
         next_interval=next_gate,
-        terms=GridTerms(**msgspec.structs.asdict(terms)) if terms else None,
-        terms_changed=bool(terms and controls and controls.terms),
+        terms=GridTerms(**msgspec.structs.asdict(terms), **ramp) if terms else None,
+        terms_changed=bool(terms and controls and (controls.terms or controls.ramp)),
         event_target=event_target(terms, controls.events, next_gate, board.event_rules)
         if terms and controls
         else None,

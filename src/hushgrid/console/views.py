@@ -62,6 +62,8 @@ class Summary(View):
     target_kw: float | None
     limit_kw: float | None
     export_limit_kw: float | None
+    nominated_kw: float | None
+    """The mean import that was nominated for its period, if any was."""
     homes: int | None
     """How many took part. Null in a stale interval, like the next two."""
     homes_left_out: int | None
@@ -108,6 +110,9 @@ class Summary(View):
             target_kw=terms.target_kw if terms else None,
             limit_kw=terms.limit_kw if terms else None,
             export_limit_kw=terms.export_limit_kw if terms else None,
+            nominated_kw=record.shape.nomination.import_kw
+            if record.shape and record.shape.nomination
+            else None,
             homes=None if left_out is None else record.homes,
             homes_left_out=left_out,
             unscheduled_kw=(left_out or 0) * record.homes_kw / record.homes if estimable else None,
@@ -179,6 +184,9 @@ class GridTerms(View):
     peak_price: float
     export_spread: float
     meter_range_kw: float
+    ramp_kw: float
+    """Zero if there is no ramp limit."""
+    ramp_price: float
 
 
 class ControlChange(View):

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from hushgrid.ledger.notices import FileNotices, Notices
 from hushgrid.ledger.signer import Signed, Signer, Verdict
 from hushgrid.ledger.stored_posts import MOST_POST_BYTES, Stored, is_unsigned, missed, post_in, standing
-from hushgrid.market.controls import BETWEEN_POSTS_S, Posted, Span
+from hushgrid.market.controls import BETWEEN_POSTS_S, Posted
 from hushgrid.market.posts import Post
 from hushgrid.market.price_marks import PricePosts
 from hushgrid.protocol.ledger import Unavailable
@@ -137,10 +137,10 @@ class Posts:
         """Returns whether the auditor has yet to answer. Until then, this disk may be old or empty."""
         return not self._has_heard and bool(self._auditor.replicas())
 
-    def pending_prices(self) -> list[Span]:
-        """Returns the prices of the last look that the auditor is not known to hold."""
+    def pending(self) -> list[Post]:
+        """Returns the posts of the last look that the auditor is not known to hold."""
         unconfirmed = set(self._seen) - self._confirmed if self._auditor.replicas() else ()
-        return [span for each in unconfirmed for span in post_in(each).prices]
+        return [*map(post_in, unconfirmed)]
 
     def auditors_time(self) -> float | None:
         """Returns Unix seconds, carried forward from when every replica was last asked and some told it."""

@@ -13,9 +13,11 @@ import msgspec
 
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
 
-USUAL_RAMP_SHARE = 0.05
+USUAL_RAMP_SHARE = 0.07
 """Of the connection's larger limit."""
 USUAL_RAMP_PRICE = 200.0
+USUAL_DEVIATION_PRICE = 100.0
+"""It is under the ramp's, so that a step of the schedule does not break the ramp limit."""
 
 _Kw = Annotated[float, msgspec.Meta(ge=-1e15, le=1e15)]
 _Size = Annotated[float, msgspec.Meta(ge=0, le=MAX_AGENT_KW)]

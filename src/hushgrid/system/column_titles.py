@@ -1,7 +1,7 @@
 """Which of a table's titles means which column, and whether it is in the column's unit.
 
 Case, spaces and punctuation in a title don't count. A column whose name ends in `_kw` is a power, and one
-whose name begins with `price` is a price. A note in brackets after either must be a known unit.
+whose name has the word `price` is a price. A note in brackets after either must be a known unit.
 """
 
 import re
@@ -55,7 +55,7 @@ def fault_of_titles(titles: Sequence[str], names: Sequence[str], converts: str =
 
 
 def _fits(name: str, note: str) -> bool:
-    if name.startswith("price"):
+    if "price" in name.split("_"):
         with suppress(ValueError):
             return factor_to_mwh(note) in (None, 1)
         return False

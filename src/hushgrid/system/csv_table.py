@@ -146,9 +146,17 @@ def read_csv(
     `converts` is a column that may be in any unit, since the caller reads that from its note.
     """
     try:
-        lines = lines_of(path.read_bytes())
+        data = path.read_bytes()
     except OSError as error:
         raise BadInput(f"{path}: can't be read: {error.strerror}") from error
+    return parse_csv(path, data, required, optional, converts)
+
+
+def parse_csv(
+    path: Path, data: bytes, required: Sequence[str], optional: Sequence[str] = (), converts: str = ""
+) -> CsvTable:
+    """The same for a file's bytes. `path` only names it in errors."""
+    lines = lines_of(data)
     header = find_header(path, lines, required, optional, converts)
     _join_quoted_breaks(path, header, lines)
     table = split_rows(path, header, lines, header.rows_in(lines))

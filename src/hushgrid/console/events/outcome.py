@@ -1,14 +1,11 @@
-"""How an event went, from the records around it. No I/O.
-
-A record does not hold the meter's reading. But the next record's residual is that reading less this one's
-schedule, so the two give it back. A stale interval has no schedule, so its import is not known.
-"""
+"""How an event went, from the records around it. No I/O."""
 
 from collections.abc import Callable, Iterable, Sequence
-from itertools import groupby, pairwise
+from itertools import groupby
 from statistics import fmean
 from typing import Literal, NamedTuple
 
+from hushgrid.console.metered import metered
 from hushgrid.console.views import View
 from hushgrid.market.events import Event
 from hushgrid.market.outlook import DAY, HOUR
@@ -66,11 +63,7 @@ class _Peak(NamedTuple):
 
 def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int], float]) -> EventOutcome:
     """`records` are consecutive, and cover what there is from a day before the event to a day after."""
-    metered_kw = {
-        record.interval: record.net_kw + following.residual_kw
-        for record, following in pairwise(records)
-        if record.net_kw is not None and following.residual_kw is not None and not following.meter_stale
-    }
+    metered_kw = {each.interval: each.metered_kw for each in metered(records) if each.metered_kw is not None}
     hours = []
     for first in event.intervals[::HOUR]:
         if own := [each for each in records if each.event and each.interval in event.left_at(first)[:HOUR]]:
@@ -127,8 +120,8 @@ def _verdict(readings_kw: list[float | None], cap_kw: float) -> Verdict:
 def _peak(intervals: range, metered_kw: dict[int, float], guards_kw: dict[int, float]) -> _Peak:
     quarters = (intervals[at : at + _QUARTER] for at in range(0, len(intervals), _QUARTER))
     peaks = (_Peak(_mean(map(metered_kw.get, each)), _mean(map(guards_kw.get, each))) for each in quarters)
-    metered = (peak for peak in peaks if peak.import_kw is not None)
-    return max(metered, key=lambda peak: peak.import_kw or 0.0, default=_Peak())
+    known = (peak for peak in peaks if peak.import_kw is not None)
+    return max(known, key=lambda peak: peak.import_kw or 0.0, default=_Peak())
 
 
 def _mean(values: Iterable[float | None]) -> float | None:

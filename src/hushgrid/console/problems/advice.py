@@ -14,6 +14,7 @@ ProblemCode = Literal[
     "over_limit",
     "meter_stale",
     "prices_missing",
+    "nominations_lost",
     "no_day_ahead",
     "posts_damaged",
     "posts_revoked",
@@ -108,6 +109,11 @@ ADVICE: dict[ProblemCode, Advice] = {
         "Wholesale prices missing",
         "The market may clear at a price that the cooperative does not really pay.",
         "Post the wholesale prices again.",
+    ),
+    "nominations_lost": Advice(
+        "Schedule lost",
+        "Those periods clear with no nomination, or with an older one.",
+        "Post the schedule again, or withdraw it.",
     ),
     "no_day_ahead": Advice(
         "No day-ahead prices",

@@ -93,6 +93,13 @@ def price_problems(records: tuple[Record, ...], posted: Posted, tariff: float) -
         yield problem(code="prices_missing", severity="warning", message=message)
 
 
+def nomination_problems(head: Record | None, posted: Posted) -> Iterator[Problem]:
+    mark = head.nomination_mark if head else None
+    if head and mark and mark.is_lost and (lost := posted.nomination_posts.lost(mark, head.interval + 1)):
+        message = f"Nominations from interval {lost[0].first} up to interval {lost[-1].end - 1} were lost."
+        yield problem(code="nominations_lost", severity="critical", message=message)
+
+
 def forecast_problems(head: Record, day_ahead: str) -> Iterator[Problem]:
     """`day_ahead` is the auditor's word. An island, or a market with a flat tariff, needs no such file."""
     if day_ahead == "run_out":

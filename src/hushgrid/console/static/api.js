@@ -18,10 +18,12 @@ async function answer(path, options) {
 
 export const get = (path, patienceMs = PATIENCE_MS) => answer(path, { signal: AbortSignal.timeout(patienceMs) });
 
-export function send(path, body = {}, method = "POST") {
-  const headers = { "Content-Type": "application/json", ...FROM_THE_PAGE };
-  return answer(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) });
+export function upload(path, body, type = "text/csv", method = "POST") {
+  const headers = { "Content-Type": type, ...FROM_THE_PAGE };
+  return answer(path, { method, headers, body, signal: AbortSignal.timeout(PATIENCE_MS) });
 }
+
+export const send = (path, body = {}, method = "POST") => upload(path, JSON.stringify(body), "application/json", method);
 
 export async function signOut() {
   await fetch("sign-out", { method: "POST", headers: FROM_THE_PAGE, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(noAnswer);

@@ -181,6 +181,7 @@ function drawImport(chart, rows) {
   const traces = [
     steps("metered", scaled(rows.map((row, index) => (row.limit_kw ? metered(row, rows[index + 1]) : null))), "text", { width: 1 }),
     line("scheduled", scaled(whenFresh(rows, (row) => row.import_kw)), "blue"),
+    steps("nominated", scaled(rows.map((row) => row.nominated_kw)), "good", { dash: "dot" }),
     steps("target", scaled(rows.map((row) => near(row.target_kw))), "warn", { dash: "dash" }),
     steps("limit", scaled(rows.map((row) => near(row.limit_kw))), "bad"),
     { ...steps("export limit", scaled(rows.map((row) => (exports ? near(-row.export_limit_kw) : null))), "bad"), showlegend: false },

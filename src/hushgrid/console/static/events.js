@@ -1,15 +1,14 @@
 // Peak events: those to come, how each went, and the form that calls one. A viewer can change nothing.
 
 import { get, isOperator, send } from "./api.js";
-import { button, byId, element, fill, localTime, number, row, showFailure } from "./text.js";
+import { button, byId, element, fill, localTime, number, row, showFailure, span } from "./text.js";
 
 const STATES = { to_come: "to come", running: "running now", over: "over", cancelled: "cancelled" };
-const HOURS = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 const TIME = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
 const INTERVALS_IN_AN_HOUR = 12;
 const form = byId("call-event");
 const kw = (value) => (value === null ? "–" : number(value));
-const when = (event) => HOURS.formatRange(1000 * event.starts_at, 1000 * event.ends_at);
+const when = (event) => span(event.starts_at, event.ends_at);
 const intervals = (count) => `${count} interval${count === 1 ? "" : "s"}`;
 const isAhead = (event) => ["to_come", "running"].includes(event.state);
 const hoursOf = (event) => Math.max(1, Math.round((event.ends_at - event.starts_at) / listed.hour_s));

@@ -48,6 +48,9 @@ export const clock = (at) => new Date(at * 1000).toLocaleTimeString("en-GB");
 const DATED = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
 export const dated = (at) => DATED.format(at * 1000);
 
+const HOURS = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+export const span = (from, to) => HOURS.formatRange(1000 * from, 1000 * to);
+
 // How far the browser's time zone is ahead of UTC at that moment.
 export const offsetS = (at) => -60 * new Date(at * 1000).getTimezoneOffset();
 

@@ -1,0 +1,140 @@
+"""A day at the grid connection: its cost, its saving and its peak, and the metered import as a file."""
+
+import io
+from collections.abc import Sequence
+from datetime import date, timedelta
+from itertools import groupby, pairwise
+from statistics import fmean
+from typing import Annotated, Literal
+
+from fastapi import APIRouter, HTTPException, Query, Response
+from pydantic import Field
+
+from hushgrid.console.api import Archive
+from hushgrid.console.board import Board
+from hushgrid.console.controls import connection
+from hushgrid.console.metered import Metered
+from hushgrid.console.replies import bodies, refusals
+from hushgrid.console.views import View
+from hushgrid.market.outlook import HOUR
+from hushgrid.system.calendar import Calendar
+from hushgrid.system.csv_output import write_rows
+
+_QUARTER = HOUR // 4
+_MOST_INTERVALS = 10_000
+"""Of one request. That is a month and some days."""
+
+Date = Annotated[date, Field(ge=date(2000, 1, 1), le=date(2999, 12, 31))]
+
+
+class Day(View):
+    """A day in the board's zone, so far. Money is in the market's currency."""
+
+    date: date
+    intervals: int
+    unmetered_intervals: int
+    """These were stale, or have no reading. Their scheduled import counts, but for no peak or step."""
+    import_kwh: float
+    export_kwh: float
+    cost: float
+    """At the wholesale prices, less what export earned. It has no peak price, and no price for deviating."""
+    saving: float
+    """What the same net energy would have cost if bought evenly through those intervals, less `cost`."""
+    peak_kw: float | None
+    peak_at: float | None
+    """The highest mean of three intervals that make a quarter of an hour, and its start."""
+    largest_step_kw: float | None
+    """From one interval to the next."""
+    nominated_periods: int
+    deviation_kwh: float
+    """How far each of those was from its nomination, either way, all added up."""
+
+
+def routes(board: Board, archive: Archive) -> APIRouter:
+    router = APIRouter(prefix="/api")
+
+    async def rows_of(first: date, last: date) -> list[Metered]:
+        connection(board)
+        if board.timetable.period_s is None:
+            raise HTTPException(409, "These gates have no period, so this market has no days.")
+        rules = board.event_rules
+        start, end = (
+            rules.interval_from(rules.calendar.start_of(day)) for day in (first, last + timedelta(1))
+        )
+        recent = archive.recent(end + 1)
+        if min(end, recent.end) - max(start, 0) > _MOST_INTERVALS:
+            raise HTTPException(400, f"Ask for fewer days: these have over {_MOST_INTERVALS:,} intervals.")
+        return await archive.read(lambda: board.meter_book.between(recent, start, end))
+
+    def today() -> date:
+        return board.event_rules.calendar.day_of(board.records.clock.now())
+
+    @router.get("/days/{day}", responses=refusals(409, 424, 429))
+    async def day_at_the_connection(day: Date | Literal["today"]) -> Day:
+        """Its cost, saving and peak."""
+        own = today() if day == "today" else day
+        return day_of(own, await rows_of(own, own), board.event_rules.period_s / 3600)
+
+    @router.get("/metered", response_class=Response, responses=bodies("text/csv") | refusals(409, 424, 429))
+    async def metered_import(
+        first_day: Annotated[Date | None, Query(description="Without it, today.")] = None,
+        last_day: Annotated[Date | None, Query(description="Without it, the first.")] = None,
+    ) -> Response:
+        """The metered, scheduled and nominated import of each interval, with its prices."""
+        first = first_day or today()
+        if (last := last_day or first) < first:
+            raise HTTPException(400, f"last_day: {last} is before the first, {first}.")
+        text = _as_csv(await rows_of(first, last), board.event_rules.calendar)
+        name = {"Content-Disposition": f'attachment; filename="metered-{first}-to-{last}.csv"'}
+        return Response(text, headers=name, media_type="text/csv")
+
+    return router
+
+
+def day_of(day: date, rows: Sequence[Metered], interval_h: float) -> Day:
+    energies_kwh = [_import_kw(row) * interval_h for row in rows]
+    prices = (row.wholesale_price - row.export_spread * (_import_kw(row) < 0) for row in rows)
+    cost = sum(kwh * price for kwh, price in zip(energies_kwh, prices, strict=True)) / 1000
+    even_cost = sum(energies_kwh) * fmean(row.wholesale_price for row in rows) / 1000 if rows else 0.0
+    quarters = (rows[at : at + _QUARTER] for at in range(0, len(rows), _QUARTER))
+    peaks = [
+        (fmean(map(_import_kw, each)), each[0].starts_at)
+        for each in quarters
+        if sum(row.metered_kw is not None for row in each) == _QUARTER
+    ]
+    peak_kw, peak_at = max(peaks, key=lambda peak: peak[0], default=(None, None))
+    readings_kw = pairwise(row.metered_kw for row in rows)
+    periods = groupby(rows, lambda row: row.nomination and (row.nomination.first, row.nomination.import_kw))
+    deviations_kw = [sum(_import_kw(row) - (key[1] or 0.0) for row in own) for key, own in periods if key]
+    return Day(
+        date=day,
+        intervals=len(rows),
+        unmetered_intervals=sum(row.metered_kw is None for row in rows),
+        import_kwh=sum(kwh for kwh in energies_kwh if kwh > 0),
+        export_kwh=sum(-kwh for kwh in energies_kwh if kwh < 0),
+        cost=cost,
+        saving=even_cost - cost,
+        peak_kw=peak_kw,
+        peak_at=peak_at,
+        largest_step_kw=max(
+            (abs(b - a) for a, b in readings_kw if a is not None and b is not None), default=None
+        ),
+        nominated_periods=len(deviations_kw),
+        deviation_kwh=sum(map(abs, deviations_kw)) * interval_h,
+    )
+
+
+def _import_kw(row: Metered) -> float:
+    return row.scheduled_kw if row.metered_kw is None else row.metered_kw
+
+
+def _as_csv(rows: Sequence[Metered], calendar: Calendar) -> str:
+    titles = "starts_at", "interval", "status", "metered_kw", "scheduled_kw", "nominated_kw"
+    lines: list[tuple[object, ...]] = [(*titles, "wholesale_price (per MWh)", "price (per MWh)")]
+    for row in rows:
+        powers_kw = row.metered_kw, row.scheduled_kw, row.nomination and row.nomination.import_kw
+        figures = (each and round(each, 3) for each in (*powers_kw, row.wholesale_price, row.price))
+        starts_at = calendar.local(row.starts_at).isoformat(timespec="seconds")
+        lines.append((starts_at, row.interval, "fresh" if row.is_fresh else "stale", *figures))
+    write_rows(text := io.StringIO(), lines)
+    return text.getvalue()

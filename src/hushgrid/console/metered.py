@@ -1,0 +1,78 @@
+"""What the meter read in each interval, beside the few figures that reports need of its record.
+
+A record does not hold the reading. But the next record's residual is that reading less this one's schedule,
+so the two give it back. A stale interval has no schedule, so its import is not known.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import zip_longest
+from typing import NamedTuple
+
+from hushgrid.console.records import Recent, Records
+from hushgrid.market.outlook import DAY
+from hushgrid.market.shaping import Nomination
+from hushgrid.protocol.record import Record
+
+_DAYS_KEPT = 64
+
+
+class Metered(NamedTuple):
+    interval: int
+    starts_at: float
+    is_fresh: bool
+    price: float | None
+    wholesale_price: float
+    export_spread: float
+    scheduled_kw: float
+    """The import. A stale interval repeats the last."""
+    metered_kw: float | None
+    nomination: Nomination | None
+
+
+def metered(records: Sequence[Record]) -> list[Metered]:
+    """`records` are consecutive. Those from before there was a connection are left out."""
+    return [
+        Metered(
+            record.interval,
+            record.gate_closed_at,
+            record.status == "fresh",
+            record.price,
+            record.wholesale_price or 0.0,
+            record.grid_terms.export_spread,
+            record.import_kw or 0.0,
+            _reading_kw(record, following),
+            record.shape.nomination if record.shape else None,
+        )
+        for record, following in zip_longest(records, records[1:])
+        if record.grid_terms
+    ]
+
+
+def _reading_kw(record: Record, following: Record | None) -> float | None:
+    if record.net_kw is None or following is None or following.residual_kw is None or following.meter_stale:
+        return None
+    return record.net_kw + following.residual_kw
+
+
+class MeterBook:
+    """Keeps weeks of these, since whole records are large and slow to read."""
+
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        self._day = lru_cache(_DAYS_KEPT)(self._read_day)
+
+    def between(self, recent: Recent, first: int, end: int) -> list[Metered]:
+        """It blocks, and may raise `Unavailable`."""
+        found: list[Metered] = []
+        for start in range(max(first, 0) // DAY * DAY, min(end, recent.end), DAY):
+            is_settled = start + DAY < recent.end and recent.lost_interval is None
+            found += (
+                self._day(start)
+                if is_settled
+                else metered(self._records.span(recent, start, start + DAY + 1))[:DAY]
+            )
+        return [each for each in found if first <= each.interval < end]
+
+    def _read_day(self, start: int) -> list[Metered]:
+        return metered(self._records.span(self._records.recent, start, start + DAY + 1))[:-1]

@@ -1,0 +1,78 @@
+// The schedule at the grid connection, and the day's figures there. A viewer can change nothing.
+
+import { get, send, upload } from "./api.js";
+import { byId, clock, fill, number, power, row, showFailure, span } from "./text.js";
+
+const form = byId("nominate");
+const fileForm = byId("nominate-file");
+const energy = (kwh) => `${power(kwh)}h`;
+const prices = () => ({ up_price: form.up_price.valueAsNumber, down_price: form.down_price.valueAsNumber });
+let hourS, dayShown;
+
+async function change(what, request) {
+  if (!confirm(`${what}?\n\nIt counts from the next gate.`)) return;
+  try {
+    showPeriods(await request());
+    byId("outcome").replaceChildren();
+  } catch (error) {
+    showFailure(`Not confirmed: ${what}.`, error);
+  }
+}
+
+function periodRow({ starts_at, ends_at, import_kw, up_price, down_price }) {
+  return row(span(starts_at, ends_at), `${number(import_kw)} kW`, `${number(up_price)} if over, ${number(down_price)} if under`);
+}
+
+function showPeriods({ periods, pending }) {
+  const count = `${number(periods.length)} period${periods.length === 1 ? "" : "s"} nominated`;
+  byId("nominations-note").textContent = count + (pending ? "; pending, until the auditor has a copy" : "");
+  byId("withdraw").hidden = !periods.length;
+  fill(byId("nomination-list"), periods, () => periods.map(periodRow));
+}
+
+// A day takes its records to work out, so it is fetched once an interval.
+async function showDay({ newest, currency }) {
+  const asked = byId("day-of").value || "today";
+  const key = `${asked} ${newest.interval}`;
+  if (dayShown === key || !/^(today|2\d{3}-)/.test(asked)) return;
+  const day = await get(`days/${asked}`);
+  dayShown = key;
+  const money = (amount) => `${number(amount, Math.abs(amount) < 1000 ? 2 : 0)} ${currency ?? ""}`;
+  const lines = [
+    ["Cost at wholesale prices", money(day.cost)],
+    ["Saving, against buying evenly", money(day.saving)],
+    ["Peak quarter hour", day.peak_kw === null ? "–" : `${power(day.peak_kw)}, from ${clock(day.peak_at)}`],
+    ["Largest step", day.largest_step_kw === null ? "–" : power(day.largest_step_kw)],
+    ["Imported, exported", `${energy(day.import_kwh)}, ${energy(day.export_kwh)}`],
+    ["Off the schedule", day.nominated_periods ? `${energy(day.deviation_kwh)} in ${number(day.nominated_periods)} periods` : "nothing was nominated"],
+  ];
+  byId("day-figures").replaceChildren(...(day.intervals ? lines : [["That day has no records"]]).map((line) => row(...line)));
+  byId("day-note").textContent = `${day.date}: ${number(day.intervals)} intervals, ${number(day.unmetered_intervals)} not metered`;
+  byId("metered").href = `api/metered?first_day=${day.date}`;
+}
+
+export async function showSchedule(health) {
+  const { newest, period_s } = health;
+  const isConnected = Boolean(period_s && (newest?.limit_kw || newest?.export_limit_kw));
+  byId("nominations").hidden = byId("day-panel").hidden = !isConnected;
+  if (!isConnected) return;
+  hourS = 12 * period_s;
+  showPeriods(await get("nominations"));
+  await showDay(health);
+}
+
+form.addEventListener("submit", (submit) => {
+  submit.preventDefault();
+  const starts_at = new Date(form.starts_at.value) / 1000;
+  const import_kw = Array(form.half_hours.valueAsNumber).fill(form.import_kw.valueAsNumber);
+  const what = `Nominate ${number(import_kw[0])} kW for ${span(starts_at, starts_at + (import_kw.length * hourS) / 2)}`;
+  change(what, () => send("nominations", { starts_at, step_s: hourS / 2, import_kw, ...prices() }));
+});
+fileForm.addEventListener("submit", (submit) => {
+  submit.preventDefault();
+  const [file] = fileForm.file.files;
+  if (form.up_price.reportValidity() && form.down_price.reportValidity()) {
+    change(`Nominate the periods in ${file.name}`, () => upload(`nominations/csv?${new URLSearchParams(prices())}`, file));
+  }
+});
+byId("withdraw").addEventListener("click", () => change("Withdraw every nomination", () => send("nominations", {}, "DELETE")));
