@@ -116,9 +116,8 @@ def _best_day(season: Season, run: Run, ramp: Ramp, day: int) -> tuple[Floats, F
 
     is_tight = homes.sizes_kw()[0] > season.envelopes_kw[0]
     place, devices = np.cumsum(is_tight) - 1, []
-    for power, sign, plant in (
-        (fill, 1.0, homes.batteries), (give, -1.0, homes.batteries), (heat, 1.0, homes.houses), (charge, 1.0, cars),
-    ):  # fmt: skip
+    plants = homes.batteries, homes.batteries, homes.houses, cars
+    for power, sign, plant in zip((fill, give, heat, charge), (1.0, -1.0, 1.0, 1.0), plants, strict=True):
         devices.append((power[:, is_tight[plant.agents]], sign, place[plant.agents[is_tight[plant.agents]]]))
     excess = lp.variables(is_tight.sum(), 0, np.inf, _BREACH_PRICE), -1.0
     lp.rule("ub", np.tile(season.envelopes_kw[0][is_tight], (_STEPS, 1)), excess, *devices)
