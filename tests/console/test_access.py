@@ -26,6 +26,9 @@ ALLOWED = {
     "/api/alarms": PEOPLE,
     "/api/cells/{cell}/missing": {"operator"},
     "/api/events": PEOPLE,
+    "/api/nominations": PEOPLE,
+    "/api/days/{day}": PEOPLE,
+    "/api/metered": PEOPLE,
     "/api/verify": {"operator"},
     "/api/export": {"operator"},
     "/metrics": {"operator", "metrics"},
@@ -43,20 +46,24 @@ CHANGES = {
 }
 
 
-def test_every_route_serves_its_roles_and_no_others(site: Site) -> None:
-    stored_times(site).add(a_stall(site.commit().interval, 0.2))
+def test_every_route_serves_its_roles_and_no_others(event_site: Site) -> None:
+    site = event_site
+    stored_times(site).add(a_stall(0, 0.2))
     client = site.client(site.board(), role=None)
     described = client.get("/openapi.json", headers=bearer(site.secrets["viewer"])).json()["paths"]
     assert set(described) - {*ALLOWED, *CHANGES} == {
         "/healthz",
         "/api/events/{id}",  # test_events tries its roles, with an event to name
+        "/api/nominations/csv",  # and test_nominations this one's
         "/openadr3/auth/server",
         "/openadr3/auth/token",
     }
     assert client.get("/healthz").json() == {"alive": True}
     assert client.get("/openadr3/auth/server").json().keys() == {"tokenURL"}
     for template, roles in ALLOWED.items():
-        path = template.format(interval=0, cell=0, program_id="clearing-price", event_id="interval-0")
+        path = template.format(
+            interval=0, cell=0, day="today", program_id="clearing-price", event_id="interval-0"
+        )
         for wrong in (
             {},
             bearer("hg_wrong"),

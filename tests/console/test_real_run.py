@@ -19,20 +19,22 @@ from tests.testbed.check.correct_run import write_market
 
 pytestmark = pytest.mark.processes
 
+OF_A_CONNECTION = {"/api/prices", "/api/nominations", "/api/days/today", "/api/metered"}
+
 
 def everything_served(client: httpx.Client) -> str:
     paths = {"/", "/openapi.json", "/api/export?format=csv"}
     for template, operations in client.get("/openapi.json").json()["paths"].items():
-        if "get" in operations and template not in ("/api/stream", "/api/events/{id}"):
+        if "get" in operations and template not in ("/api/stream", "/api/events/{id}", "/api/days/{day}"):
             for n in range(INTERVALS):
                 paths.add(
                     template.format(interval=n, cell=0, event_id=f"interval-{n}", program_id="clearing-price")
                 )
     paths |= {f"/api/events/{event['id']}" for event in client.get("/api/events").json()["events"]}
-    texts = [client.get(path).raise_for_status().text for path in paths - {"/api/prices"}]
-    refusal = client.get("/api/prices").text
-    assert "is an island" in refusal
-    texts.append(refusal)
+    texts = [client.get(path).raise_for_status().text for path in paths - OF_A_CONNECTION]
+    refusals = [client.get(path).text for path in OF_A_CONNECTION]
+    assert all("is an island" in each for each in refusals)
+    texts += refusals
     parquet = client.get("/api/export?format=parquet").raise_for_status().content
     texts.append(str(pq.read_table(io.BytesIO(parquet)).to_pylist()))
     with client.stream("GET", "/api/stream", headers={"Last-Event-ID": "0"}) as stream:
