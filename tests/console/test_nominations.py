@@ -140,7 +140,8 @@ def test_a_file_of_a_week_is_taken_whole(event_site, client):
         CLEAN,
         "\ufeffNomination;\r\n\r\nStarts At (Europe/Berlin);IMPORT (kW)\r\n13.01.2027 17:30;-1000\r\n;\r\n"
         "13.01.2027 17:00;5.000,5\r\n",
-        "note\tstarts_at (UTC)\tends_at (UTC)\timport_kw\n\t13 Jan 2027 4:00 PM\t13 Jan 2027 4:30 PM\t5000.5\n"
+        "note\tstarts_at (UTC)\tends_at (UTC)\timport_kw\n"
+        "\t13 Jan 2027 4:00 PM\t13 Jan 2027 4:30 PM\t5000.5\n"
         "x\t13 Jan 2027 4:30 PM\t13 Jan 2027 5:00 PM\t-1e3",
     ],
 )

@@ -38,7 +38,7 @@ def test_the_import_ramps_to_a_schedule_which_outlasts_the_leader_and_its_disk(t
 
 
 class Operator:
-    """Ten homes draw 20 kW, and the generator gives 1 kW for each unit of the price. `init` allows 3.5 kW a step."""
+    """Ten homes draw 20 kW, and the generator gives 1 kW a unit of price. `init` allows steps of 3.5 kW."""
 
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.folder, mqtt_port = folder, free_port()
