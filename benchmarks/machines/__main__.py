@@ -8,14 +8,13 @@ import random
 import statistics
 import subprocess
 import sys
-import time
 import tomllib
-from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.machines.layout import SITES, Kills, Layout, place, place_field, place_sites, read_layout
+from benchmarks.machines.inventory import read_inventory, with_role
+from benchmarks.machines.layout import COORDINATORS, Kills, Layout, read_layout
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
@@ -30,65 +29,71 @@ _FIELD_LINES = {
 
 
 def provision(given: argparse.Namespace) -> int:
+    from benchmarks.machines import placing
     from benchmarks.machines.provision import provision
     from hushgrid.protocol.coordinator.tuning import Tuning
     from hushgrid_testbed.cluster.prepare import Options
     from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe
+    from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
 
-    tuning = msgspec.convert(tomllib.loads("\n".join(given.tuning)), Tuning)
-    options = Options(None, 3, "etcd", given.deadline_s, given.period_s, tuning=tuning, auditors=3)
-    addresses = given.addresses.read_text().split()
-    machines = place(addresses, given.ledger_apart)
-    if given.servers_a_site is not None and not given.field:
-        raise BadInput("--servers-a-site needs --field")
-    if given.field:
-        if given.ledger_apart:
-            raise BadInput("--field does not go with --ledger-apart")
-        options = replace(options, field=True, cell_hosts=given.cell_hosts)
-        cells = options.cells_of_homes(given.homes)
-        options = replace(options, concentrators=cells)
-        if given.servers_a_site is None:
-            machines = place_field(addresses, cells, given.emulators)
-        else:
-            options = replace(options, sites=SITES)
-            brokers = options.broker_count(given.homes)
-            machines = place_sites(addresses, given.servers_a_site, brokers, cells, given.emulators)
-    hosts, kills = sum(each.host is not None or bool(each.concentrators) for each in machines), None
+    listed = read_inventory(given.inventory)
+    options = Options(
+        coordinators=COORDINATORS,
+        auditors=COORDINATORS,
+        ledger="etcd",
+        deadline_s=given.deadline_s,
+        period_s=given.period_s,
+        tuning=msgspec.convert(tomllib.loads("\n".join(given.tuning)), Tuning),
+        field=given.field,
+        swarm=given.swarm,
+        cell_hosts=given.cell_hosts,
+        sites=len(placing.sites_of(listed)),
+    )
+    machines = placing.place_the_centre(listed)
+    if not given.field:
+        machines = placing.with_hosts(listed, machines)
+    for_homes, kills = with_role(listed, "homes"), None
+    hosts = len(for_homes)
     if not 0 <= given.kill_hosts < hosts:
-        raise BadInput(f"{given.addresses} leaves {hosts} machines for hosts, which is too few")
-    if given.kill_hosts and given.servers_a_site:
-        raise BadInput("--kill-hosts does not go with sites: cut one off, and tell `assemble` with --cut")
+        raise BadInput(f"{given.inventory} has {hosts} machines for homes, which is too few")
+    if given.kill_hosts and given.field and for_homes != with_role(listed, "cells"):
+        raise BadInput("in the field, --kill-hosts needs the roles `cells` and `homes` on the same machines")
     if given.kill_in is not None:
         if not 0 <= given.kill_in < given.intervals:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
         victims = random.Random(given.seed).sample(range(hosts), given.kill_hosts)
         kills = Kills(given.kill_in, victims, given.down_s)
     faults = msgspec.structs.replace(
-        STANDARD_FAULTS, churn_over=given.churn_over, **(_FIELD_LINES if given.field else {})
+        STANDARD_FAULTS, seed=given.seed, churn_over=given.churn_over, **(_FIELD_LINES if given.field else {})
     )
     fleet = {
         "seed": given.seed,
         "hosts": None if given.field else hosts,
         "price_jumps": True,
+        "min_share": DEFAULT_MIN_SHARE,
         "faults": faults,
     }
     recipe = Recipe(given.homes, given.generators, given.intervals, **fleet)
-    first_gate_at = float(round(time.time() + given.first_gate_in_s)) if given.period_s else 0.0
-    timetable = Timetable(given.period_s, first_gate_at, given.deadline_s, given.intervals)
-    layout = Layout(machines, given.port, recipe, timetable, kills, given.machines_a_cell)
-    provision(given.folder, given.kits / f"{given.folder.name}.kit", layout, options)
-    for site, own in layout.sites.items():
-        print(f"{site} has machines {', '.join(map(str, own))}")
-    if first_gate_at:
-        print(f"Gate n closes at Unix time {first_gate_at:.0f} + {given.period_s:g} n")
+    timetable = Timetable(given.period_s, 0.0, given.deadline_s, given.intervals)
+    layout = Layout(machines, given.port, recipe, timetable, kills)
+    provision(given.folder, given.kits / f"{given.folder.name}.kit", listed, layout, options)
+    return 0
+
+
+def unpack(given: argparse.Namespace) -> int:
+    from benchmarks.machines.unpacking import unpack
+
+    unpack(given.kit, given.index, given.work / given.kit.stem, given.disks / given.kit.stem)
     return 0
 
 
 def play(given: argparse.Namespace) -> int:
-    from benchmarks.machines.play import GaveUp, Player, unpack
+    from benchmarks.machines.play import GaveUp, Player
+    from benchmarks.machines.unpacking import with_its_first_gate
 
+    unpack(given)
     work = given.work / given.kit.stem
-    layout = unpack(given.kit, given.index, work, given.disks / given.kit.stem)
+    layout = with_its_first_gate(work, given.first_gate_at)
     try:
         Player(layout, given.index, work, given.timeout_s, given.settle_s).play()
     except GaveUp:
@@ -147,6 +152,14 @@ def assemble(given: argparse.Namespace) -> int:
     return 0 if sound and not missing else 1
 
 
+def tables(given: argparse.Namespace) -> int:
+    from benchmarks.machines.measured import Measured
+    from benchmarks.machines.tables import tables
+
+    print(*tables(Measured(given.folder, given.parcels), given.interval), sep="\n")
+    return 0
+
+
 def make_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="machines", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -158,7 +171,7 @@ def make_parser() -> argparse.ArgumentParser:
 
     add = command(provision, "make a run's scenario, with the standard faults and price jumps, and its kit")
     add("folder", type=Path, help="a new folder, whose name is the run's")
-    add("--addresses", type=Path, required=True, help="a file with each machine's name or IPv4 address")
+    add("--inventory", type=Path, required=True, help="a TOML file of the machines, their roles and sites")
     add("--kits", type=Path, required=True, help="the folder for NAME.kit, which every machine needs")
     add("--homes", type=int, required=True)
     add("--generators", type=int, default=60)
@@ -170,17 +183,13 @@ def make_parser() -> argparse.ArgumentParser:
         default=7400,
         help="the first of a machine's; give runs that follow each other their own",
     )
-    add("--ledger-apart", action="store_true", help="etcd on machines 3 to 5, not beside the coordinators")
     add("--field", action="store_true", help="every home on its own line, with 60 ms round trips and jitter")
     add("--churn-over", choices=("clearing", "period"), default="clearing", help="when homes crash")
-    add("--emulators", type=int, default=4, help="in the field: for each machine, best one a core")
-    add("--servers-a-site", type=int, help="in the field: three sites, each with so many machines for cells")
-    add("--machines-a-cell", type=int, default=4, help="over which its homes are spread")
+    add("--swarm", action="store_true", help="in the field: the load generator plays all but 1%% of them")
     add("--cell-hosts", type=int, default=CELL_HOSTS)
     add("--tuning", action="append", default=[], metavar="KEY=VALUE", help="of the coordinators")
     add("--deadline-s", type=float, default=240.0)
     add("--period-s", type=float, help="by default, intervals are played back to back")
-    add("--first-gate-in-s", type=float, default=120.0, help="with a period: from now")
     add("--kill-in", type=int, metavar="INTERVAL", help="kill the leader's machine in mid-clearing")
     add(
         "--kill-hosts",
@@ -189,21 +198,32 @@ def make_parser() -> argparse.ArgumentParser:
         help="and, before it, so many hosts, or brokers and concentrators",
     )
     add("--down-s", type=float, default=30.0, help="how long the killed stay down")
-    for action, summary in ((play, "run this machine's nodes, then pack"), (pack, "pack the results so far")):
+    for action, summary in (
+        (unpack, "make this machine's keys and bids, which `play` would otherwise do first"),
+        (play, "run this machine's nodes, then pack"),
+        (pack, "pack the results so far"),
+    ):
         add = command(action, summary)
         add("kit", type=Path)
-        add("--index", type=int, required=True, help="this machine's place among the addresses, from 0")
+        add("--index", type=int, required=True, help="this machine's place in the inventory, from 0")
         add("--work", type=Path, required=True, help="for keys, logs and what is witnessed")
-        add("--results", type=Path, required=True, help="the folder for this machine's parcel")
-        if action is play:
+        if action is not unpack:
+            add("--results", type=Path, required=True, help="the folder for this machine's parcel")
+        if action is not pack:
             add("--disks", type=Path, required=True, help="for the nodes' disks")
+        if action is play:
+            add("--first-gate-at", type=float, help="with a period: a Unix time, the same on every machine")
             add("--timeout-s", type=float, default=600.0)
             add("--settle-s", type=float, default=6.0, help="for links to come up once every host has")
     add = command(assemble, "build FOLDER/run from the parcels, check it, and print its figures")
     add("folder", type=Path)
     add("parcels", type=Path, nargs="+", help="folders to search for them")
-    cut = "what was cut off, such as host-1,host-4, machines 7,9 or site-0, and between which Unix times"
+    cut = "what was cut off, such as host-1,host-4, machines 7,9 or a site, and between which Unix times"
     add("--cut", nargs=3, action="append", default=[], metavar=("HOSTS", "FROM", "UNTIL"), help=cut)
+    add = command(tables, "say where the time went, in an assembled run of the field")
+    add("folder", type=Path)
+    add("parcels", type=Path, nargs="+", help="folders to search for them")
+    add("--interval", type=int, action="append", default=[], help="by default the median and the slowest")
     return parser
 
 

@@ -39,8 +39,7 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
     """Writes `folder/run`. `cuts` are nodes that were cut off from outside, which only the cutter knows."""
     prepared, run = RunFolder(folder / "prepared"), RunFolder(folder / "run")
     layout = read_layout(prepared.setup)
-    paths = [path for source in sources for path in source.rglob(folder.name + "-*" + SUFFIX)]
-    parcels = sorted(map(unpack, paths), key=lambda parcel: parcel.packed_at)
+    parcels = parcels_of(folder, sources)
     lives = _lives(parcels)
     shutil.rmtree(run.root, ignore_errors=True)
     run.setup.mkdir(parents=True)
@@ -89,12 +88,21 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
         ),
         "server_cpu_s": [{role: round(s, 2) for role, s in end["cpu_s"].items() if s > 0} for end in endings],
         "killed_after_gate_s": _kills(layout, kept, records),
-        "largest_parcel_bytes": max(path.stat().st_size for path in paths),
+        "largest_parcel_bytes": max(path.stat().st_size for path in _paths(folder, sources)),
     }
     if field:
         figures |= _field_figures(run, kept, records)
     (run.root / "machines.json").write_bytes(msgspec.json.format(msgspec.json.encode(figures)))
     return write_summary(run, records, clearing_s, None), figures
+
+
+def parcels_of(folder: Path, sources: Sequence[Path]) -> list[Parcel]:
+    """The oldest comes first."""
+    return sorted(map(unpack, _paths(folder, sources)), key=lambda parcel: parcel.packed_at)
+
+
+def _paths(folder: Path, sources: Sequence[Path]) -> list[Path]:
+    return [path for source in sources for path in source.rglob(folder.name + "-*" + SUFFIX)]
 
 
 def _directory(prepared: RunFolder) -> Directory:

@@ -1,6 +1,7 @@
 #!/bin/sh
 # benchmarks/machines/bundle.sh FOLDER [COMMIT]: everything that a machine needs beyond Python 3.11.
 #   FOLDER/code   the commit, installed, and the command `machines`
+#   FOLDER/tools  the swarm, compiled
 #   FOLDER/lib    only the libraries that nodes import; rebuilt when their versions change
 #   FOLDER/etcd   for the machines that keep the ledger
 #   FOLDER/nats   for those that have a broker
@@ -43,6 +44,12 @@ if ! cmp -s "$source/wanted" "$bundle/lib/wanted"; then
     compile "$bundle/lib"
     cp "$source/wanted" "$bundle/lib/wanted"
 fi
+
+rm -rf "$bundle/tools"
+mkdir "$bundle/tools"
+cp -r "$source/tools/swarm" "$bundle/tools/"
+PYTHONPATH="$bundle/code:$bundle/tools" "$python" -P -m swarm.build > /dev/null
+compile "$bundle/tools"
 
 mkdir -p "$bundle/etcd"
 cp -up "$(command -v "${HUSHGRID_ETCD:-etcd}")" "$bundle/etcd/etcd"

@@ -49,7 +49,7 @@ def ask_time(layout: Layout, index: int, readings: Path) -> None:
 
     def ask() -> None:
         while True:
-            for number, machine in enumerate(layout.machines[:COORDINATORS]):
+            for number, machine in enumerate(layout.coordinators):
                 with suppress(OSError):
                     target = socket.gethostbyname(machine.address), layout.port + CLOCK_PORT
                     udp.sendto(_QUESTION.pack(index, number, time.time()), target)

@@ -6,7 +6,18 @@ from typing import Any
 
 import msgspec
 
+from hushgrid.protocol.messages.times import CellTimes
+
 _LENGTH_BYTES = 4
+
+
+class Reply(msgspec.Struct, frozen=True, array_like=True):
+    at: float
+    turn: int
+    cell: int
+    concentrator: int
+    kind: str
+    times: CellTimes | None
 
 
 class Logbook:
@@ -18,6 +29,9 @@ class Logbook:
         """The ledger as read afresh after the last interval, and what the coordinator measured."""
         self.processes = work / "processes"
         """When each was started, and what they used."""
+        self.samples = work / "samples"
+        self.replies = work / "replies"
+        """Each answer of a cell, when the leader had it."""
         self.alive, self.doomed, self.struck = work / "alive", work / "doomed", work / "struck"
         """Only their times count."""
 

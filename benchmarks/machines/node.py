@@ -3,11 +3,12 @@
 import os
 import signal
 import sys
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from benchmarks.machines.layout import read_layout
-from benchmarks.machines.logbook import Logbook, append
+from benchmarks.machines.logbook import Logbook, Reply, append
 from hushgrid.fleet.names import Peer
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.protocol import messages as m
@@ -50,6 +51,24 @@ class _Doomed(Relay):
             os.kill(os.getpid(), signal.SIGKILL)
 
 
+class _NotingReplies:
+    """Notes when each cell first answered each request of this coordinator's, and the cell's own times."""
+
+    def __init__(self, node: Node, replies: Path) -> None:
+        self._node, self._replies = node, replies
+        self._turns: dict[int, int] = {}
+        self.connected, self.disconnected, self.poll = node.connected, node.disconnected, node.poll
+
+    def receive(self, peer: Peer, message: m.Message) -> None:
+        for cell, state in message.cells.items() if isinstance(message, m.CellStates) else ():
+            if state.reply and self._turns.get(cell) != state.turn:
+                self._turns[cell] = state.turn
+                times = state.reply.times if isinstance(state.reply, m.Summed) else None
+                kind = type(state.reply).__name__
+                append(self._replies, Reply(time.time(), state.turn, cell, peer.number, kind, times))
+        self._node.receive(peer, message)
+
+
 def _serve_host(run: RunFolder, name: str) -> None:
     plan, config = run.read_plan(), load_config(run.config(name), HostConfig)
     number = config.number
@@ -71,7 +90,10 @@ def _serve_coordinator(run: RunFolder, name: str) -> None:
 
     def wrap(world: World, build: Callable[[World], Node]) -> Node:
         world = world if kills is None or mark.exists() else _Doomed(world, kills.interval, mark)
-        return FaultyCoordinator(world, plan.faults, config.number, build) if plan.field else build(world)
+        if not plan.field:
+            return build(world)
+        node = FaultyCoordinator(world, plan.faults, config.number, build)
+        return _NotingReplies(node, Logbook(run.root).replies)
 
     coordinator_service.serve(config, wrap)
 

@@ -15,7 +15,8 @@ import numpy as np
 
 from benchmarks.machines.clocks import Reading, ahead_s
 from benchmarks.machines.layout import read_layout
-from benchmarks.machines.logbook import Logbook, entries
+from benchmarks.machines.logbook import Logbook, Reply, entries
+from benchmarks.machines.samples import Samples, read_samples
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.services.host.journal import FileJournal, record_in
 from hushgrid.transport.broker_links import CONNECTED
@@ -30,6 +31,7 @@ _LOG_TAIL_BYTES = {
     "ledger": 30_000,
     "auditor": 30_000,
     "auditor_store": 30_000,
+    "worker": 4000,
     "broker": 4000,
     "concentrator": 30_000,
 }
@@ -60,6 +62,9 @@ class Parcel(msgspec.Struct, kw_only=True):
     processes: dict[str, Any] | None = None
     emulated: dict[int, list[tuple[bytes, bytes]]] = {}
     """By emulator: its homes' setpoints, joined for each record, and each row's own price."""
+    samples: Samples | None = None
+    """They are on the first coordinator's clock, and so are the replies."""
+    replies: list[Reply] = []
 
 
 def pack(work: Path, index: int, path: Path) -> None:
@@ -85,6 +90,12 @@ def pack(work: Path, index: int, path: Path) -> None:
         _add_journal(parcel, FileJournal(run.journal(machine.host), None), book)
     for emulator in machine.emulators:
         _add_homes(parcel, run, emulator, book)
+    if book.samples.exists():
+        offset_s, _ = ahead_s(entries(book.clock), 0, parcel.packed_at)
+        parcel.samples = read_samples(book.samples, offset_s)
+        parcel.replies = [
+            msgspec.convert([at + offset_s, *rest], Reply) for at, *rest in entries(book.replies)
+        ]
     if parcel.struck_at and machine.hosts:
         parcel.struck_at += ahead_s(entries(book.clock), 0, parcel.struck_at)[0]
     path.parent.mkdir(parents=True, exist_ok=True)

@@ -1,4 +1,4 @@
-"""One machine's part in a run, from unpacking the kit until the last interval has been dealt with.
+"""One machine's part in a run, from starting its nodes until the last interval has been dealt with.
 
 Machines need no orders beyond the same command, given to each at roughly the same time. A coordinator starts
 only when every host has been up for a while, so that no link is first dialled inside a clearing. In the
@@ -8,7 +8,6 @@ Nodes that die are restarted. After a power cut, or on an empty machine, give th
 
 import os
 import sys
-import tarfile
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -19,97 +18,49 @@ import msgspec
 import numpy as np
 
 from benchmarks.machines import clocks
-from benchmarks.machines.layout import AUTHORITY_KEY_FILE, FILE, STORE_PORTS, Layout, Machine, read_layout
+from benchmarks.machines.layout import STORE_PORTS, Layout
 from benchmarks.machines.logbook import Logbook, append, entries
-from hushgrid.fleet.authority import Authority
+from benchmarks.machines.samples import keep_sampling
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
-from hushgrid.fleet.directory.files import PARTS_FOLDER, read_directory
-from hushgrid.fleet.identity import read_key
 from hushgrid.ledger.audit.location import open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
+from hushgrid.ledger.notices import open_notices
+from hushgrid.ledger.signer import Signer
+from hushgrid.ledger.times import StoredTimes
 from hushgrid.protocol.ledger import LedgerReader, Unavailable
 from hushgrid.protocol.record import Record
-from hushgrid.services.coordinator.config import HEALTH_FILE
-from hushgrid.services.host.config import HostConfig
+from hushgrid.protocol.times import IntervalTimes
+from hushgrid.services.coordinator.config import HEALTH_FILE, CoordinatorConfig
 from hushgrid.services.host.journal import FileJournal
 from hushgrid.system.config import load_table
 from hushgrid.system.process import allow_open_files
-from hushgrid.transport.config import DIRECTORY_FILE, load_config
-from hushgrid.transport.membership import FileMembership
+from hushgrid.system.tcp import default_listen
+from hushgrid.transport.config import load_config
 from hushgrid_testbed.cluster.brokers import broker_argv
 from hushgrid_testbed.cluster.disks import HostDisk
-from hushgrid_testbed.cluster.feed import write_feeds
 from hushgrid_testbed.cluster.node import HUGE_PAGES, node_argv
 from hushgrid_testbed.cluster.openings import Line, Openings
-from hushgrid_testbed.cluster.provision import write_nodes
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.supervisor import Program, Supervisor
-from hushgrid_testbed.scenario.recipe import sample_bids
+from hushgrid_testbed.cluster.swarm import SWARM_ENV, swarm_argv
 
 _TICK_S, _VICTIM_TICK_S, _LEDGER_EVERY_S = 0.2, 0.01, 0.5
 _LAST_HOST_S = 30.0
-_DESERTED_S = 30.0
+_AFTER_THE_LAST_GATE_S, _DESERTED_S = 30.0, 12.0
 _LINGER_S, _LONGEST_LINGER_S = 1.5, 15.0
-_FIELD_LINGER_S_A_HOME, _LONGEST_FIELD_LINGER_S = 2e-3, 30.0
+_FIELD_LINGER_S_A_HOME, _LONGEST_FIELD_LINGER_S = 2e-3, 15.0
 
 
 class GaveUp(Exception):
     """The time allowed has passed."""
 
 
-def unpack(kit: Path, index: int, work: Path, disks: Path) -> Layout:
-    """Takes only this machine's own keys from the kit, and makes its host's bids."""
-    run, ready = RunFolder(work), work / "unpacked"
-    if ready.exists():
-        return read_layout(run.setup)
-    with tarfile.open(kit) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Debian 12's Python has none
-        archive.extract(f"setup/{FILE}", work)
-        layout = read_layout(run.setup)
-        machine = layout.machines[index]
-        own = [
-            PARTS_FOLDER,
-            *machine.names,
-            *(STORE_PORTS if machine.coordinator is not None or machine.ledger is not None else []),
-        ]
-        wanted = [one for one in archive if one.name.count("/") < 2 or one.name.split("/")[1] in own]
-        archive.extractall(work, [one for one in wanted if one.isfile()])
-    disks.mkdir(parents=True, exist_ok=True)
-    (work / "nodes").unlink(missing_ok=True)
-    (work / "nodes").symlink_to(disks.absolute())
-    if machine.host is not None:
-        run.disk(f"host-{machine.host}").mkdir(exist_ok=True)
-        host = FileMembership(load_config(run.config(f"host-{machine.host}"), HostConfig)).fleet.host
-        own_bids = (bids.select(host[bids.agent] == machine.host) for bids in sample_bids(layout.recipe))
-        write_feeds([run.feed(machine.host)], np.zeros_like(host), layout.recipe.intervals, own_bids)
-    if machine.emulators:
-        _make_homes(run, layout, machine)
-    ready.touch()
-    return layout
+class _Worker(Program):
+    """It has the role of its replica."""
 
-
-def _make_homes(run: RunFolder, layout: Layout, machine: Machine) -> None:
-    plan, authority = run.read_plan(), Authority.of(read_key(run.setup / AUTHORITY_KEY_FILE))
-    assert plan.field
-    directory = read_directory(run.setup / DIRECTORY_FILE, authority.key.public_key())
-    emulator = np.array(plan.field.emulator, np.int32)
-    is_here = np.isin(emulator, machine.emulators)
-    disks = {number: RunFolder(Path("../..")).disk(f"host-{number}") for number in machine.emulators}
-    configs = [
-        HostConfig(
-            number=home,
-            keep_intervals=None,
-            timetable=layout.timetable,
-            data_dir=disks[emulator[home]] / f"host-{home}",
-        )
-        for home in np.flatnonzero(is_here).tolist()
-    ]
-    write_nodes(run.setup, authority, directory, configs)
-    feeds = [run.feed(number) for number in machine.emulators]
-    for feed in feeds:
-        feed.parent.mkdir(exist_ok=True)
-    own_bids = (bids.select(is_here[bids.agent]) for bids in sample_bids(layout.recipe))
-    write_feeds(feeds, np.where(is_here, emulator - machine.emulators[0], 0), plan.intervals, own_bids)
+    @property
+    def name(self) -> str:
+        return f"worker-{self.index}"
 
 
 class Player:
@@ -117,6 +68,8 @@ class Player:
         self._layout, self._index, self._machine = layout, index, layout.machines[index]
         self._run, self._book = RunFolder(work.absolute()), Logbook(work)
         self._give_up_s, self._settle_s = time.monotonic() + timeout_s, settle_s
+        field = self._run.read_plan().field
+        self._swarm = field.swarm if field else []
         self._nodes = Supervisor(self._run, [self._program(name) for name in self._machine.names])
         self._deaths_noted = 0
         self._back_at: float | None = None
@@ -129,24 +82,21 @@ class Player:
             self._nodes.kill(f"coordinator-{self._machine.coordinator}", hold=True)
         allow_open_files()
         self._nodes.start()
+        if self._layout.field:
+            keep_sampling(self._book.samples, self._nodes.names, self._nodes.pid)
+            clocks.ask_time(self._layout, self._index, self._book.clock)
         try:
-            if self._machine.host is not None:
-                self._host(self._machine.host)
-            elif self._machine.emulators or self._machine.brokers or self._machine.concentrators:
-                self._field()
-            else:
+            if self._machine.coordinator is not None or self._machine.ledger is not None:
                 self._serve()
+            elif self._machine.host is not None:
+                self._host(self._machine.host)
+            else:  # its servers serve other machines' homes too, so it stays while the coordinators do
+                self._wait(self._deserted)
         finally:
             self._nodes.close()
             meter = self._nodes.meter
             used = {"cpu_s": meter.cpu_s(0, time.time()), "memory_bytes": meter.peak_memory_bytes()}
             append(self._book.processes, {"started_at": self._nodes.started_at, **used})
-
-    def _field(self) -> None:
-        """Its broker and concentrators serve other machines' homes, so it stays while the coordinators do."""
-        self._wait(lambda: all(self._run.starts(number).exists() for number in self._machine.emulators))
-        clocks.ask_time(self._layout, self._index, self._book.clock)
-        self._wait(self._deserted)
 
     def _host(self, number: int) -> None:
         self._wait(self._run.starts(number).exists)
@@ -163,7 +113,7 @@ class Player:
         return (
             may_be_over
             and clock.exists()
-            and time.time() > max(last_gate_at, clock.stat().st_mtime) + _DESERTED_S
+            and time.time() > max(last_gate_at + _AFTER_THE_LAST_GATE_S, clock.stat().st_mtime + _DESERTED_S)
         )
 
     def _serve(self) -> None:
@@ -183,6 +133,7 @@ class Player:
             "openings": self._openings(),
             "cpu_s": self._nodes.meter.cpu_s(records[0].gate_closed_at, records[-1].committed_at),
             "clearing_s": self._health().get("clearing_s", {}),
+            "times": self._times(),
         }
         append(self._book.ending, ending)
         self._wait(lambda: layout.field or self._hosts_gone(), _LONGEST_LINGER_S + self._vigil_s())
@@ -193,6 +144,15 @@ class Player:
             openings = Openings(reader)
             self._wait(lambda: openings.copy(0), _LONGEST_LINGER_S)
         return openings.lines
+
+    def _times(self) -> list[IntervalTimes]:
+        if self._machine.coordinator is None:
+            return []
+        config = load_config(self._run.config(f"coordinator-{self._machine.coordinator}"), CoordinatorConfig)
+        with closing(open_notices(config.ledger)) as notices, suppress(Unavailable):
+            stored = StoredTimes(notices, Signer.from_files(config))
+            return [*stored.read(0, self._layout.recipe.intervals).values()]
+        return []
 
     def _store(self, role: str) -> LedgerConfig:
         return load_table(self._run.setup / role / "client" / "ledger.toml", LedgerFile).ledger
@@ -279,6 +239,15 @@ class Player:
         if role == "broker":
             argv = broker_argv(self._run.setup / name / SERVER_CONFIG_FILE)
             return Program(role, int(number), argv, env=path)
+        if role == "worker":
+            port = self._layout.ports_after_the_brokers(self._machine)[name]
+            listen = f"{default_listen(f'{self._machine.address}:{port}')[0] or '0.0.0.0'}:{port}"
+            argv = ["auditor", str(self._run.config(f"auditor-{self._machine.replica}")), "--worker", listen]
+            argv = [sys.executable, "-P", "-m", "hushgrid.cli", *argv]
+            return _Worker("auditor", int(number), argv, env=path)
+        if role == "host" and int(number) in self._swarm:
+            env = SWARM_ENV | {"PYTHONPATH": os.pathsep.join([SWARM_ENV["PYTHONPATH"], *sys.path])}
+            return Program(role, int(number), swarm_argv(self._run, name), env=env)
         if self._layout.field and role in ("host", "concentrator"):
             env = path | HUGE_PAGES if role == "host" else path
             return Program(role, int(number), node_argv(self._run, name), env=env)

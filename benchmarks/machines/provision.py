@@ -4,36 +4,44 @@ The kit holds no bids. It does hold every node's key, so it is for measuring and
 In the field it holds the authority's in place of the homes', and each machine makes its own homes' from that.
 """
 
+import dataclasses
 import tarfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.machines import layout as at
+from benchmarks.machines import placing
+from benchmarks.machines.inventory import Listed
 from hushgrid.fleet.authority import key_pem
-from hushgrid.fleet.fleet import Fleet
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.directory import Directory
+from hushgrid.fleet.names import Peer, parse_peer
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.market.units import Index
 from hushgrid.system.process import allow_open_files
 from hushgrid_etcd.config import Address
 from hushgrid_etcd.provision import provision as provision_members
 from hushgrid_testbed.cluster.folders import new_folder
-from hushgrid_testbed.cluster.prepare import Options, Stores, prepare, release
-from hushgrid_testbed.cluster.run_folder import Field, RunFolder
+from hushgrid_testbed.cluster.prepare import Options, Stores, prepare
+from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.scenario.generate import generate
 from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 
 
-def provision(folder: Path, kit: Path, layout: at.Layout, options: Options) -> None:
+def provision(folder: Path, kit: Path, listed: Sequence[Listed], layout: at.Layout, options: Options) -> None:
+    """In the field, `layout` has only the centre, and the rest is placed here."""
     allow_open_files()
     with new_folder(folder):
         generate(folder / "scenario", layout.recipe)
         scenario, run = load_scenario(folder / "scenario"), RunFolder(folder / "prepared")
         stores = Stores(_store(run, layout, "ledger"), _store(run, layout, "auditor_store"))
-        (_prepare_field if layout.field else _prepare_hosts)(run, scenario, layout, stores, options)
-        release(run, layout.timetable.gate_at(0))
+        if options.field:
+            layout = _prepare_field(run, scenario, listed, layout, stores, options)
+        else:
+            _prepare_hosts(run, scenario, layout, stores, options)
+        _list_the_workers(run, layout)
         (run.setup / at.FILE).write_bytes(msgspec.json.encode(layout))
         kit.parent.mkdir(parents=True, exist_ok=True)
         with tarfile.open(kit, "w:gz", compresslevel=1, format=tarfile.GNU_FORMAT) as archive:
@@ -50,32 +58,41 @@ def _prepare_hosts(
 
 
 def _prepare_field(
-    run: RunFolder, scenario: Scenario, layout: at.Layout, stores: Stores, options: Options
-) -> None:
-    """Homes are placed by cell, and so only after the authority has drawn the cells."""
-    unplaced, addresses = np.zeros(scenario.agents, np.int32), _addresses(layout)
+    run: RunFolder,
+    scenario: Scenario,
+    listed: Sequence[Listed],
+    layout: at.Layout,
+    stores: Stores,
+    options: Options,
+) -> at.Layout:
+    """Concentrators and homes are placed by cell, and so only after the authority has drawn the cells."""
+    machines = placing.with_brokers(listed, layout.machines, options.cells_of_homes(scenario.agents))
+    layout, concentrators = replace(layout, machines=machines), placing.concentrator_count(listed, machines)
+    addresses = _addresses(layout) | {
+        Peer("concentrator", n): f"unplaced:{n + 1}" for n in range(concentrators)
+    }
+    servers = dataclasses.replace(options, swarm=False, concentrators=concentrators)
+    unplaced = np.zeros(scenario.agents, np.int32)
     made = prepare(
-        run, scenario, unplaced, addresses, stores, options, layout.brokers(), with_hosts=False
+        run, scenario, unplaced, addresses, stores, servers, layout.brokers(), with_hosts=False
     ).provisioned
-    field = Field(
-        _emulators(made.directory.fleet, layout).tolist(), np.flatnonzero(scenario.generator).tolist()
-    )
-    plan = msgspec.structs.replace(run.read_plan(), hosts=layout.hosts, field=field)
-    run.plan.write_bytes(msgspec.json.encode(plan))
+    fleet, at_broker = made.published.fleet, _machines_of_first_brokers(made.published, layout)
+    machines = placing.with_concentrators(listed, machines, fleet, at_broker)
+    machines, field = placing.with_homes(listed, machines, made.directory.fleet, at_broker, options.swarm)
+    layout = replace(layout, machines=machines)
+    addresses = _addresses(layout)
+    placed = tuple(addresses[Peer("concentrator", n)] for n in range(concentrators))
+    made.publish(dataclasses.replace(made.directory, concentrators=placed))
+    run.plan.write_bytes(msgspec.json.encode(replace(run.read_plan(), hosts=layout.hosts, field=field)))
     (run.setup / at.AUTHORITY_KEY_FILE).write_bytes(key_pem(made.authority.key))
+    return layout
 
 
-def _emulators(fleet: Fleet, layout: at.Layout) -> Index:
-    """By agent. Cells are dealt to groups of machines in turn, so those of a group begin a pass far apart."""
-    machines = [machine for machine in layout.machines if any(machine.emulators)]
-    count = max(1, len(machines) // layout.machines_a_cell)
-    emulator = np.zeros(fleet.agents, np.int32)
-    for n in range(count):
-        homes = np.concatenate([fleet.cell(cell).agent_numbers for cell in fleet.cells[1 + n :: count]])
-        emulator[homes] = np.resize(
-            [each for one in machines[n::count] for each in one.emulators if each], len(homes)
-        )
-    return emulator
+def _machines_of_first_brokers(directory: Directory, layout: at.Layout) -> list[int]:
+    """By cell."""
+    place = {machine.address: n for n, machine in enumerate(layout.machines)}
+    brokers = (directory.cells[cell].roll.brokers[0] for cell in directory.fleet.cells)
+    return [place[address.rpartition(":")[0]] for address in brokers]
 
 
 def _addresses(layout: at.Layout) -> dict[Peer, str]:
@@ -86,10 +103,23 @@ def _addresses(layout: at.Layout) -> dict[Peer, str]:
                 addresses[Peer(role, machine.coordinator)] = f"{machine.address}:{layout.port + port}"
         if machine.host is not None:
             addresses[Peer("host", machine.host)] = f"{machine.address}:{layout.port + at.HOST_PORT}"
-        first_port = layout.port + at.FIRST_BROKER_PORT + 2 * len(machine.brokers)
-        for port, number in enumerate(machine.concentrators, first_port):
-            addresses[Peer("concentrator", number)] = f"{machine.address}:{port}"
+        for name, port in layout.ports_after_the_brokers(machine).items():
+            if name.startswith("concentrator"):
+                addresses[parse_peer(name)] = f"{machine.address}:{port}"
     return addresses
+
+
+def _list_the_workers(run: RunFolder, layout: at.Layout) -> None:
+    """A replica that is given none starts its own."""
+    for replica in {machine.replica for machine in layout.machines} - {None}:
+        workers = [
+            f"{machine.address}:{port}"
+            for machine in layout.machines
+            for name, port in layout.ports_after_the_brokers(machine).items()
+            if machine.replica == replica and name.startswith("worker")
+        ]
+        config = run.config(f"auditor-{replica}")
+        config.write_text(f"workers = {msgspec.json.encode(workers).decode()}\n{config.read_text()}")
 
 
 def _store(run: RunFolder, layout: at.Layout, role: str) -> LedgerConfig:

@@ -9,17 +9,22 @@ from pathlib import Path
 
 import msgspec
 import pytest
+import tomli_w
 
 from benchmarks.machines.__main__ import make_parser, provision
 from benchmarks.machines.clocks import ahead_s
-from benchmarks.machines.layout import SITES, place_sites
+from benchmarks.machines.layout import AUTHORITY_KEY_FILE, read_layout
 from benchmarks.machines.parcel import unpack
-from benchmarks.machines.play import unpack as unpack_kit
+from benchmarks.machines.unpacking import unpack as unpack_kit
 from hushgrid.fleet.directory import files
-from hushgrid_testbed.cluster.provision import site_of
+from hushgrid.fleet.identity import read_key
+from hushgrid.system.errors import BadInput
+from hushgrid.transport.config import DIRECTORY_FILE
+from hushgrid_testbed.cluster.run_folder import RunFolder
 
 COMMAND = [sys.executable, "-m", "benchmarks.machines"]
 REPOSITORY = Path(__file__).parents[2]
+CENTRE = ["coordinator ledger"] * 3
 
 
 def machines(*arguments: object) -> subprocess.Popen[str]:
@@ -33,10 +38,25 @@ def assemble(folder: Path) -> tuple[int, dict]:
     return process.returncode, json.loads((folder / "trial" / "run" / "machines.json").read_text())
 
 
-def play(tmp_path: Path, count: int, *fleet: object) -> None:
+def inventory(tmp_path: Path, roles: list[str], sites: str = "a") -> Path:
+    """The machines go to the sites in turn."""
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
-    (tmp_path / "addresses").write_text("\n".join(f"{network}.{n + 1}" for n in range(count)))
-    places = ["--addresses", tmp_path / "addresses", "--kits", tmp_path]
+    listed = [
+        {"addresses": [f"{network}.{n + 1}"], "roles": own.split(), "site": sites[n % len(sites)]}
+        for n, own in enumerate(roles)
+    ]
+    (tmp_path / "inventory.toml").write_text(tomli_w.dumps({"machines": listed}))
+    return tmp_path / "inventory.toml"
+
+
+def provision_here(tmp_path: Path, listed: Path, fleet: str) -> RunFolder:
+    command = f"provision {tmp_path}/big --inventory {listed} --kits {tmp_path} --field --intervals 1 {fleet}"
+    provision(make_parser().parse_args(command.split()))
+    return RunFolder(tmp_path / "big" / "prepared")
+
+
+def play(tmp_path: Path, roles: list[str], *fleet: object) -> None:
+    count, places = len(roles), ["--inventory", inventory(tmp_path, roles), "--kits", tmp_path]
     assert machines("provision", tmp_path / "trial", *places, *fleet).wait() == 0
     players = [
         machines(
@@ -50,16 +70,21 @@ def play(tmp_path: Path, count: int, *fleet: object) -> None:
 
 
 @pytest.mark.processes(minutes=2)
-def test_homes_in_cells_make_their_own_keys_and_all_connect(tmp_path: Path) -> None:
-    cells = ["--field", "--cell-hosts", 100, "--emulators", 1, "--tuning", "silence_s=4.0"]
-    play(tmp_path, 7, "--homes", 200, "--intervals", 1, *cells)
+def test_a_swarm_in_cells_makes_its_own_keys_and_its_times_are_tabled(tmp_path: Path) -> None:
+    cells = ["--field", "--swarm", "--cell-hosts", 100, "--tuning", "silence_s=4.0"]
+    play(tmp_path, [*CENTRE, "workers", "cells homes", "cells"], "--homes", 200, "--intervals", 1, *cells)
     code, figures = assemble(tmp_path)
     assert (code, figures["agents_connected"]) == (0, 260)
+
+    tables = machines("tables", tmp_path / "trial", tmp_path / "results").communicate()[0]
+    rows = {line.split(" | ")[0][2:]: line.split(" | ")[1:] for line in tables.splitlines()[::-1]}
+    assert {"all bids", "**the leader has 2 sums**", "all homes have acted"} <= rows.keys()
+    assert all(float(rows[role][2]) > 0 for role in ("broker", "concentrator", "worker", "swarm"))
 
 
 @pytest.mark.processes(minutes=2)
 def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) -> None:
-    play(tmp_path, 9, "--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2)
+    play(tmp_path, CENTRE + ["homes"] * 6, "--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2)
     code, figures = assemble(tmp_path)
     assert (code, figures["contradictions"]) == (0, [])
     assert figures["killed_after_gate_s"]["leader"][0] == 1
@@ -79,20 +104,32 @@ def test_a_clock_is_read_by_the_quickest_recent_round_trip() -> None:
     assert ahead_s(readings, 0, 1000.0) == pytest.approx((0.03, 0.001))
 
 
-def test_each_server_is_on_a_machine_at_the_site_that_the_index_gives_it_and_no_home_is() -> None:
-    placed = place_sites([f"node{n}" for n in range(12)], 2, brokers=14, concentrators=30, emulators=4)
-    sites = {name: machine.site for machine in placed for name in machine.names}
-    homes = {f"host-{n}": None for n in range(1 + 3 * 4)}
-    assert len(sites) == 4 * SITES + 14 + 30 + len(homes)
-    assert sites == {name: site_of(name, SITES) for name in sites} | homes
+def test_servers_are_at_their_sites_and_a_cell_is_on_its_first_brokers_machine(tmp_path: Path) -> None:
+    listed = inventory(tmp_path, CENTRE + ["cells homes"] * 6, sites="abc")
+    run = provision_here(tmp_path, listed, "--swarm --homes 480 --cell-hosts 40 --generators 2")
+    authority = read_key(run.setup / AUTHORITY_KEY_FILE).public_key()
+    directory, field = files.read_directory(run.setup / DIRECTORY_FILE, authority), run.read_plan().field
+    machine_of = {name: each for each in read_layout(run.setup).machines for name in each.names}
+    for name, site in directory.index.sites:
+        assert machine_of[name].site == "abc"[int(site.removeprefix("site-"))]
+    assert len(directory.fleet.cells) == 13
+    for cell in directory.fleet.cells[1:]:
+        concentrator = directory.fleet.cell_concentrators[cell][0]
+        addresses = directory.cells[cell].roll.brokers[0], directory.concentrators[concentrator]
+        homes = {f"host-{field.emulator[home]}" for home in directory.fleet.cell(cell).agent_numbers}
+        places = {machine_of[name].address for name in (*homes, f"concentrator-{concentrator}")}
+        assert len(places | {address.partition(":")[0] for address in addresses}) == 1
+
+
+def test_an_inventory_that_lacks_a_role_is_refused_by_name(tmp_path: Path) -> None:
+    listed = inventory(tmp_path, [*CENTRE, "cells homes", "cells homes", "homes"], sites="abc")
+    with pytest.raises(BadInput, match="no machine at the site c has the role `cells`"):
+        provision_here(tmp_path, listed, "--homes 120 --cell-hosts 40")
 
 
 def test_every_machine_gets_the_parts_of_a_directory_that_is_too_large_for_one_file(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "MOST_BYTES_IN_ONE_FILE", 0)
-    addresses = tmp_path / "machines.txt"
-    addresses.write_text("\n".join(f"127.0.0.{n}" for n in range(1, 8)))
-    fleet = "--field --servers-a-site 1 --homes 120 --cell-hosts 40 --generators 2 --intervals 1"
-    command = f"provision {tmp_path}/big --addresses {addresses} --kits {tmp_path} {fleet}"
-    provision(make_parser().parse_args(command.split()))
-    unpack_kit(tmp_path / "big.kit", 6, tmp_path / "work", tmp_path / "disks")
+    listed = inventory(tmp_path, [*CENTRE, "cells", "homes"])
+    provision_here(tmp_path, listed, "--homes 120 --cell-hosts 40 --generators 2")
+    unpack_kit(tmp_path / "big.kit", 4, tmp_path / "work", tmp_path / "disks")
     assert any((tmp_path / "work" / "setup" / files.PARTS_FOLDER).iterdir())

@@ -1,0 +1,86 @@
+# Where the time goes at 400,000 homes
+
+## The question
+
+Today's protocol has run at 50,000 homes, in about 10 s on one machine. One try at 200,000 had no first record in 540 s. A machine of 32 cores
+can't say more, since 400,000 homes take some 1,000 core-seconds an interval. So:
+
+1. What do the tunnels between the borrowed machines cost a packet and a byte? Three machines can say.
+2. Does a fleet of 400,000 homes start, when each cell has about two cores?
+3. How long does its clearing take, how much of that is computing, and how much is waiting for the slowest of 160 cells?
+
+## The machines
+
+They are AMD EPYC virtual machines on shared hosts. Their traffic goes through tunnels that use their own cores. One connection carried 161 MB/s, at
+1.9 core-seconds a GB. A thousand connections made 139,000 round trips of 300 bytes a second, at 15 µs of the caller's CPU each. A lone round trip took 1.8 ms.
+
+On three machines, 20,000 homes were then played in two ways, for three intervals each. These are the intervals of one pass.
+
+| sixteen cores, as two machines | the interval | CPU ms a home: brokers, concentrators, swarm | segments sent again |
+|---|---|---|---|
+| each has four cells: their brokers, concentrators and homes | 4.8 s | 0.46, 0.40, 0.35 | 1,320 |
+| one has the servers, and the other the homes | 9.0 s | 0.71, 0.63, 0.47 | 12,984 |
+
+The second also gives the servers only half of the cores, so it does not show the tunnels' cost alone. But it would need many more machines.
+**So a cell's homes are on the machine of its broker and concentrator,** and add their lines' delays themselves. No run here puts the homes' packets on a real network.
+
+| machines | cores each | each runs |
+|---|---|---|
+| 3 | 8 | a coordinator, an auditor's replica, and a member of each etcd |
+| 24 | 2 | two of the auditor's workers. They are small, since each replica takes in 0.85 GB a pass |
+| 40 | 8 | two brokers, four concentrators and their 10,000 homes, of which 100 run the product's code |
+
+## The limit
+
+It is **1.5 s.** A far home's round trip is 0.6 s. One trip brings its bid, another its keys when a neighbour has died, and half of one the record.
+All else could overlap with that:
+
+| at its roofline | how it was counted | seconds |
+|---|---|---|
+| brokers and concentrators | 0.075 ms a home, for the system calls and ciphers of a pass and a record, on 320 cores | 0.09 |
+| checking proofs | 0.03 ms a home, on a replica's 16 cores | 0.75 |
+| the proofs' way to a replica | 0.85 GB, on eight lines of 161 MB/s | 0.66 |
+| the load generator, as it is | 0.66 ms a home, on the same 320 cores | 0.83 |
+
+It leaves out the 1.5 s sync of a slow disk, and any time to tell a dead home from a far one.
+
+## The first run
+
+The servers were those of 134c14e6, at one site. It had the standard faults, price jumps, the auditor's default rules, seed 71 and a period of 40 s.
+All 400,060 agents were connected after 36 s. All seven intervals were fresh, and `check` was clean. [The full tables](../../benchmarks/results/400k-first.md) have the rest.
+
+| seconds after the gate | the limit | today's CPU over all 392 cores | the commit | the typical home acts | the slowest 1% | **the last home** |
+|---|---|---|---|---|---|---|
+| the best interval | 1.5 | 2.5 | 7.8 | 8.3 | 8.9 | **9.9** |
+| the median | 1.5 | 2.8 | 9.0 | 9.5 | 10.4 | **11.7** |
+| the slowest | 1.5 | 3.8 | 14.8 | 15.4 | 16.4 | **17.8** |
+
+This is the median interval. The shares are of the cores of the cells' machines, from one phase's 90% to the next's. *Sending* is the kernel's time and
+the tunnels'. *Stolen* is what the hypervisor gave to others.
+
+| phase | cells: half, 90%, last | machines: half, 90%, last | computing | sending | disk | stolen | waiting | for what |
+|---|---|---|---|---|---|---|---|---|
+| the look: a tenth of the cells are asked | 0.22, 0.23, 0.23 | 0.22, 0.23, 0.23 | 5% | 4% | 0% | 6% | 85% | the leader's reads |
+| seven eighths of their bids | 0.84, 1.06, 1.18 | 0.83, 1.03, 1.18 | 9% | 5% | 0% | 8% | 77% | the other cells have no work |
+| all their bids | 1.60, 1.85, 1.93 | 1.60, 1.85, 1.93 | 4% | 4% | 0% | 9% | 83% | crashed homes |
+| their rows and keys | 1.76, 2.15, 2.38 | 1.69, 2.18, 2.38 | 3% | 3% | 0% | 6% | 88% | those homes' neighbours |
+| the pass: every `Begin` is sent | 2.54, 2.65, 2.92 | 2.55, 2.70, 2.92 | 55% | 13% | 0% | 13% | 18% | |
+| seven eighths of the bids | 3.35, 4.05, 4.99 | 3.47, 4.21, 4.99 | 46% | 16% | 0% | 10% | 29% | the quicker machines have finished |
+| all bids | 4.69, 5.62, 7.82 | 5.05, 6.16, 7.82 | 11% | 6% | 0% | 14% | 69% | crashed homes |
+| all rows and keys | 4.81, 6.24, 8.37 | 5.35, 6.56, 8.37 | 4% | 4% | 0% | 11% | 81% | far neighbours' keys, and further crashes |
+| the leader has the sums | 5.01, 6.30, 8.45 | 5.42, 6.63, 8.45 | 3% | 3% | 0% | 9% | 85% | the auditor's seals |
+| the record is committed | 9.04 | 9.04 | 3% | 3% | 0% | 7% | 86% | the last cell for 2.1 s, then openings and signing |
+| all homes have acted | 10.01, 10.57, 11.66 | 10.12, 10.81, 11.66 | 37% | 13% | 0% | 11% | 38% | the quicker machines have finished |
+
+**Why the last were last.**
+
+- **A fault.** Of the pass's last 16 cells, 15 waited longest for a home that had crashed. The median cell had seven eighths of its bids 0.8 s after its `Begin`,
+  and then waited 1.25 s. Its repairs took 0.17 s, and the worst cell's 1.4 s. The look pays the same waits first, while nine cells in ten have nothing to do.
+- **A slower machine.** The two last cells, and the 20 last homes, were on a machine that had 52% of its time stolen. The median machine lost 5%.
+  Patience grows with the queue, so the last cell gave a dead home 4.9 s. Of the last 1% of homes to act, 99% were healthy, and 87% were on two machines.
+- **Waiting for others.** In the slowest interval the leader's first check lacked a proved total, and it asked all 160 cells again. Then 32 of them, whose missing homes had come
+  back, waited 2.5 s and ran a second plan. That cost 6.6 s. We infer that one replica's workers had lagged, since they were about 90% busy. Nothing logged it.
+- **Not more work.** Cells are equal, and the leader was never half busy.
+
+**A wrong guess.** We expected trouble at the start, from the directory's size, the leader or the handshakes. There was none, with two cores a cell.
+We also expected the proofs' line to be the limit. It was not, with eight machines for each replica, and we did not try fewer.
