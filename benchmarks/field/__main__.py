@@ -35,6 +35,7 @@ from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
 from benchmarks.field.starving import shares_of_a_core, starved
 from benchmarks.field.times import stored_times, waterfall_lines, waterfalls
 from benchmarks.field.town import MARKETS, write_town
+from benchmarks.field.turnover import Turnover
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid_testbed.check.files import check_run
 from hushgrid_testbed.cluster.launcher import Launcher
@@ -55,7 +56,7 @@ _START_S = 900.0  # for which the first gate waits, since emulators share the ha
 _REAL = "real_home"
 _KILL = (
     "Lost a {victim} {after_gate_s} s after the gate: {status} in {clearing_s} s and {passes} passes."
-    " Usual, by passes: {usual_s}. Left out, then and at the next two gates: {left_out}."
+    " Usual, by passes: {usual_s}. The next took {then_s} s. Left out, then and at those: {left_out}."
 )
 
 
@@ -76,12 +77,15 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     )
     with ExitStack() as stack:
         launcher = stack.enter_context(Launcher(load_scenario(folder / "scenario"), folder / "run", options))
+        turnover = Turnover(launcher, arguments.joining, arguments.leaving)
         counts = BrokerCounts(launcher, arguments.homes)
         stack.enter_context(real_home(launcher))
         if arguments.starve:
             stack.enter_context(starved(launcher))
         figures = {"load_before": round(os.getloadavg()[0], 1)}
-        figures |= play(launcher, counts, kills := Kills(launcher, arguments.kill))
+        figures |= play(
+            launcher, counts, kills := Kills(launcher, arguments.kill, arguments.down_for), turnover
+        )
         shares = shares_of_a_core(launcher)
         figures |= {"share_of_a_core": statistics.median_low(shares), "shares_range": [shares[0], shares[-1]]}
         if arguments.idle_s:
@@ -102,11 +106,11 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         "lowest_own_price_share": verdict.lowest_own_price_share,
         "wrong_own_price": verdict.wrong_own_price,
         "with_an_own_price": with_an_own_price(folder / "run"),
-        **who_took_part(launcher, arguments.homes),
+        **who_took_part(launcher, turnover.passing),
     }
 
 
-def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
+def play(launcher: Launcher, counts: BrokerCounts, kills: Kills, turnover: Turnover) -> Figures:
     """An interval's messages are those between the record before it and its own, so the first has none.
 
     They include the handshakes of homes that come back from a crash. Counting ends at the first kill.
@@ -118,6 +122,7 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills) -> Figures:
 
     def watch() -> None:
         kills.tend()
+        turnover.tend()
         if 0 < len(launcher.records) <= kills.first and len(launcher.records) - 1 not in totals:
             totals[len(launcher.records) - 1] = np.array(counts.sent())
             cpu_s.append(cpu_s_by_role(launcher))
@@ -247,11 +252,13 @@ def with_an_own_price(run: Path) -> list[float]:
     return (np.bincount(interval, has_one) / np.bincount(interval).clip(1)).round(4).tolist()
 
 
-def who_took_part(launcher: Launcher, homes: int) -> Figures:
+def who_took_part(launcher: Launcher, passing: set[int]) -> Figures:
     """Times taken part, and chances: a home has one in each fresh interval in which it did not crash."""
-    far = handicaps(launcher.scenario.settings.faults, np.arange(homes, dtype=np.int32)).far
-    emulated = set(np.flatnonzero(launcher.host[:homes] < launcher.emulators).tolist()) - {REAL_HOME}
-    of_the_swarm = set(np.flatnonzero(launcher.host >= launcher.emulators).tolist())
+    homes = np.flatnonzero(~launcher.scenario.generator).astype(np.int32)
+    far = handicaps(launcher.scenario.settings.faults, homes).far - passing
+    is_emulated = launcher.host[homes] < launcher.emulators
+    emulated = set(homes[is_emulated].tolist()) - passing - {REAL_HOME}
+    of_the_swarm = set(homes[~is_emulated].tolist()) - passing
     groups = {
         "far_homes_took_part": far - {REAL_HOME},
         "real_home_took_part": {REAL_HOME},
@@ -337,17 +344,23 @@ def main() -> int:
     add("--seed", type=int, default=11, help="draws the fleet and its faults")
     add("--idle-s", type=float, default=_FIVE_MINUTES_S, help="0 skips the idle count")
     add("--swarm", action="store_true", help="the load generator plays all but 1%% of the homes")
+    add("--joining", type=int, default=0, help="so many homes enrol after each record, beyond --homes")
+    add("--leaving", type=int, default=0)
     add("--starve", action="store_true", help="give each process of homes a tenth of a core")
-    add("--kill", nargs="+", choices=VICTIMS, default=[], help="each takes three of the last intervals")
+    add("--kill", nargs="+", choices=VICTIMS, default=[], help="they take the last intervals, in turn")
+    add("--down-for", type=int, default=1, help="intervals, for each victim; two more follow")
     add("--out", type=Path, help="keep the scenario and the run in this new folder")
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()
     if "site" in arguments.kill and arguments.sites == 1:
         parser.error("--kill site needs --sites 3")
-    if "carrier" in arguments.kill and arguments.emulators % 5:
-        parser.error("--kill carrier needs a multiple of five --emulators")
-    if "carrier" in arguments.kill and arguments.swarm:
-        parser.error("--kill carrier freezes emulators, which have few homes beside --swarm")
+    if "carrier" in arguments.kill and (
+        arguments.homes < 5000 if arguments.swarm else arguments.emulators % 5
+    ):
+        parser.error("--kill carrier needs a multiple of five --emulators, or with --swarm 5,000 --homes")
+    has_cells = Options(cell_hosts=arguments.cell_hosts).cells_of_homes(arguments.homes)
+    if (arguments.joining or arguments.leaving) and not (arguments.period_s and has_cells):
+        parser.error("--joining and --leaving need --period-s, and enough --homes for several cells")
     git = ["git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*"]
     commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
     settings = {key: value for key, value in vars(arguments).items() if key not in ("out", "save")}

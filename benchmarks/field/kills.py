@@ -1,8 +1,9 @@
 """Strikes in mid-clearing, one victim after another at the end of a run.
 
-A server is killed or frozen until the interval has its record. Every broker starts again at once.
-A `site` is every server at the leader's, and a `carrier` is a fifth of the emulators. Both freeze, so no
-connection is closed. The site then wakes up, and the homes all start again at once.
+A server is killed or frozen until the interval has its record, or for more intervals. Every broker starts
+again at once. A `site` is every server at the leader's. A `carrier` is a fifth of the emulators, or two
+fifths of the swarm's processes. Both freeze, so no connection is closed. The site then wakes up, and the
+homes all start again at once.
 """
 
 import itertools
@@ -20,21 +21,21 @@ VICTIMS = (
     "every-broker", "site", "carrier",
 )  # fmt: skip
 
-_EVERY = 3
-"""The interval that is struck, and two more."""
+_INTERVALS_AFTER = 2
+_CARRIERS_SHARE = 0.4
 
 
 class Kills:
-    def __init__(self, launcher: Launcher, victims: Sequence[str]) -> None:
-        self._launcher = launcher
-        self.first = launcher.scenario.settings.intervals - _EVERY * len(victims)
-        self._due = {self.first + _EVERY * turn: victim for turn, victim in enumerate(victims)}
+    def __init__(self, launcher: Launcher, victims: Sequence[str], down_for: int) -> None:
+        self._launcher, self._down_for, self._every = launcher, down_for, down_for + _INTERVALS_AFTER
+        self.first = launcher.scenario.settings.intervals - self._every * len(victims)
+        self._due = {self.first + self._every * turn: victim for turn, victim in enumerate(victims)}
         self._done: dict[int, tuple[str, float]] = {}
         self._held: list[str] = []
 
     def tend(self) -> None:
         interval, nodes = len(self._launcher.records), self._launcher.nodes
-        while self._held and interval not in self._done:
+        while self._held and interval >= max(self._done) + self._down_for:
             if (name := self._held.pop()).startswith("host"):
                 nodes.kill(name)
             nodes.revive(name)
@@ -68,8 +69,9 @@ class Kills:
                 "status": records[interval].status,
                 "clearing_s": round(clearing_s[interval], 1),
                 "passes": records[interval].passes,
+                "then_s": [round(each, 1) for each in clearing_s[interval + 1 : interval + self._every]],
                 "usual_s": usual_s,
-                "left_out": [len(each.left_out) for each in records[interval : interval + _EVERY]],
+                "left_out": [len(each.left_out) for each in records[interval : interval + self._every]],
             }
             for interval, (victim, at) in self._done.items()
         ]
@@ -89,7 +91,10 @@ class Kills:
         if victim == "site":
             servers = (name for name in launcher.programs if not name.startswith("host"))
             return [name for name in servers if site_of(name, sites) == site_of(self._leader(), sites)]
-        named["carrier"] = [f"host-{number}" for number in range(4, launcher.hosts - 1, 5)]
+        swarm = launcher.hosts - launcher.emulators
+        lost = round(_CARRIERS_SHARE * swarm)
+        of_the_swarm = [launcher.emulators + turn * swarm // lost for turn in range(lost)]
+        named["carrier"] = [f"host-{number}" for number in of_the_swarm or range(4, launcher.hosts - 1, 5)]
         return named.get(victim) or [self._leader()]
 
     def _leader(self) -> str:

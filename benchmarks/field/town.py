@@ -19,7 +19,7 @@ MARKETS = ("usual", "inelastic", "shortage", "flat")
 
 
 def write_town(folder: Path, arguments: argparse.Namespace) -> None:
-    """The real home has the last host to itself."""
+    """The real home has the last host to itself. Homes that join later are numbered after the generators."""
     faults = msgspec.structs.replace(
         STANDARD_FAULTS,
         seed=arguments.seed,
@@ -31,9 +31,8 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
         slow_hosts=arguments.slow_hosts,
         churn_over=arguments.churn_over,
     )
-    recipe = Recipe(
-        arguments.homes, arguments.generators, arguments.intervals, seed=arguments.seed, price_jumps=True
-    )
+    homes = arguments.homes + arguments.joining * (arguments.intervals - 1)
+    recipe = Recipe(homes, arguments.generators, arguments.intervals, seed=arguments.seed, price_jumps=True)
     settings = Settings(
         name="town",
         intervals=recipe.intervals,
@@ -42,10 +41,15 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
         min_share=DEFAULT_MIN_SHARE,
         faults=faults,
     )
-    generator = np.arange(recipe.homes + recipe.generators) >= recipe.homes
+    numbers = np.arange(homes + recipe.generators, dtype=np.int32)
+    numbers[arguments.homes :] = np.roll(numbers[arguments.homes :], -recipe.generators)
+    generator = np.isin(np.arange(len(numbers)), numbers[homes:])
     host = spread(generator, arguments.emulators)
     host[REAL_HOME] = arguments.emulators
-    bids = map(with_the_real_home, _bids(recipe, arguments.market))
+    bids = (
+        with_the_real_home(replace(each, agent=numbers[each.agent]))
+        for each in _bids(recipe, arguments.market)
+    )
     write_scenario(folder, settings, generator, bids, host)
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from hushgrid.fleet.broker_access import QUEUE_GROUPS, beacon_subject, sparse_beacon_subject, subject
 from hushgrid.system.addresses import parse_address
-from hushgrid.transport.beacon import BEACON_EVERY_S, Beacon
+from hushgrid.transport.beacon import CHECK_AFTER_S, Beacon
 from hushgrid.transport.broker_links import CONNECTED
 from hushgrid.transport.nats import ANSWER_S
 from hushgrid.transport.route_check import MOST_REDIAL_S
@@ -19,7 +19,7 @@ from .box import Box
 from .cell import Cell
 from .compiled import native
 
-PING_AFTER_S = BEACON_EVERY_S + 2
+PING_AFTER_S = CHECK_AFTER_S
 _REDIAL_WITHIN_S_A_HOST = 0.001
 _GO_BACK_SHARE = 0.2
 

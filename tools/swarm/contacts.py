@@ -2,6 +2,7 @@
 
 import random
 
+from hushgrid.transport.contact import FIRST_RETRY_S, LONGEST_RETRY_S, RETRY_GROWTH
 from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WELCOME
 from hushgrid_testbed.cluster.roster import Enrolled
 
@@ -9,9 +10,6 @@ from .box import Box
 from .cell import Cell
 from .compiled import native
 from .handshakes import Handshake, Handshakes, keys_of
-
-_FIRST_RETRY_S = 0.4
-_LONGEST_RETRY_S = 20.0
 
 
 class Contacts:
@@ -103,11 +101,11 @@ class Contacts:
 
     def _keep_trying(self) -> None:
         if self._retry_s is None:
-            self._retry_in(_FIRST_RETRY_S)
+            self._retry_in(FIRST_RETRY_S)
 
     def _retry_in(self, seconds: float) -> None:
         self._retry_s = seconds
-        self._box.later(seconds * random.uniform(0.5, 1.0), self._retry, 2 * seconds)
+        self._box.later(seconds * random.uniform(0.5, 1.0), self._retry, RETRY_GROWTH * seconds)
 
     def _retry(self, next_s: float) -> None:
         """It stops after a while, since a peer that comes back speaks first itself."""
@@ -117,7 +115,7 @@ class Contacts:
         for peer in self._calls:
             self._call(peer)
         self._retry_s = None
-        if (silent or self._calls) and next_s <= _LONGEST_RETRY_S:
+        if (silent or self._calls) and next_s <= LONGEST_RETRY_S:
             self._retry_in(next_s)
 
     def _to_call(self) -> list[int]:

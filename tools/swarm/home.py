@@ -41,6 +41,8 @@ class Street(Protocol):
     handshakes: Handshakes
     journal: Journal
 
+    def switch_off(self, seat: int) -> None: ...
+
     @property
     def cell_after(self) -> Callable[[Cell, bytes], Cell]:
         """It returns what a home holds once it has been sent a directory."""
@@ -123,14 +125,17 @@ class Home:
 
     def _adopt(self, new: Cell) -> None:
         lasting, old, seat = self.lasting, self.lasting.cell, self.box.seat
-        if new is old or lasting.enrolled.number not in new.fleet.own_host:
-            return
+        if new is old:
+            return None
+        if not new.fleet.size_of(lasting.enrolled.number):
+            return self._street.switch_off(seat)
         if differ_in_keys(lasting.enrolled.number, old.directory, new.directory):
             native.give_keys(seat, packed_keys(lasting.enrolled, new.directory))
         native.adopt(seat, new.handle)
         lasting.cell = lasting.broker.cell = self._contacts.cell = new
         if (new.fleet.cell_number, new.brokers) != (old.fleet.cell_number, old.brokers):
             lasting.broker.leave("its directory has moved it")
+        return None
 
     def _send(self, peer: int, message: m.Message) -> None:
         native.send(self.box.seat, peer, m.encode(message))

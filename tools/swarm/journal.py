@@ -5,7 +5,6 @@ product's `dispatch` works out their setpoints together, and a thread saves them
 """
 
 import math
-from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import reduce
 from typing import TYPE_CHECKING
@@ -41,7 +40,8 @@ class Acts:
 class Journal:
     def __init__(self, disk: FileJournal, homes: list[int]) -> None:
         self.homes = np.array(homes, np.int32)
-        """By seat."""
+        self.is_enrolled = np.zeros(len(homes), np.bool_)
+        """Both are by seat."""
         self.head: Record | None = None
         """The newest record that has its setpoints saved."""
         self._disk = disk
@@ -64,22 +64,21 @@ class Journal:
     def record_of(self, interval: int) -> Record:
         return self._acts[interval].record
 
-    def save(self, cells: Iterable["Cell"]) -> None:
+    def save(self, cells: list["Cell"]) -> None:
         """Saves the intervals that every home is past. Raises `OSError` if an earlier save has failed."""
-        self._save_before(self.next_interval.min(), cells)
+        self._save_before(self.next_interval[self.is_enrolled].min(initial=2**30), cells)
 
-    def close(self, cells: Iterable["Cell"]) -> None:
+    def close(self, cells: list["Cell"]) -> None:
         self._save_before(math.inf, cells)
         for save in self._saves:
             save.result()
         self._writer.shutdown()
 
-    def _save_before(self, before: float, cells: Iterable["Cell"]) -> None:
+    def _save_before(self, before: float, cells: list["Cell"]) -> None:
         for interval in sorted(each for each in self._acts if each < before):
             acts = self._acts[interval]
             if self.head is None or interval > self.head.interval:
-                cells = dict.fromkeys(cells)
-                self.head, self._settled = acts.record, self._setpoints_of(acts, [*cells])
+                self.head, self._settled = acts.record, self._setpoints_of(acts, cells)
                 self._save("record", interval, acts.record.body)
                 self._save("setpoints", interval, self._settled.to_bytes())
             if (found := np.count_nonzero(~np.isnan(acts.own_price))) > acts.prices_saved:

@@ -17,10 +17,8 @@ _NOBODY_IS_DOWN = b"\0"  # with an empty bitmap, the member would be kept
 
 
 def differ_in_keys(home: int, old: Directory, new: Directory) -> bool:
-    """A home that has left needs none."""
     was_kw, is_kw = (each.fleet.rating_of(np.array([home], np.int32))[0] for each in (old, new))
-    differ = was_kw != is_kw or old.auditor.exchange_key != new.auditor.exchange_key
-    return bool(differ and new.fleet.size_of(home))
+    return bool(was_kw != is_kw or old.auditor.exchange_key != new.auditor.exchange_key)
 
 
 def packed_keys(home: Enrolled, directory: Directory) -> bytes:

@@ -4,7 +4,7 @@ import gc
 import signal
 import time
 from collections import deque
-from functools import lru_cache
+from functools import cache, lru_cache
 
 import msgspec
 import numpy as np
@@ -18,7 +18,9 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import Record
 from hushgrid.services.host.equipment import Equipment
 from hushgrid.services.host.journal import FileJournal
+from hushgrid.system.files import Watch
 from hushgrid_testbed.cluster.feed import SharedFeed
+from hushgrid_testbed.cluster.provision import cell_file
 from hushgrid_testbed.cluster.roster import Enrolled, Roster
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import note_start
@@ -39,7 +41,7 @@ from .views import ExcerptView, Handicaps, Rules
 
 _USUAL_SAVE_S = 0.005
 _TURN_S = 0.02
-_LOOK_EVERY_S = 1.0
+_LOOK_EVERY_S = 0.25
 _MOST_STARTING = 40
 _NO_DIRECTORY = Bundle().encode()
 
@@ -74,10 +76,13 @@ class Swarm:
                 self._install(cell, enrolled)
         self._up: dict[int, Home] = {}
         self._down: list[int] = []
-        self._to_start = deque(self._seats.values())
+        self._to_start = deque[int]()
         self._starting: list[Home] = []
         self._announced = -1
         self._is_stopping = False
+        self._unlisted = [*self._seats.values()]
+        self._enrolments = Watch(run.enrolments)
+        self._start_the_listed()
 
     def play(self) -> None:
         """Runs until SIGTERM or SIGINT."""
@@ -87,14 +92,13 @@ class Swarm:
         gc.freeze()
         gc.disable()  # a collection would stall every home, and they leave no cycles
         note_start(self._run.starts(self._number), self._run.disk(f"host-{self._number}"))
-        self._start_some()
         self._look()
         while not self._is_stopping:
             native.play(self._timers.run_some())
         self._count_what_was_sent()
         self._churn.report_counts()
         self._load.note()
-        self.journal.close([each.cell for each in self._lasting])
+        self.journal.close(self._newest_cells())
 
     # The homes' side.
 
@@ -121,6 +125,11 @@ class Swarm:
         directory = open_directory(signed, self._authority, held=cell.directory)
         return self._cell_of(directory) if directory.fleet.version > cell.fleet.version else cell
 
+    def switch_off(self, seat: int) -> None:
+        """The home has left the market."""
+        self._up.pop(seat).box.crash(reset=True)
+        self.journal.is_enrolled[seat] = False
+
     # The churn's side.
 
     def crash(self, home: int, *, reset: bool) -> None:
@@ -129,9 +138,7 @@ class Swarm:
             self._down.append(seat)
 
     def restart_the_crashed(self) -> None:
-        if self._down and not self._to_start:
-            self._timers.call_later(_TURN_S, self._start_some)
-        self._to_start.extend(self._down)
+        self._start(self._down)
         self._down.clear()
 
     # Its own work.
@@ -147,6 +154,9 @@ class Swarm:
             self._cells[key] = Cell(directory, self)
         return self._cells[key]
 
+    def _newest_cells(self) -> list[Cell]:
+        return [*{number: self._cells[number, version] for number, version in sorted(self._cells)}.values()]
+
     def _install(self, cell: Cell, enrolled: Enrolled) -> None:
         seat, number, handicaps = len(self._lasting), enrolled.number, self._churn.handicaps
         line = line_of(number, self._faults, handicaps)
@@ -156,8 +166,6 @@ class Swarm:
         head = self.journal.head
         view = head and native.view_excerpt(ExcerptView(head, self.fresh_for_s, self.journal.acts_on(head)))
         native.install(seat, own, enrolled.certificate, view)
-        native.give_keys(seat, packed_keys(enrolled, cell.directory))
-        native.adopt(seat, cell.handle)
         self._lasting.append(Lasting(cell, enrolled, Broker(cell, enrolled)))
 
     def _hear(self, seat: int, kind: int, peer: int, data: bytes) -> None:
@@ -170,6 +178,31 @@ class Swarm:
         rules = self._rules
         self._churn.count_all(self.journal.homes, rules.bytes_sent, rules.frames_sent)
         rules.bytes_sent[:] = rules.frames_sent[:] = 0
+
+    def _give_the_unlisted_their_directories(self) -> None:
+        read = cache(lambda number: (self._run.setup / cell_file(number)).read_bytes())
+        for lasting in (self._lasting[seat] for seat in self._unlisted):
+            lasting.cell = lasting.broker.cell = self.cell_after(
+                lasting.cell, read(lasting.cell.fleet.cell_number)
+            )
+
+    def _start_the_listed(self) -> None:
+        by_listing: tuple[list[int], list[int]] = [], []
+        for seat in self._unlisted:
+            lasting = self._lasting[seat]
+            by_listing[bool(lasting.cell.fleet.size_of(lasting.enrolled.number))].append(seat)
+        self._unlisted, listed = by_listing
+        for seat in listed:
+            lasting = self._lasting[seat]
+            native.give_keys(seat, packed_keys(lasting.enrolled, lasting.cell.directory))
+            native.adopt(seat, lasting.cell.handle)
+        self.journal.is_enrolled[listed] = True
+        self._start(listed)
+
+    def _start(self, seats: list[int]) -> None:
+        if seats and not self._to_start:
+            self._timers.call_later(_TURN_S, self._start_some)
+        self._to_start.extend(seats)
 
     def _start_some(self) -> None:
         """Only a few start at a time, or their handshakes would all time out."""
@@ -186,9 +219,12 @@ class Swarm:
         now = time.monotonic()
         for seat, heard_at in native.quiet_since(now - PING_AFTER_S):
             self._lasting[seat].broker.mind_the_quiet(heard_at, now)
+        if self._unlisted and self._enrolments.changed():
+            self._give_the_unlisted_their_directories()
+            self._start_the_listed()
         if not self._up:
             self._churn.end_the_clearing()  # no home is left to hear the record
         if self._has_garbage and self._load.phase != "passes":
             self._has_garbage = False
             gc.collect()
-        self.journal.save(each.cell for each in self._lasting)
+        self.journal.save(self._newest_cells())

@@ -155,7 +155,7 @@ class ExcerptView:
         self.interval, self.hash = record.interval, record.hash.encode()
         self.pass_id = _NO_PASS if record.pass_id is None else record.pass_id
         self.fresh_until = record.gate_closed_at + fresh_for_s if record.status == "fresh" else -math.inf
-        self.left_out: NDArray[np.int32] = np.ascontiguousarray(record.left_out, np.int32)
+        self.participants = np.ascontiguousarray(record.lists.participants if record.lists else (), np.int64)
         self.has_had_it, self.has_followed = acts.has_had_it, acts.has_followed
         self.acted_at, self.own_price = acts.acted_at, acts.own_price
 

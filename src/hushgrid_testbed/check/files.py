@@ -5,8 +5,10 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.market.units import Flags
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.check.envelopes import Envelopes
 from hushgrid_testbed.check.evidence import Fault, Given, Lies, Named, Opening, Terms
@@ -22,6 +24,18 @@ T = TypeVar("T")
 class _Summary(msgspec.Struct):
     deadline_s: float | None = None
     period_s: float | None = None
+
+
+class _Enrolment(msgspec.Struct):
+    at: float
+    agents: int
+    left: list[int]
+
+
+class _Counted(msgspec.Struct):
+    interval: int
+    committed_at: float
+    homes_enrolled: int
 
 
 def check_run(
@@ -46,6 +60,7 @@ def check_run(
         min_share=settings.min_share,
         grid=scenario.grid,
         orders=[*_lines(orders_file, Given, 3, found)] if orders_file.exists() else None,
+        enrolled=_enrolled(run, scenario.generator, found),
         premium=PROGRAMME.premium,
         envelopes=Envelopes(*scenario.envelopes_kw) if scenario.has_envelopes else None,
         lies=Lies(
@@ -60,6 +75,20 @@ def check_run(
     return judge(
         terms, records, _in_order(scenario.each_interval()), _in_order(acts), faults, found, openings, calls
     )
+
+
+def _enrolled(run: Path, generator: Flags, found: Findings) -> Callable[[int], Flags] | None:
+    """An interval has whichever of the last two directories before its commit its record has counted."""
+    if not (path := run / "enrolments.jsonl").exists():
+        return None
+    agents, published = np.arange(len(generator)), [*_lines(path, _Enrolment, 3, found)]
+    enrolled = [(agents < each.agents) & ~np.isin(agents, each.left) for each in published]
+    by_interval = {}
+    for record in _lines(run / "ledger.jsonl", _Counted, 3, Findings()):
+        for flags in enrolled[: sum(each.at < record.committed_at for each in published)][-2:]:
+            if record.interval not in by_interval or (flags & ~generator).sum() == record.homes_enrolled:
+                by_interval[record.interval] = flags
+    return lambda interval: by_interval.get(interval, np.ones_like(generator))
 
 
 def _summary(summary: Path, found: Findings) -> _Summary:

@@ -91,7 +91,8 @@ def _record(terms: Terms, entry: Entry, opened: Sequence[Opening], *, may_be_los
             yield "the auditor's log does not lead up to this fresh record"
         return
     last = opened[-1]
-    homes = int((~terms.generator).sum() - (~terms.generator[entry.left_out]).sum())
+    is_a_home = terms.enrolled_in(entry.interval) & ~terms.generator
+    homes = int(is_a_home.sum() - is_a_home[entry.left_out].sum())
     if homes != last.homes:
         yield f"the record has {homes} homes, and the set that was opened exactly has {last.homes}"
     prices = {opening.price for opening in opened if opening.pass_number == last.pass_number}

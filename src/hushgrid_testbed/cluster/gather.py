@@ -21,6 +21,7 @@ import pyarrow.parquet as pq
 
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Floats, Index
+from hushgrid.protocol.agent_lists import are_in
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.cluster.disks import Groups, journalled_rows
 from hushgrid_testbed.cluster.openings import Line
@@ -69,6 +70,10 @@ def gather(
         for interval in range(fault["interval"], fault.get("until", fault["interval"]) + 1):
             crashed[interval] += fault["agents"] if fault["kind"] != "slow_host" else []
     absent = [np.union1d(r.left_out, crashed[r.interval]).astype(np.int32) for r in records]
+    if plan.field and run.enrolments.exists():
+        everyone = np.arange(len(plan.field.emulator), dtype=np.int32)
+        enrolled = (are_in(record.lists.enrolled, everyone) for record in records if record.lists)
+        absent = [np.union1d(each, everyone[~flags]) for each, flags in zip(absent, enrolled, strict=True)]
     gates_at = np.array([record.gate_closed_at for record in records])
     done_at = np.array([record.committed_at for record in records])
     (run.root / "setpoints").mkdir(exist_ok=True)

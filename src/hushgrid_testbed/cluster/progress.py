@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
+import numpy as np
 
 from hushgrid.protocol.coordinator.health import Health
 from hushgrid.protocol.record import Record
@@ -86,7 +87,8 @@ def interval_line(record: Record, clearing_s: float | None, agents: int) -> str:
     )
     effort = f"{record.passes:7} {record.rounds:7} {took:>9}"
     if record.status == "fresh":
-        taking_part = f"{agents - len(record.left_out):,}/{agents:,}"
+        enrolled = int(np.diff(record.lists.enrolled)[::2].sum()) if record.lists else agents
+        taking_part = f"{enrolled - len(record.left_out):,}/{enrolled:,}"
         figures = f"{record.interval:8} {record.price:10,.2f} {record.homes_kw:13,.1f}"
         return f"{figures} {taking_part:>17} {effort}{_import(record)}"
     size = "" if record.imbalance_kw is None else f" of {abs(record.imbalance_kw):,.1f} kW"

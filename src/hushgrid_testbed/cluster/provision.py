@@ -63,7 +63,7 @@ class Provisioned:
         """Put a directory in place. Running nodes adopt it if its fleet's version is higher."""
         self.published = published = publish(directory, self.authority.key, self.published)
         for cell in range(len(published.cell_pairs)):
-            replace_file(self.folder / _cell_file(cell), published.for_hosts(cell), durable=False)
+            replace_file(self.folder / cell_file(cell), published.for_hosts(cell), durable=False)
         write_directory(
             self.folder / DIRECTORY_FILE, published.signed_index, published.parts.get, durable=False
         )
@@ -151,7 +151,7 @@ def host_key(authority: Authority, host: int) -> Ed25519PrivateKey:
     return authority.derived_key(b"testbed host %d" % host)
 
 
-def _cell_file(cell: int) -> str:
+def cell_file(cell: int) -> str:
     return f"cell-{cell}.signed"
 
 
@@ -168,7 +168,7 @@ def _write_node(
     certificate = authority.issue(config.peer, key.public_key())
     write_keys(home, authority, certificate, key, durable=False)
     in_a_cell = config.role == "host" and len(directory.fleet.cells) > 1
-    file = _cell_file(directory.fleet.cell_of(config.number)) if in_a_cell else DIRECTORY_FILE
+    file = cell_file(directory.fleet.cell_of(config.number)) if in_a_cell else DIRECTORY_FILE
     write_config(
         home / CONFIG_FILE,
         msgspec.structs.replace(config, keys=Path(), directory=Path("..", file)),

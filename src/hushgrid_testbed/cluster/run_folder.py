@@ -80,6 +80,11 @@ class RunFolder:
         return self.metered.exists() and int(self.metered.read_text()) >= interval
 
     @property
+    def enrolments(self) -> Path:
+        """If homes join or leave, it has a line for each directory."""
+        return self.root / "enrolments.jsonl"
+
+    @property
     def message_logs(self) -> Path:
         """Where nodes log their messages while they run, if asked to. They end up in `transcripts`."""
         return self.setup / "messages"

@@ -22,6 +22,7 @@ from unittest.mock import patch
 
 import uvloop
 
+from hushgrid.fleet.directory import MAX_AGENTS
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.proof import commit_sealed, prove
 from hushgrid.protocol.world import Membership, Node, World
@@ -34,7 +35,7 @@ from hushgrid.system.process import locked, tune_process
 from hushgrid.transport.config import DIRECTORY_FILE, load_config
 from hushgrid_testbed.cluster.feed import SharedFeed
 from hushgrid_testbed.cluster.run_folder import RunFolder
-from hushgrid_testbed.cluster.stage import note_start
+from hushgrid_testbed.cluster.stage import note_start, read_lines
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.field.churn import Churn
 from hushgrid_testbed.field.home import Home
@@ -88,9 +89,13 @@ class Emulator:
         self._disk = SharedDisk(run.disk(f"host-{number}") / JOURNALS_FILE, self.loop, self.workers.resume)
         self._feed = SharedFeed(run.feed(number), plan.intervals)
         self._directory = Watch(run.setup / DIRECTORY_FILE)
+        self._enrolments = Watch(run.enrolments)
         self._up: dict[int, tuple[Home, contextvars.Context]] = {}
         self._down: dict[int, tuple[Home, socket.socket | None]] = {}
-        self._to_start = deque(self._agents)
+        self._to_start = deque[int]()
+        self._enrolled = 0
+        """The agents from this number on have yet to be."""
+        self._start_the_newly_enrolled()
         self._started = False
         """Every home has, at least once."""
         self._uncollected = 0
@@ -193,6 +198,13 @@ class Emulator:
         if self._directory.changed():
             for home, context in self._up.values():
                 context.run(home.refresh)
+        if self._enrolments.changed():
+            self._start_the_newly_enrolled()
+
+    def _start_the_newly_enrolled(self) -> None:
+        enrolled = max((line["agents"] for line in read_lines(self._run.enrolments)), default=MAX_AGENTS)
+        self._to_start.extend(agent for agent in self._agents if self._enrolled <= agent < enrolled)
+        self._enrolled = enrolled
 
     # The churn's side.
 

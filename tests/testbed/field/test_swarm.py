@@ -1,17 +1,21 @@
 """The load generator, against the product's own code and its servers."""
 
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
 
+from benchmarks.field.town import write_town
+from benchmarks.field.turnover import Turnover
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.swarm import with_the_swarm
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import Recipe, generate
+from hushgrid_testbed.scenario.scenario import load_scenario
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines
 from tools.swarm import build
 
@@ -33,6 +37,23 @@ def test_its_homes_clear_among_the_products_own_and_come_back_from_crashes(tmp_p
         crashed[fault["interval"]].update(fault["agents"])
     assert crashed[0] & homes
     assert all(set(record["left_out"]) <= crashed[record["interval"]] for record in records)
+
+
+@pytest.mark.processes
+def test_its_homes_follow_a_new_directory_by_which_some_join_and_others_leave(tmp_path: Path) -> None:
+    town = Mock(homes=60, generators=6, intervals=2, joining=12, emulators=1, seed=3, market="usual")
+    town.configure_mock(
+        jitter_ms=0, far_homes=0, slow_disks=0, thin_lines=0, slow_hosts=0, churn_over="clearing"
+    )
+    write_town(scenario := tmp_path / "scenario", town)
+    options = Options(field=True, swarm=True, cell_hosts=30, period_s=16)
+    with Launcher(load_scenario(scenario), out := tmp_path / "run", options) as launcher:
+        turnover = Turnover(launcher, joining=12, leaving=3)
+        launcher.start()
+        assert launcher.deliver(turnover.tend) == []
+        launcher.collect()
+    assert_checks_clean(scenario, out)
+    assert [(each.status, each.homes_enrolled) for each in launcher.records] == [("fresh", 60), ("fresh", 69)]
 
 
 def test_every_cell_keeps_a_hundredth_of_its_homes_for_the_products_code() -> None:

@@ -62,8 +62,9 @@ class Bench:
         self.context = pass_context.of_a_plan(self.announce, fleet, PLAN)
         rows = views.BidRows(Frozen.of(0, self.bids, 10, None, 0), fleet)
         self.record = SimpleNamespace(
-            interval=0, hash="ab" * 32, pass_id=41, status="fresh", gate_closed_at=time.time(), left_out=[]
+            interval=0, hash="ab" * 32, pass_id=41, status="fresh", gate_closed_at=time.time()
         )
+        self.record.lists = SimpleNamespace(participants=[0, 3, HOME, 10])
         self.acts = Acts(self.record, 1)
         cell = views.CellView(
             fleet.version, 10, 60.0, hosts, np.ones(10, np.bool_), np.zeros(10, np.bool_),

@@ -75,11 +75,12 @@ static void await_the_ratio(home *h, int server) {
     if (m->awaits_the_ratio) book_the_ask(h, server, h->cell->ratio_within_s, rules.ask_masses_again_s);
 }
 
-static bool is_left_out(const home *h, const excerpt *record) {
-    const int32_t *agents = record->left_out.data;
-    for (size_t i = 0; i < record->left_out.size / sizeof *agents; i++)
-        if (agents[i] == h->number) return true;
-    return false;
+/* They are runs: the first agent of each, and then the number after its last. */
+static bool is_a_participant(const home *h, const excerpt *record) {
+    const int64_t *bounds = record->participants.data;
+    size_t passed = 0;
+    while (passed < record->participants.size / sizeof *bounds && bounds[passed] <= h->number) passed++;
+    return passed % 2;
 }
 
 static void act(home *h, int server, excerpt *record, bool is_newest) {
@@ -88,7 +89,7 @@ static void act(home *h, int server, excerpt *record, bool is_newest) {
     if (m->awaits_the_ratio) m->newest_check = (price_check){h->head->interval, 0, m->took_part, true};
     m->check_to_tell = m->newest_check;
     h->now += rules.acting_s;
-    m->took_part = !is_left_out(h, record);
+    m->took_part = is_a_participant(h, record);
     record->has_had_it[seat] = true;
     record->has_followed[seat] = m->took_part && wall(h) < record->fresh_until;
     record->acted_at[seat] = is_newest ? wall(h) : NAN;

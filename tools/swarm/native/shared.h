@@ -114,7 +114,7 @@ typedef struct {
     int interval;
     int64_t pass_id;
     double fresh_until;
-    piece hash, left_out;
+    piece hash, participants;
     bool *has_had_it, *has_followed;
     double *acted_at, *own_price;
 } excerpt;
@@ -176,7 +176,7 @@ static PyObject *py_view_plan(PyObject *self, PyObject *source) {
 
 static PyObject *py_view_excerpt(PyObject *self, PyObject *source) {
     excerpt filled = {
-        INTEGER(interval), INTEGER(pass_id), NUMBER(fresh_until), BYTES(hash), BYTES(left_out),
+        INTEGER(interval), INTEGER(pass_id), NUMBER(fresh_until), BYTES(hash), BYTES(participants),
         ARRAY(has_had_it), ARRAY(has_followed), ARRAY(acted_at), ARRAY(own_price),
     };
     return handle_of(&filled, sizeof filled, source);
