@@ -30,7 +30,7 @@ LOSS = 0.01
 FAR, SLOW = range(1, HOMES, 50), range(2, HOMES, 100)
 FAR_S, NEAR_S, SYNC_S = 0.3, 0.01, 1.5
 """The first two are each way."""
-SENDING_S = 2e-5
+SENDING_S = 1e-5
 """Of each message, on its way through the concentrator and the broker."""
 _PLAYED_S = 4.0
 
@@ -72,28 +72,34 @@ def play(seed: int, dead: range = range(0), sending_s: float = SENDING_S) -> Out
     said = m.Acted(1, 0.0, 0.0, 0.0, 1, 0, b"", 0, None, None)
     for host in range(HOMES):
         delivery.greet(host, m.Hello(0, said, None, [], "", (), 0, 0, 0.0), host)
-    delivery.orders, deliver = orders, m.Deliver([body], True, HOMES)
-    lags_s = dict.fromkeys(FAR, 2 * (FAR_S - NEAR_S)) | dict.fromkeys(SLOW, SYNC_S)
+    delivery.orders, deliver = orders, m.Deliver([body], True, HOMES, timeouts.DELIVERY_S)
     acts_at: dict[int, float] = {}
-    events = [
-        (tick * timeouts.LEADER_TICK_S, -1) for tick in range(1, int(_PLAYED_S / timeouts.LEADER_TICK_S))
-    ]
+    ticks = range(1, int(_PLAYED_S / timeouts.LEADER_TICK_S))
+    events = [(tick * timeouts.LEADER_TICK_S, -1, False) for tick in ticks]
+    """Each has a time, the host that speaks, and whether it asks for the record."""
     commits, free_at, began = 0, 0.0, time.process_time()
-    delivery.broadcast(deliver, lags_s)
+    delivery.broadcast(deliver, dict.fromkeys(FAR, 2 * (FAR_S - NEAR_S)))
     cpu_s = time.process_time() - began
     while events:
-        for host in (peer.number for peers, _ in context.end_step().send for peer in peers):
-            commits, free_at = commits + 1, max(free_at, clock.at) + sending_s
-            if draw.random() >= LOSS and host not in dead:
-                way_s = FAR_S if host in FAR else NEAR_S
-                acted_at = acts_at.setdefault(host, free_at + way_s)
+        for host, said in ((peer.number, it) for peers, it in context.end_step().send for peer in peers):
+            is_commit, way_s = isinstance(said, m.Commit), FAR_S if host in FAR else NEAR_S
+            commits, free_at = commits + is_commit, max(free_at, clock.at) + sending_s
+            if draw.random() < LOSS or host in dead:
+                continue
+            if is_commit:
+                saved_at = acts_at.setdefault(host, free_at + way_s) + SYNC_S * (host in SLOW)
+                replies = [(max(free_at + way_s + said.answer_after_s, saved_at) + way_s, host, False)]
+            else:
+                replies = [(free_at + 2 * way_s, host, True)] * m.ASKS_A_NOTICE * (host not in acts_at)
+            for reply in replies:
                 if draw.random() >= LOSS:
-                    answered_at = max(free_at + way_s, acted_at + SYNC_S * (host in SLOW))
-                    heapq.heappush(events, (answered_at + way_s, host))
-        clock.at, host = heapq.heappop(events)
+                    heapq.heappush(events, reply)
+        clock.at, host, asks = heapq.heappop(events)
         answer, began = m.Acted(1, clock.at, 0.0, 0.0, 1, 1, b"", 0, None, None), time.perf_counter()
         if host < 0:
             delivery.catch_up(deliver)
+        elif asks:
+            delivery.newest.hear_ask(host, m.AskRecord(0))
         else:
             delivery.acted(host, answer)
         cpu_s += time.perf_counter() - began

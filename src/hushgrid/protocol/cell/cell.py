@@ -34,7 +34,7 @@ from hushgrid.system.errors import Rejected
 
 log = logging.getLogger(__name__)
 
-HostMessage = m.ToCell | m.Hello | m.Acted | m.Steps
+HostMessage = m.ToCell | m.Hello | m.Acted | m.AskRecord | m.Steps
 
 _DIRECTORIES_KEPT = 4
 _ASKED_FOR_DIRECTORY = 8  # hosts at most, since each sends all of it
@@ -196,7 +196,7 @@ class Cell:
             self._has_heard_enough, self._health = True, None
         has_time = self._work is None
         stands_s = timeouts.HEALTH_EVERY_S if self._is_stirred and has_time else timeouts.HEALTH_STANDS_S
-        is_due = now >= self._health_at + stands_s and not self.delivery.is_under_way()
+        is_due = now >= self._health_at + stands_s and not self.delivery.newest.is_under_way()
         if with_health and (self._health is None or is_due):
             self._health, self._health_at, self._is_stirred = self.health(), now, False
         is_awaited = (
@@ -287,6 +287,8 @@ class Cell:
         elif isinstance(message, m.Acted):
             self._is_stirred = True
             self._acted(host, message)
+        elif isinstance(message, m.AskRecord):
+            self.delivery.newest.hear_ask(host, message)
         elif isinstance(message, m.Steps):
             if self._step_poll:
                 self._step_poll.hear(host, message)
@@ -551,26 +553,24 @@ class Cell:
                 acted = self.delivery.hosts[host].acted
                 if acted < summing.interval or summing.fleet.own_host[host] not in played.behind:
                     self._stuck_at[host] = acted
-        lags_s = self._lags_s(summing) if summing else {}
+        far = self._far(summing) if summing else {}
         self._send_directory()  # it may name the key that has signed
-        audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request, lags_s)}
+        audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request, far)}
         give_up_at = self._context.now() + request.wait_s
         return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))
 
-    def _lags_s(self, summing: CellSumming) -> dict[int, float]:
-        """Returns, by host that is far or has a slow disk, how much later than others it will answer."""
-        preparation, numbers = summing.planner.preparation, summing.fleet.host_numbers
-        trips_s = preparation.extra_trips_s()
-        lags_s = {numbers[h]: trips_s[h] + (said.saving_s or 0.0) for h, said in preparation.ready.items()}
+    def _far(self, summing: CellSumming) -> dict[int, float]:
+        """Returns, by host that is far, how much longer its round trip is than the usual one."""
+        trips_s, numbers = summing.planner.preparation.extra_trips_s(), summing.fleet.host_numbers
         most_s = timeouts.A_HOMES_WORK_S
-        return {host: min(lag_s, most_s) for host, lag_s in lags_s.items() if lag_s > timeouts.PROMPT_S}
+        return {numbers[host]: min(s, most_s) for host, s in trips_s.items() if s > timeouts.PROMPT_S}
 
     def _chains(self, cell: Fleet, played: CellPass) -> Chains:
         numbers, roles = cell.host_numbers, played.setting.plan.roles
         return {
             numbers[host]: numbers[role.out[0]] if (role := roles.get(host)) and role.out else None
             for host in played.present
-            if self.delivery.has_answered(numbers[host])
+            if numbers[host] in self.delivery.newest.answered
         }
 
     def _note_complaints(self, roster: Roster) -> None:
@@ -593,7 +593,7 @@ class Cell:
 
     def _deliver(self, waiting: Waiting) -> Work[m.Delivered]:
         yield from until(waiting.is_over)
-        return m.Delivered(self.delivery.acted_at + self.delivery.orders.offset_s)
+        return m.Delivered(self.delivery.newest.acted_at + self.delivery.orders.offset_s)
 
     @staticmethod
     def _numbers(cell: Fleet, hosts: Iterable[int]) -> frozenset[int]:

@@ -11,7 +11,6 @@ All hosts are looked at once for each new record or directory. In between, only 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import groupby
 
 import numpy as np
 
@@ -20,21 +19,18 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import Index, among
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.wait import Wait
+from hushgrid.protocol.cell.broadcast import Broadcast
 from hushgrid.protocol.clocks import RemoteClock, majority_offset_s
 from hushgrid.protocol.late_acts import in_turn
 from hushgrid.protocol.receipts import RECEIPT_BYTES, unpack
 from hushgrid.protocol.record import MOST_LATE_ACTS, Record, parse_stored
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
-from hushgrid.protocol.step import Context, Send
+from hushgrid.protocol.step import Context
 from hushgrid.protocol.world import Membership
 
 BATCH = m.RECORDS_AT_ONCE
 _KEEPERS = 3
-_COPIES_TO_A_LAGGARD = 4
-_COPIES_TO_THE_LATE = 3
-"""With 1% of messages lost, all copies to some home of 400,000 are lost once in 250 intervals."""
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 
 
@@ -84,14 +80,10 @@ class Delivery:
         """Also of hosts that have gone since."""
         self._hellos_spent_until: dict[int, float] = {}
         self._may_lack_the_time: set[int] = set()
-        self._wait: Wait | None = None
-        """For the hosts that the newest record was broadcast to. Only those that are late get it again."""
+        self.newest = Broadcast(context, orders.next_interval, 0.0, 0.0)
+        """Of the newest record. A host that has restarted or gone since is not among its missing."""
         self._records: _Records | None = None
         """The last that were sent, with their excerpts."""
-        self._broadcast_to = 0
-        """The last of them, by its place among the hellos. One that has restarted since is not late."""
-        self.acted_at = context.now()
-        """When the last of them so far said that it had acted."""
         self._may_lack_directory: set[int] = set()
         self._may_lack_records: set[int] = set()
         self._version = self._next_interval = -1
@@ -107,7 +99,7 @@ class Delivery:
         spent_until = max(self._hellos_spent_until.get(host, now), now) + timeouts.HELLO_EVERY_S
         self._hellos_spent_until[host] = min(spent_until, now + 2 * timeouts.HELLOS_AHEAD_S)
         in_turn = Resend(now + timeouts.LONGEST_RESEND_S * self.keeps_restarting(host))
-        self.forked.discard(host)
+        self.forget(host)
         said, oldest = hello.standing, max(0, self.orders.next_interval - _HISTORY_FOR_AN_EMPTY_HOST)
         first = said.next_interval if hello.head_hash else oldest
         self.hosts[host] = Standing(hello, greeted, said, said.version, first, first, in_turn)
@@ -127,10 +119,11 @@ class Delivery:
             h for h, at in self.hosts.items() if at.said.damaged or abs(at.gate_offset_s - offset_s) > slack_s
         }
         restarting = (host for host, until in self._hellos_spent_until.items() if until > now)
-        return odd.union(restarting, self._wait.missing if self._wait and self.has_had_its_time() else ())
+        return odd.union(restarting, self.newest.missing if self.newest.has_had_its_time() else ())
 
     def forget(self, host: int) -> None:
         self.hosts.pop(host, None)
+        self.newest.missing.pop(host, None)
         self.forked.discard(host)
         self._clocks_counted = False
 
@@ -153,7 +146,7 @@ class Delivery:
         return self._latest_offset_s
 
     def _count_clocks(self) -> None:
-        if self._clocks_counted or (self._latest_offset_s is not None and self.is_under_way()):
+        if self._clocks_counted or (self._latest_offset_s is not None and self.newest.is_under_way()):
             return
         sizes, agents = self.cell.sizes_of([*self.hosts]), self.cell.agent_count
         self._clock_offset_s = majority_offset_s([at.offset_s for at in self.hosts.values()], sizes, agents)
@@ -170,12 +163,10 @@ class Delivery:
         if said.uptime_s < standing.said.uptime_s:
             return  # overtaken by a later one
         had_wrong_clock = self._period_s and self._disagrees(standing.gate_offset_s)
-        self._note(host, said)
+        said_at = self._note(host, said)
         if said.next_interval > standing.acted:
             standing.acted = said.next_interval
-            if self._wait and host in self._wait.missing:
-                self.acted_at = self._context.now()
-                self._wait.heard(host, self.acted_at)
+            self.newest.hear_answer(host, said_at - said.acted_ago_s)
             if standing.acted >= standing.told:
                 standing.told, standing.records_again = standing.acted, Resend(self._context.now())
         elif self._period_s and self.has_wrong_clock(host):  # it takes the records to be from the future
@@ -199,12 +190,13 @@ class Delivery:
         while self._may_lack_the_time and self._is_sure_of_the_time():
             standing = self.hosts.get(host := self._may_lack_the_time.pop())
             if standing and (standing.said.jump or self.has_wrong_clock(host)):
-                self._send_commits([host], [], False)
+                self._send(host, [], False)
         now = self._context.now()
         is_due = now >= self._readings_checked_at + timeouts.CHECK_READINGS_EVERY_S
-        if is_due and self._is_sure_of_the_time() and not self.is_under_way():
+        if is_due and self._is_sure_of_the_time() and not self.newest.is_under_way():
             self._readings_checked_at = now
-            self._send_commits(filter(self._needs_a_new_reading, self.hosts), [], False)
+            for host in filter(self._needs_a_new_reading, self.hosts):
+                self._send(host, [], False)
 
     def _needs_a_new_reading(self, host: int) -> bool:
         """Of its clocks, which its answer gives. If the market's time has moved, ours may be slewing."""
@@ -319,43 +311,33 @@ class Delivery:
             )
         return self._may_lack_directory
 
-    def broadcast(self, deliver: m.Deliver, lags_s: Mapping[int, float]) -> list[int]:
+    def broadcast(self, deliver: m.Deliver, trips_s: Mapping[int, float]) -> list[int]:
         """Sends a new record, and returns the hosts that it has gone to.
 
-        `lags_s` says, by laggard, how much later than the others it will answer. They go first.
+        `trips_s` says, by far host, how much longer its round trip is than the usual one.
         """
         records, now = self._records_of(deliver), self._context.now()
+        assert records.first == records.last
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
-        self.acted_at, self._broadcast_to = now, deliver.greeted
-        self._wait = Wait(now, due, lags_s, self.orders.settings.silence_s)
-        laggards, others = [h for h in due if h in lags_s], [h for h in due if h not in lags_s]
-        for hosts, copies in ((laggards, _COPIES_TO_A_LAGGARD), (others, 1)):
-            for bodies, run in records.by_bodies(hosts):
-                self._send_commits(run, bodies[-1:], deliver.newest, copies=copies)
+        quiet_s = max(0.0, min(timeouts.QUEUE_S_A_HOST * len(due), timeouts.SPARE_SHARE * deliver.wait_s))
+        self.newest = Broadcast(self._context, records.last, quiet_s, self.orders.settings.silence_s)
+        self.newest.send(
+            {host: self._commit(host, records.for_host(host), deliver.newest, quiet_s) for host in due},
+            trips_s,
+        )
+        wait_s = quiet_s + timeouts.FIRST_RESEND_S
         for host in due:
             standing = self.hosts[host]
             standing.told = records.last + 1
-            standing.records_again = Resend(
-                now + timeouts.FIRST_RESEND_S * (host in lags_s) + lags_s.get(host, 0)
-            )
+            standing.records_again = Resend(now + wait_s + trips_s.get(host, 0.0), wait_s)
         return due
 
-    def is_under_way(self) -> bool:
-        """Returns whether the broadcast is still being answered. Nothing that can wait goes ahead of that."""
-        wait = self._wait
-        return bool(wait and wait.missing and self._context.now() < wait.late_at + timeouts.FIRST_RESEND_S)
-
     def has_had_its_time(self) -> bool:
-        """Whether every host has answered the broadcast, or has been late for a patience."""
-        wait = self._wait
-        return not (wait and wait.missing) or self._context.now() >= wait.late_at + wait.patience_s
-
-    def has_answered(self, host: int) -> bool:
-        return host in self.hosts and not (self._wait and host in self._wait.missing)
+        return self.newest.has_had_its_time()
 
     def is_silent(self, host: int) -> bool:
         """It has not answered the broadcast, and has had its time."""
-        return self._wait is not None and host in self._wait.missing and self.has_had_its_time()
+        return host in self.newest.missing and self.newest.has_had_its_time()
 
     def wants_records_from(self) -> int | None:
         """For one batch. At least half of it is for the host that has waited longest."""
@@ -374,7 +356,7 @@ class Delivery:
             elif records.first <= standing.acted <= records.last:
                 hello, previous = standing.hello, records.parsed[standing.acted - records.first].prev_hash
                 if standing.acted == hello.standing.next_interval and hello.head_hash != previous:
-                    del self.hosts[host]
+                    self.forget(host)
                     self.forked.add(host)
                 else:
                     self._send_records(host, records, standing.acted, deliver.newest)
@@ -382,7 +364,7 @@ class Delivery:
     def _due_for_records(self) -> dict[int, Standing]:
         next_interval, now = self.orders.next_interval, self._context.now()
         candidates = self._may_lack_records if next_interval == self._next_interval else {*self.hosts}
-        in_time = self._wait.missing if self._wait and now < self._wait.late_at else set()
+        in_time = self.newest.missing.keys() if self.newest.is_under_way() else set[int]()
         lacking = {
             h: at for h in candidates - in_time if (at := self.hosts.get(h)) and at.acted < next_interval
         }
@@ -392,7 +374,8 @@ class Delivery:
                 standing.is_put_off, standing.records_again = False, Resend(now)
         return {h: at for h, at in lacking.items() if now >= at.records_again.due_at}
 
-    def _note(self, host: int, said: m.Acted) -> None:
+    def _note(self, host: int, said: m.Acted) -> float:
+        """Returns the latest time at which it can have said that."""
         standing, now = self.hosts[host], self._context.now()
         jump_s = (said.clock - standing.said.clock) - (said.uptime_s - standing.said.uptime_s)
         if abs(jump_s) > timeouts.READING_LAG_S:
@@ -405,6 +388,7 @@ class Delivery:
         standing.heard_at, standing.markets_offset_s = now, self.orders.offset_s
         standing.offset_s, standing.gate_offset_s = said.clock - said_at, said.gate_clock - said_at
         self._clocks_counted = False
+        return said_at
 
     def _records_of(self, deliver: m.Deliver) -> "_Records":
         if not (
@@ -416,34 +400,21 @@ class Delivery:
     def _send_records(
         self, host: int, records: "_Records", first: int, newest: bool, after_damage: bool = False
     ) -> None:
-        standing, now, wait = self.hosts[host], self._context.now(), self._wait
-        bodies, copies = records.for_host(host)[first - records.first :], 1
+        standing = self.hosts[host]
         standing.told = max(standing.told, records.last + 1)
-        if wait and host in wait.missing and standing.greeted <= self._broadcast_to:
-            is_worth_copies = len(bodies) == 1 and not (wait.is_a_crowd or self.has_had_its_time())
-            copies = _COPIES_TO_THE_LATE if is_worth_copies else 1
-            standing.records_again.due_at = wait.next_round_at(now)
-        else:
-            standing.records_again.sent(now)
-        self._send_commits([host], bodies, newest, after_damage, copies)
+        standing.records_again.sent(self._context.now())
+        self._send(host, records.for_host(host)[first - records.first :], newest, after_damage)
 
-    def _send_commits(
-        self,
-        hosts: Iterable[int],
-        bodies: list[bytes],
-        newest: bool,
-        after_damage: bool = False,
-        copies: int = 1,
-    ) -> None:
-        """A host of several agents gets two at least, since one loss would hold them all up."""
-        now, is_sure, hosts = self._context.now(), self._is_sure_of_the_time(), [*hosts]
-        time, sends = now + self.orders.offset_s, self._context.step.send
-        for host, agents in zip(hosts, self.cell.sizes_of(hosts).tolist(), strict=True):
-            said, uptime_s = self.hosts[host].said, self.hosts[host].clock.at(now)
-            commit = m.Commit(
-                bodies, newest, said.life, time, uptime_s, after_damage, said.jump if is_sure else 0
-            )
-            sends.append(Send([Peer("host", host)] * (max(2, copies) if agents > 1 else copies), commit))
+    def _send(self, host: int, bodies: list[bytes], newest: bool, after_damage: bool = False) -> None:
+        self._context.send([Peer("host", host)], self._commit(host, bodies, newest, 0.0, after_damage))
+
+    def _commit(
+        self, host: int, bodies: list[bytes], newest: bool, quiet_s: float, after_damage: bool = False
+    ) -> m.Commit:
+        standing, now = self.hosts[host], self._context.now()
+        time, uptime_s = now + self.orders.offset_s, standing.clock.at(now)
+        jump = standing.said.jump if self._is_sure_of_the_time() else 0
+        return m.Commit(bodies, newest, standing.said.life, time, uptime_s, after_damage, jump, quiet_s)
 
 
 class _Records:
@@ -460,10 +431,6 @@ class _Records:
         self.first, self.last = self.parsed[0].interval, self.parsed[-1].interval
         self._bodies: dict[tuple[int, int | None], bytes] = {(at, None): it for at, it in enumerate(bodies)}
         """By a record's place, and the leaf of its excerpt."""
-
-    def by_bodies(self, hosts: list[int]) -> list[tuple[list[bytes], list[int]]]:
-        """Returns the hosts in order, each run of them with the bodies that it gets."""
-        return [(bodies, [*run]) for bodies, run in groupby(hosts, self.for_host)]
 
     @cached_property
     def _for_the_cell(self) -> list[bytes] | None:

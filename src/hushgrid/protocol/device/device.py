@@ -68,15 +68,17 @@ class Device:
         self._time_check: TimeCheck | None = None
         self._jumps_minded = 0
         """The number of the last jump that has ended the freshness of the setpoints."""
-        self._last_commit: tuple[Peer, int, int, bool, list[bytes]] | None = None
-        self._commit_at = -math.inf
+        self._last_commit: tuple[Peer, m.Commit] | None = None
+        self._answer_at = math.inf
+        self._answer: GiveAccount | None = None
+        """When the answer to it is due, and the last that was begun."""
         self._cells: set[Peer] = set()
         """All that have sent a record or a summons, since the last to do so may have been deposed."""
         self._is_behind = False
         self._joined = recovered.passes
         """The passes of the newest interval."""
         self._key_of_the_pass: bytes | None = None
-        self._checks = PriceChecks(self._context, self._disk, timeouts.RATIO_SHARE * timetable.deadline_s)
+        self._checks = PriceChecks(self._context, self._disk, timetable.deadline_s)
         self._clocks_due_at = -math.inf
         """A pass takes dozens of ticks, and need not look at them in each."""
 
@@ -145,7 +147,9 @@ class Device:
             wake_in_s = min(wake_in_s, self._time_check.tick(self._cells))
         if self._copy_to_send and not self.current:
             wake_in_s = min(wake_in_s, self._send_a_large_copy(*self._copy_to_send))
-        return wake_in_s
+        if self._context.now() >= self._answer_at:
+            self._acknowledge()
+        return min(wake_in_s, self._answer_at - self._context.now())
 
     def _mind_the_clocks(self) -> float:
         has_jumped = self._notice_a_jump()
@@ -213,6 +217,9 @@ class Device:
             case "leader", m.Commit():
                 self._cells.add(peer)
                 self._follow(peer, message)
+            case "leader", m.Committed(interval):
+                if interval >= self.next_interval:
+                    self._context.send([peer] * m.ASKS_A_NOTICE, m.AskRecord(interval))
             case "leader", m.SignedHead():
                 self._hear_the_time(message)
                 self._hear_the_head(message)
@@ -258,10 +265,9 @@ class Device:
     # Records.
 
     def _follow(self, leader: Peer, commit: m.Commit) -> None:
-        same = leader, commit.life, commit.jump, commit.newest, commit.records
-        if same == self._last_commit and self._context.now() < self._commit_at + timeouts.SAME_COMMIT_S:
+        if (leader, commit) == self._last_commit:
             return
-        self._last_commit, self._commit_at = same, self._context.now()
+        self._last_commit, quiet_s = (leader, commit), 0.0
         try:
             if commit.life != self._life:
                 raise Rejected("commit_to_an_earlier_life")
@@ -280,8 +286,11 @@ class Device:
                 self._checks.begin(record)
                 if commit.newest:
                     self._head_request = None
+            quiet_s = commit.answer_after_s
         finally:
-            self._acknowledge()
+            self._answer_at = self._context.now() + quiet_s
+            if not quiet_s:
+                self._acknowledge()
 
     def _hear_the_time(self, signed: m.SignedHead | m.SignedTime) -> None:
         if self._time_check:
@@ -305,9 +314,11 @@ class Device:
         return math.inf
 
     def _acknowledge(self) -> None:
-        """To whoever sent the last `Commit`."""
+        """Answers whoever sent the last `Commit`. Repeats that come while the disk is busy get one answer."""
         assert self._last_commit
-        self._context.do(GiveAccount(self._last_commit[0], self.next_interval))
+        self._answer_at, last, owed = math.inf, self._answer, (self._last_commit[0], self.next_interval)
+        if last is None or last.done or (last.leader, last.next_interval) != owed:
+            self._answer = self._context.do(GiveAccount(*owed))
 
     def _give_steps(self, job: ForeseeSteps, setpoints_kw: dict[int, float]) -> None:
         if job.interval == self.next_interval:
@@ -346,7 +357,7 @@ class Device:
             return b""
         if agents <= _MOST_AGENTS_FOR_A_SMALL_COPY or job.is_for_the_copy:
             return self._copy.sealed(account.told, agents)
-        self._copy_to_send = self._context.now() + timeouts.LARGE_COPY_AFTER_S, job.leader
+        self._copy_to_send = self._context.now() + timeouts.ACTS_WITHIN_S, job.leader
         return b""
 
     def _standing(self, cell: Peer, next_interval: int, account: Account, copy: bytes) -> m.Acted:
@@ -370,6 +381,7 @@ class Device:
             if cell.role == "concentrator"
             else b"",
             late=self._late(account.owed),
+            acted_ago_s=self._context.now() - account.acted_at,
         )
 
     def _late(self, owed: Owed) -> m.Late | None:

@@ -65,6 +65,8 @@ class Account(NamedTuple):
     told: Setpoints | None
     """What the devices were last told, if that was on a record."""
     owed: Owed
+    acted_at: float
+    """When the equipment last took setpoints, by the monotonic clock."""
 
 
 # To save.

@@ -28,6 +28,7 @@ from hushgrid.protocol.step import Context
 
 PASSED_TO = 1
 """So many neighbours get it from a single home. Any other host gives it to all, as on imposed links."""
+_MESSAGES_UNTIL_THE_RATIO = 4  # for each host: its record, the notices, its answer and its ratio
 
 
 class OwnRatio:
@@ -48,7 +49,7 @@ class OwnRatio:
         self._record = record
         is_passed_on = record.consensus != "gossip"
         within_s = comes_within_s(self._played.wiring.fleet) * is_passed_on
-        self._ask = Resend(self._context.now() + within_s, timeouts.RATIO_COMES_WITHIN_S)
+        self._ask = Resend(self._context.now() + within_s, timeouts.ACTS_WITHIN_S)
         gossiping = self._played.gossiping
         if record.consensus == "gossip" and gossiping and gossiping.reported:
             self._totals_kw = borne_out(record, gossiping.reported)
@@ -85,7 +86,7 @@ class OwnRatio:
 
 def comes_within_s(cell: Fleet) -> float:
     """Returns how long after the record a host waits for its neighbours' ratio, before it asks its cell."""
-    return timeouts.RATIO_COMES_WITHIN_S + timeouts.QUEUE_S_A_HOST * cell.hosts
+    return timeouts.ACTS_WITHIN_S + _MESSAGES_UNTIL_THE_RATIO * timeouts.QUEUE_S_A_HOST * cell.hosts
 
 
 def price_of(record: Record, totals_kw: tuple[float, float], limits: Limits) -> float:

@@ -26,6 +26,7 @@ MAX_PASSES = 1000
 HELLO_RECORDS_BYTES = 1 << 18
 """A message that gives records back takes no further one once it holds this much."""
 RECORDS_AT_ONCE = 64
+ASKS_A_NOTICE = 2
 Contradiction = Literal[
     "off_the_ladder", "no_bracket", "wrong_fill", "wrong_price", "wrong_sums", "wrong_generator"
 ]
@@ -81,6 +82,8 @@ class Acted(BaseMessage, frozen=True, tag="Acted"):
     receipts: ByAgent = b""
     """To a concentrator, one for each agent that is not idle, in order: see `protocol.receipts`."""
     late: Late | None = None
+    acted_ago_s: Seconds = 0.0
+    """Since its equipment last took setpoints."""
 
 
 class Summon(BaseMessage, frozen=True, tag="Summon"):
@@ -164,6 +167,18 @@ class Commit(BaseMessage, frozen=True, tag="Commit"):
     """The records between the host's newest and these are damaged or can't be verified: pass over them."""
     jump: Count = 0
     """The host's that this answers. So it was sent after that jump, and two clocks agree on its time."""
+    answer_after_s: Seconds = 0.0
+    """The host acts at once, but keeps its `Acted` out of the way of other hosts' records for so long."""
+
+
+class Committed(BaseMessage, frozen=True, tag="Committed"):
+    """A notice that follows the `Commit` of a new record. A host that lacks that record asks for it."""
+
+    interval: Count
+
+
+class AskRecord(BaseMessage, frozen=True, tag="AskRecord"):
+    interval: Count
 
 
 class GateClosed(BaseMessage, frozen=True, tag="GateClosed"):
@@ -203,8 +218,8 @@ class SignedTime(BaseMessage, frozen=True, tag="SignedTime"):
     signature: Short = b""
 
 
-OuterFromHosts = Hello | Acted | Accusation | Ping | NewDirectory | AskHead
-OuterMessage = OuterFromHosts | Summon | Commit | GateClosed | SignedHead | SignedTime
+OuterFromHosts = Hello | Acted | Accusation | Ping | NewDirectory | AskHead | AskRecord
+OuterMessage = OuterFromHosts | Summon | Commit | Committed | GateClosed | SignedHead | SignedTime
 
 
 def one_batch(bodies: Iterable[bytes]) -> list[bytes]:

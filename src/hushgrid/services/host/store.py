@@ -66,6 +66,7 @@ class Store:
         """Of the last hour's worth of fresh records that it had bids for, those that no device followed."""
         self._missed: deque[bool] = deque(maxlen=HOUR)
         self._owed: Owed = {}
+        self._acted_at = senses.now()
         self._entries = entries
         self._bidding = bidding
         self._equipment = equipment
@@ -231,6 +232,7 @@ class Store:
         is_in_time = not state.offer.fresh_until.has_passed(self._senses)
         self._last_told.keep(told, state.offer.fresh_until.at, "offered")
         self._equipment.act(told)
+        self._acted_at = self._senses.now()
         self.state, acted_on = steering.taken(state, told, is_in_time)
         self._last_told.keep(told, state.offer.fresh_until.at, "taken")
         if state.unsaved and acted_on:
@@ -252,7 +254,8 @@ class Store:
         memory, offer = self.state.memory, steering.newest_offer(self.state)
         told = offer.setpoints if offer and offer.setpoints.hash else None
         records = self._records_for(summons) if summons else []
-        return Account(memory.followed, memory.fault, self._entries.damaged, records, told, self._owed)
+        damaged = self._entries.damaged
+        return Account(memory.followed, memory.fault, damaged, records, told, self._owed, self._acted_at)
 
     def _as_of_now(self, offer: Offer) -> Setpoints:
         newest_gate = self._bidding.newest_gate

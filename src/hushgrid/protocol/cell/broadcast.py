@@ -1,0 +1,71 @@
+"""Sending a new record to all of a cell's hosts at once, so that a lost message costs one round trip.
+
+Each host's `Commit` is followed by a few small notices. A host that gets a notice without the record asks for
+it. A far host gets copies of the record in their place, since its round trip would take too long.
+
+So no loss has to be told from silence, and the hosts hold back their answers until all can have acted. Those
+that are still missing are *late* a moment after nearly all have answered. While a crowd is missing, they are
+late only once no answer has come for a patience. So when everything is slow, no repeat adds to the queue.
+"""
+
+from collections import Counter
+from collections.abc import Container
+
+from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.closing import Turnout, turnout
+from hushgrid.protocol.step import Context, Send
+
+_NOTICES = 3
+"""With 1% of messages lost, some home of 400,000 loses its record and all of these once in 250 intervals."""
+
+
+class Broadcast:
+    def __init__(self, context: Context, interval: int, quiet_s: float, patience_s: float) -> None:
+        """The hosts are told to hold back their answers for `quiet_s`."""
+        self._context = context
+        self._notice = m.Committed(interval)
+        self._patience_s = patience_s
+        self.missing: dict[int, m.Commit] = {}
+        """By host that has yet to answer: what it was sent."""
+        self.answered: set[int] = set()
+        self._asks: Counter[int] = Counter()
+        self.acted_at = context.now()
+        """When the last of those that have answered acted."""
+        self._quiet_until = self.acted_at + quiet_s
+        self._late_at = self._quiet_until + patience_s
+        self._is_a_crowd = True
+
+    def send(self, commits: dict[int, m.Commit], far: Container[int]) -> None:
+        assert not self.missing
+        self.missing, sends = commits, self._context.step.send
+        for host in sorted(commits, key=far.__contains__, reverse=True):
+            peer, commit = [Peer("host", host)], commits[host]
+            sends += Send(peer, commit), Send(peer * _NOTICES, commit if host in far else self._notice)
+
+    def hear_ask(self, host: int, ask: m.AskRecord) -> None:
+        """A record is far larger than an ask, so it answers no more asks than its notices can have drawn."""
+        if ask.interval == self._notice.interval and host in self.missing:
+            self._asks[host] += 1
+            if self._asks[host] <= _NOTICES * m.ASKS_A_NOTICE:
+                self._context.send([Peer("host", host)], self.missing[host])
+
+    def hear_answer(self, host: int, acted_at: float) -> None:
+        if self.missing.pop(host, None) is None:
+            return
+        self.answered.add(host)
+        self.acted_at = max(self.acted_at, acted_at)
+        if self._is_a_crowd:
+            missing = len(self.missing)
+            self._is_a_crowd = turnout(missing, missing + len(self.answered)) is not Turnout.NEARLY_ALL
+            wait_s = self._patience_s if self._is_a_crowd else timeouts.FIRST_RESEND_S
+            self._late_at = max(self._context.now(), self._quiet_until) + wait_s
+
+    def is_under_way(self) -> bool:
+        """Returns whether the missing are still in time. Nothing that can wait goes ahead of them."""
+        return bool(self.missing) and self._context.now() < self._late_at
+
+    def has_had_its_time(self) -> bool:
+        """Returns whether every host has answered, or has been late for a patience."""
+        return not self.missing or self._context.now() >= self._late_at + self._patience_s
