@@ -18,7 +18,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_pass import CellPass
 from hushgrid.protocol.cell.cell_summing import CellSumming
-from hushgrid.protocol.cell.delivery import Delivery, Standing
+from hushgrid.protocol.cell.delivery import Delivery
 from hushgrid.protocol.cell.inheritance import Inheritance, has_begun
 from hushgrid.protocol.cell.lost_records import LostRecords, Trace
 from hushgrid.protocol.cell.masses import Chains, MassesToSpread
@@ -555,9 +555,9 @@ class Cell:
                     self._stuck_at[host] = acted
         far = self._far(summing) if summing else {}
         self._send_directory()  # it may name the key that has signed
-        audience = {host: self.delivery.hosts[host] for host in self.delivery.broadcast(request, far)}
+        self.delivery.broadcast(request, far)
         give_up_at = self._context.now() + request.wait_s
-        return Waiting(audience.keys, lambda host: self._owes_a_word(host, audience[host], give_up_at))
+        return Waiting(self.delivery.newest.missing.keys, partial(self._owes_a_word, give_up_at))
 
     def _far(self, summing: CellSumming) -> dict[int, float]:
         """Returns, by host that is far, how much longer its round trip is than the usual one."""
@@ -581,13 +581,12 @@ class Cell:
                 self._complaints[number] = why
             name_a_liar(number, why)
 
-    def _owes_a_word(self, host: int, standing: Standing, give_up_at: float) -> bool:
+    def _owes_a_word(self, give_up_at: float, host: int) -> bool:
         return (
-            self.delivery.hosts.get(host) is standing
+            host in self.delivery.newest.missing
             and host not in self._complaints
             and not self._is_stuck(host)
             and not self.delivery.has_wrong_clock(host)
-            and standing.acted < standing.told
             and self._context.now() < give_up_at
         )
 

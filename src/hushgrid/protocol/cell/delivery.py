@@ -47,8 +47,8 @@ class Standing:
     """The first interval whose record it has not been sent."""
     acted: int
     records_again: Resend = field(default_factory=Resend)
-    is_put_off: bool = False
-    """Its records are, since its clock seemed wrong. But it may have been the market's time that was."""
+    put_off_until: float = 0.0
+    """It has not taken its records. If its clock is wrong, they seem to it to be from the future."""
     directory_again: Resend = field(default_factory=Resend)
     clock: RemoteClock = field(default_factory=RemoteClock)
     offset_s: float = 0.0
@@ -162,27 +162,20 @@ class Delivery:
         standing = self.hosts[host]
         if said.uptime_s < standing.said.uptime_s:
             return  # overtaken by a later one
-        had_wrong_clock = self._period_s and self._disagrees(standing.gate_offset_s)
-        said_at = self._note(host, said)
-        if said.next_interval > standing.acted:
-            standing.acted = said.next_interval
+        now, said_at = self._context.now(), self._note(host, said)
+        if said.next_interval <= standing.acted:
+            standing.put_off_until = now + timeouts.WRONG_CLOCK_SHARE * (self._period_s or 0.0)
+            return
+        standing.acted, standing.put_off_until = said.next_interval, 0.0
+        if standing.acted >= standing.told:
             self.newest.hear_answer(host, said_at - said.acted_ago_s)
-            if standing.acted >= standing.told:
-                standing.told, standing.records_again = standing.acted, Resend(self._context.now())
-        elif self._period_s and self.has_wrong_clock(host):  # it takes the records to be from the future
-            standing.records_again = Resend(self._context.now() + timeouts.WRONG_CLOCK_SHARE * self._period_s)
-            standing.is_put_off = True
-        if had_wrong_clock and not self.has_wrong_clock(host):
-            standing.is_put_off, standing.records_again = False, Resend(self._context.now())
+            standing.told, standing.records_again = standing.acted, Resend(now)
 
     def has_wrong_clock(self, host: int) -> bool:
         """It would read its bids at another time than the gate. A slow link only makes it seem behind."""
         if self._period_s is None or host not in self.hosts:
             return False
-        return self._disagrees(self.hosts[host].gate_offset_s)
-
-    def _disagrees(self, offset_s: float) -> bool:
-        ahead_s = offset_s - self.orders.offset_s
+        ahead_s = self.hosts[host].gate_offset_s - self.orders.offset_s
         return not -timeouts.CLOCK_SLACK_S <= ahead_s <= timeouts.clock_slack_s(self._period_s)
 
     def tell_the_time(self) -> None:
@@ -311,11 +304,8 @@ class Delivery:
             )
         return self._may_lack_directory
 
-    def broadcast(self, deliver: m.Deliver, trips_s: Mapping[int, float]) -> list[int]:
-        """Sends a new record, and returns the hosts that it has gone to.
-
-        `trips_s` says, by far host, how much longer its round trip is than the usual one.
-        """
+    def broadcast(self, deliver: m.Deliver, trips_s: Mapping[int, float]) -> None:
+        """`trips_s` says, by far host, how much longer its round trip is than the usual one."""
         records, now = self._records_of(deliver), self._context.now()
         assert records.first == records.last
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
@@ -330,7 +320,6 @@ class Delivery:
             standing = self.hosts[host]
             standing.told = records.last + 1
             standing.records_again = Resend(now + wait_s + trips_s.get(host, 0.0), wait_s)
-        return due
 
     def has_had_its_time(self) -> bool:
         return self.newest.has_had_its_time()
@@ -369,10 +358,11 @@ class Delivery:
             h: at for h in candidates - in_time if (at := self.hosts.get(h)) and at.acted < next_interval
         }
         self._next_interval, self._may_lack_records = next_interval, (candidates & in_time).union(lacking)
-        for host, standing in lacking.items():
-            if standing.is_put_off and not self.has_wrong_clock(host):
-                standing.is_put_off, standing.records_again = False, Resend(now)
-        return {h: at for h, at in lacking.items() if now >= at.records_again.due_at}
+        return {
+            host: at
+            for host, at in lacking.items()
+            if now >= at.records_again.due_at and not (now < at.put_off_until and self.has_wrong_clock(host))
+        }
 
     def _note(self, host: int, said: m.Acted) -> float:
         """Returns the latest time at which it can have said that."""
