@@ -39,8 +39,8 @@ class Rules:
     overtake_within_s = OVERTAKE_WITHIN_S
     prompt_s = timeouts.PROMPT_S
     proving_step_s = timeouts.PROVING_STEP_S
-    same_commit_s = timeouts.SAME_COMMIT_S
-    ask_masses_again_s = timeouts.RATIO_COMES_WITHIN_S
+    asks_a_notice = m.ASKS_A_NOTICE
+    ask_masses_again_s = timeouts.ACTS_WITHIN_S
     resend_growth = timeouts.RESEND_GROWTH
     longest_resend_s = timeouts.LONGEST_RESEND_S
     in_a_pass = m.IN_A_PASS

@@ -179,14 +179,16 @@ def test_a_root_sums_the_children_that_have_come_by_the_last_call_and_shows_what
 def test_it_acts_no_sooner_than_a_real_home_could_and_passes_on_only_the_true_ratio() -> None:
     bench = Bench()
     bench.begin(parent=1)
-    ((_, to_another_life),) = bench.answers(m.Commit([b"record"], True, LIFE + 1, 0.0, 0.0))
+    ((_, to_another_life),) = bench.answers(m.Commit([b"record"], True, LIFE + 1, 1.0, 0.0))
+    assert bench.answers(m.Committed(0)) == [(CELL, m.AskRecord(0))] * m.ASKS_A_NOTICE
     assert to_another_life.next_interval == 0 and not bench.acts.has_had_it[0]
 
     sent_at = time.time()
-    ((_, acted),) = bench.answers(m.Commit([b"record"], True, LIFE, 0.0, 0.0))
+    ((_, acted),) = bench.answers(m.Commit([b"record"], True, LIFE, 2.0, 0.0, answer_after_s=0.01))
 
     assert bench.acts.has_followed[0] and bench.acts.acted_at[0] > sent_at + 0.004
     assert (acted.life, acted.next_interval, acted.idle) == (LIFE, 1, b"")
+    assert acted.acted_ago_s == pytest.approx(0.01) and bench.answers(m.Committed(0)) == []
     assert acted.receipts == codes_of([bench.seal_key], bench.record.hash, np.array([HOME]))
     assert bench.answers(m.Ratio(41, b"false"), sender=2) == []
     assert bench.answers(m.Ratio(41, b"true"), sender=2) == [(OUT[0], m.Ratio(41, b"true"))]

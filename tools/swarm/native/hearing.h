@@ -45,6 +45,7 @@ static void hear_frame(home *h, int peer, piece frame) {
         if (IS_TEXT(tag, "Begin")) return hear_begin(h, peer, r);
         if (IS_TEXT(tag, "Ask")) return hear_ask(h, peer, r);
         if (IS_TEXT(tag, "Commit")) return hear_commit(h, peer, r);
+        if (IS_TEXT(tag, "Committed")) return hear_notice(h, peer, r);
         if (IS_TEXT(tag, "Out")) return hear_out(h, r);
         if (IS_TEXT(tag, "GateClosed")) return hear_that_the_gate_has_closed(h, r);
     }

@@ -48,11 +48,9 @@ typedef struct {
     int64_t stalled_for;
     bool awaits_the_ratio, took_part;
     price_check check_to_tell, newest_check;
-    struct {
-        double at;
-        int server, interval;
-        bool is_newest;
-    } last_commit;
+    double acted_at, answer_at;
+    double last_commit_clock; /* which tells one `Commit` from another */
+    bool answer_awaits_the_disk;
 } memory;
 
 typedef struct {

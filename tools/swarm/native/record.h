@@ -97,6 +97,7 @@ static void act(home *h, int server, excerpt *record, bool is_newest) {
     REPLACE(h->head, record);
     h->has_followed = record->has_followed[seat] && is_newest;
     m->has_told |= is_newest;
+    if (is_newest) m->acted_at = h->now;
     save(h);
     end_the_pass(h);
     clear(&m->plans);
@@ -107,7 +108,7 @@ static void act(home *h, int server, excerpt *record, bool is_newest) {
 /* Writes an `Acted`. Its later fields are left to their defaults. */
 static writer write_standing(const home *h, int server) {
     const memory *m = &h->memory;
-    writer w = begin_message(rules.outer, "Acted", 15);
+    writer w = begin_message(rules.outer, "Acted", 16);
     write_int(&w, m->life);
     write_double(&w, h->now);
     write_double(&w, wall(h));
@@ -136,31 +137,51 @@ static writer write_standing(const home *h, int server) {
     }
     write_bytes(&w, receipt, has_a_receipt ? RECEIPT_BYTES : 0);
     write_nil(&w);
+    write_double(&w, m->has_told ? h->now - m->acted_at : 0);
     return w;
 }
 
-static void acknowledge(home *h, timer *t) { send_draft(h, t->peer, write_standing(h, t->peer)); }
+static void send_standing(home *h, timer *t) {
+    h->memory.answer_awaits_the_disk = false;
+    send_draft(h, t->peer, write_standing(h, t->peer));
+}
+
+/* Repeats that come while the disk is busy get one answer. */
+static void acknowledge(home *h, timer *t) {
+    memory *m = &h->memory;
+    if (h->now < m->answer_at) return;
+    m->answer_at = INFINITY;
+    if (!m->answer_awaits_the_disk) later(h, until_saved_s(h), send_standing)->peer = t->peer;
+    m->answer_awaits_the_disk = true;
+}
 
 static void hear_commit(home *h, int server, reader r) {
     memory *m = &h->memory;
     u64 life = m->life;
     reader records = read_packed(&r).data;
-    int count = read_count(&records), last = -1;
-    bool is_newest = read_bool(&r), is_for_this_life = (u64)read_int(&r) == life, has_acted = false;
-    double came_at = h->now;
-    for (int left = count; left && m->life == life; left--) {
+    bool is_newest = read_bool(&r), is_for_this_life = (u64)read_int(&r) == life;
+    double clock = read_double(&r);
+    if (clock == m->last_commit_clock) return;
+    m->last_commit_clock = clock;
+    for (int left = read_count(&records); left && m->life == life; left--) {
         piece body = read_bytes(&records);
         excerpt *record = view_of(PyObject_CallFunction(h->cell->excerpt, "y#", body.data, body.size));
-        last = record->interval;
-        if (m->life == life && is_for_this_life && last >= next_interval(h)) {
+        if (m->life == life && is_for_this_life && record->interval >= next_interval(h))
             act(h, server, record, is_newest && left == 1);
-            has_acted = true;
-        }
         let_go(record);
     }
     if (m->life != life) return; /* it has crashed just before the record came */
-    bool is_same = m->last_commit.server == server && m->last_commit.interval == last && m->last_commit.is_newest == is_newest;
-    if (is_same && !has_acted && came_at < m->last_commit.at + rules.same_commit_s) return;
-    m->last_commit = (typeof(m->last_commit)){came_at, server, last, is_newest};
-    later(h, until_saved_s(h), acknowledge)->peer = server;
+    for (int unused = 0; unused < 3; unused++) read_packed(&r);
+    double quiet_s = is_for_this_life ? read_double(&r) : 0;
+    m->answer_at = h->now + quiet_s;
+    later(h, quiet_s, acknowledge)->peer = server;
+}
+
+static void hear_notice(home *h, int server, reader r) {
+    int interval = read_int(&r);
+    for (int i = 0; interval >= next_interval(h) && i < rules.asks_a_notice; i++) {
+        writer w = begin_message(rules.outer, "AskRecord", 1);
+        write_int(&w, interval);
+        send_draft(h, server, w);
+    }
 }

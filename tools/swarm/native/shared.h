@@ -48,9 +48,9 @@ static piece bytes_in(PyObject *source, const char *name) {
 
 static struct rules {
     double loss, duplicate, control_loss, control_duplicate, reorder, late, late_s, overtake_within_s;
-    double answering_s, acting_s, prompt_s, proving_step_s, same_commit_s;
+    double answering_s, acting_s, prompt_s, proving_step_s;
     double ask_masses_again_s, resend_growth, longest_resend_s;
-    int in_a_pass, outer, ratio_passed_to;
+    int in_a_pass, outer, ratio_passed_to, asks_a_notice;
     bool has_a_period;
     piece signature_context, sealed_setpoints;
     int32_t *next_interval, *bytes_sent, *frames_sent;
@@ -61,7 +61,7 @@ static void read_rules(PyObject *source) {
     rules = (struct rules){
         NUMBER(loss), NUMBER(duplicate), NUMBER(control_loss), NUMBER(control_duplicate), NUMBER(reorder),
         NUMBER(late), NUMBER(late_s), NUMBER(overtake_within_s), NUMBER(answering_s), NUMBER(acting_s),
-        NUMBER(prompt_s), NUMBER(proving_step_s), NUMBER(same_commit_s),
+        NUMBER(prompt_s), NUMBER(proving_step_s), INTEGER(asks_a_notice),
         NUMBER(ask_masses_again_s), NUMBER(resend_growth), NUMBER(longest_resend_s), INTEGER(in_a_pass),
         INTEGER(outer), INTEGER(ratio_passed_to), INTEGER(has_a_period),
         BYTES(signature_context), BYTES(sealed_setpoints), ARRAY(next_interval), ARRAY(bytes_sent),
