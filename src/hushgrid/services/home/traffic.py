@@ -28,6 +28,7 @@ NAMES: dict[type, str] = {
     m.Echo: "sign of life",
     m.NewDirectory: "directory",
     m.AskHead: "request for the newest record",
+    m.AskRecord: "request for a lost record",
     m.AskClock: "request for the time",
     m.Clock: "time",
     m.Seed: "random seed",
