@@ -54,7 +54,7 @@ class Counter:
 
 
 async def until(is_so):
-    while not is_so():  # noqa: ASYNC110
+    while not is_so():
         await asyncio.sleep(0.002)
 
 

@@ -8,7 +8,7 @@ setpoint, even by a leader that has been deposed without knowing.
 All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 
