@@ -139,6 +139,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A home's file must give its fuse and what its meter includes](required-facts-of-a-home.md) | No guessing, and a safe case for boxes | |
 | [The fuse by the phase](fuse-by-the-phase.md) | Every device counts on the fullest phase | |
 | [Chargers: take what is needed, and steer only what has told its time](chargers.md) | OCPP as chargers really speak it | |
+| [Generators that start and stop](engines.md) | Who commits a unit, which prices it expects, and outages | |
 | [SunSpec: read first, and steer second](sunspec.md) | Scanning, hybrids, meters and writes | |
 | [The Home Assistant blueprints: write only a change](blueprints.md) | Units, frozen sensors and flash wear | |
 | [Batteries with only modes, and other devices that members own](battery-modes.md) | Meeting a setpoint by alternating modes | |

@@ -21,6 +21,7 @@ ALLOWED = {
     "/api/health": PEOPLE,
     "/api/stream": PEOPLE,
     "/api/forecast": PEOPLE,
+    "/api/generators": PEOPLE,
     "/api/names": PEOPLE,
     "/api/controls": PEOPLE,
     "/api/alarms": PEOPLE,

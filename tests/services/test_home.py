@@ -24,8 +24,8 @@ from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.support import eventually, free_port
 
 ROOT = Path(__file__).parents[2]
-PAGE = "".join((ROOT / "docs" / name).read_text() for name in ("home.md", "mqtt.md", "devices.md"))
-FULL_HOME, OTHER_TOPICS, GENERATORS, WITH_BOILER = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
+PAGE = "".join((ROOT / f"docs/{name}.md").read_text() for name in ("home", "mqtt", "devices", "generators"))
+FULL_HOME, OTHER_TOPICS, WITH_BOILER, GENERATORS, ENGINE = re.findall(r"```toml\n(.*?)```", PAGE, re.DOTALL)
 INCLUDES = 'includes = ["solar", "battery", "heat_pump", "car"]'
 AGENT = np.zeros(1, np.int32)
 
@@ -44,7 +44,9 @@ def household(config):
     return Household({device.name: device.port for device in config.devices}, 300)
 
 
-@pytest.mark.parametrize("text", [FULL_HOME, GENERATORS, OTHER_TOPICS], ids=["home", "generators", "topics"])
+@pytest.mark.parametrize(
+    "text", [FULL_HOME, GENERATORS, ENGINE, OTHER_TOPICS], ids=["home", "generators", "engine", "topics"]
+)
 def test_the_examples_load_and_every_device_bids(load, text):
     config = load(text)
     for device in config.devices:

@@ -36,6 +36,7 @@ _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/stream": _PEOPLE,
     "/api/health": _PEOPLE,
     "/api/forecast": _PEOPLE,
+    "/api/generators": _PEOPLE,
     "/api/names": _PEOPLE,
     "/api/controls/": ("operator",),
     "/api/controls": _PEOPLE,

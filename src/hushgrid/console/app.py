@@ -15,7 +15,7 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from hushgrid.console import alarm_routes, api, audit, controls, days, openadr, page, stream
+from hushgrid.console import alarm_routes, api, audit, controls, days, generators, openadr, page, stream
 from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
 from hushgrid.console.board import Board
 from hushgrid.console.events.routes import routes as event_routes
@@ -47,6 +47,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app.include_router(controls.routes(board))
     app.include_router(nomination_routes(board))
     app.include_router(days.routes(board, archive))
+    app.include_router(generators.routes(board))
     app.include_router(alarm_routes.routes(board))
     app.include_router(event_routes(board, archive))
     app.include_router(stream.routes(board, keyring))

@@ -104,6 +104,11 @@ class Board:
         )
 
     @property
+    def report(self) -> Report | None:
+        """Returns the newest, however old."""
+        return self._report
+
+    @property
     def live_report(self) -> Report | None:
         return if_live(self._report, time.time())
 

@@ -19,7 +19,7 @@ from datetime import UTC, datetime
 from typing import Annotated, NamedTuple
 
 import msgspec
-from fastapi import APIRouter, HTTPException, Path, Request, Response
+from fastapi import APIRouter, HTTPException, Request, Response
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
 from hushgrid.console.board import AWAITS_THE_AUDITOR_S, POLL_S, Board
@@ -127,10 +127,6 @@ class NewTerms(Body):
     meter_range_kw: Number | None = None
     ramp_kw: Number | None = None
     ramp_price: Number | None = None
-
-
-class GeneratorOrder(Body):
-    out: Annotated[bool, Field(strict=True)]
 
 
 class FiledReading(View):
@@ -372,7 +368,7 @@ def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
     @router.get("/controls", responses=refusals(424))
     async def controls() -> ControlsState:
         """What the next gate will be cleared with, and the latest changes."""
-        return _state(board, await current_posts(board))
+        return controls_state(board, await current_posts(board))
 
     @router.post("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def change_terms(body: NewTerms, request: Request) -> ControlsState:
@@ -386,25 +382,14 @@ def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
                     400, f"{name}: must be at most {most:,.0f} per MWh, the cap less the floor."
                 )
         order = Order(request.state.token.name, UNDATED, terms=given)
-        return _state(board, await writer.order(request, order))
+        return controls_state(board, await writer.order(request, order))
 
     @router.delete("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def restore_terms(request: Request) -> ControlsState:
         """Goes back to the terms in the leader's config. Pending until it is `recorded`."""
         connection(board)
         order = Order(request.state.token.name, UNDATED, restores_terms=True)
-        return _state(board, await writer.order(request, order))
-
-    @router.post("/controls/generators/{agent}", status_code=202, responses=refusals(404, 424, 429))
-    async def order_generator(
-        agent: Annotated[int, Path(ge=0)], body: GeneratorOrder, request: Request
-    ) -> ControlsState:
-        """Takes a generator out from the next gate, or brings it back. Pending until it is `recorded`."""
-        controls = controls_to_come(board, board.posted, board.records.recent.head)
-        if agent not in board.generators and not (controls and agent in controls.generators_out):
-            raise HTTPException(404, f"This coordinator knows no generator that is agent {agent}.")
-        order = Order(request.state.token.name, UNDATED, {agent: body.out})
-        return _state(board, await writer.order(request, order))
+        return controls_state(board, await writer.order(request, order))
 
 
 def connection(board: Board) -> GridConfig:
@@ -464,7 +449,7 @@ def _per_mwh(body: NewPrices) -> list[float]:
     return prices
 
 
-def _state(board: Board, posted: Posted) -> ControlsState:
+def controls_state(board: Board, posted: Posted) -> ControlsState:
     recent, grid = board.records.recent, board.grid
     controls = controls_to_come(board, posted, recent.head)
     is_connected = grid is not None and not grid.island

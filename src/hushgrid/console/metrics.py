@@ -15,6 +15,7 @@ from prometheus_client.registry import Collector
 
 from hushgrid.console.access import Keyring
 from hushgrid.console.board import Board
+from hushgrid.console.generators import live_units
 from hushgrid.console.health_views import CoordinatorState
 from hushgrid.console.problems.advice import ProblemCode
 from hushgrid.console.views import Summary
@@ -40,8 +41,19 @@ class ClusterMetrics(Collector):
             yield from self._recent()
         if health.coordinator:
             yield from _coordinator(health.coordinator)
+        yield from self._generators()
         refused = {str(status): self._keyring.refused[status] for status in (401, 403)}
         yield _counters("http_refused", "Requests without the right token.", "status", refused)
+
+    def _generators(self) -> Iterator[Metric]:
+        live = live_units(self._board).items()
+        read = {str(agent): units for agent, units in live if all(it.output_kw is not None for it in units)}
+        output_kw = {agent: sum(unit.output_kw or 0.0 for unit in units) for agent, units in read.items()}
+        yield _gauges(
+            "generator_output_kw", "Its metered output, by its host's word.", "generator", output_kw
+        )
+        headroom_kw = {agent: sum(unit.headroom_kw for unit in units) for agent, units in read.items()}
+        yield _gauges("generator_headroom_kw", "What it could still ramp up to.", "generator", headroom_kw)
 
     def _recent(self) -> Iterator[Metric]:
         records = self._board.records.recent.records

@@ -48,5 +48,5 @@ def _replaces(later: Order, order: Order) -> bool:
     sets_the_terms = later.restores_terms or (
         not order.restores_terms and later.terms.keys() >= order.terms.keys()
     )
-    sets_the_rest = later.generators.keys() >= order.generators.keys() and order.event in (None, later.event)
+    sets_the_rest = later.agents >= order.agents and order.event in (None, later.event)
     return later.at > order.at and sets_the_terms and sets_the_rest

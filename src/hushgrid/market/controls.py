@@ -11,7 +11,9 @@ The leader may come to a gate late, after a pause or an outage. So each post sta
 open when it was made, and alters no interval before that.
 """
 
+import math
 import zlib
+from collections.abc import Iterator
 from itertools import accumulate
 from typing import Annotated, Any, Literal, Self
 
@@ -22,6 +24,7 @@ from hushgrid.market.connection import GridBid, Terms, coarse_kw, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
 from hushgrid.market.events import Call, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
+from hushgrid.market.outages import Outage
 from hushgrid.market.price_marks import PriceMark, PricePosts
 from hushgrid.market.requests import Followed, Listing
 from hushgrid.market.shaping import NO_RAMP, Nomination, Ramp, RampKeys, next_shape
@@ -65,6 +68,7 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     supplier: Followed | None = None
     ramp: RampKeys = {}
     """Those keys of the config's `Ramp` that the operator has replaced."""
+    outages: tuple[Outage, ...] = ()
 
     @property
     def number(self) -> int:
@@ -89,6 +93,12 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     listing: Listing | None = None
     first_interval: int = 0
     """It starts at this interval's gate. No earlier record lists it, however late that is written."""
+    outage: Outage | None = None
+
+    @property
+    def agents(self) -> set[int]:
+        """Returns the generators that it is about. It replaces their outages."""
+        return {*self.generators, *([self.outage.agent] if self.outage else [])}
 
     @property
     def event(self) -> int | None:
@@ -100,6 +110,8 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
         for name, value in self.terms.items():
             old = f" from {getattr(before, name):.12g}" if hasattr(before, name) else ""
             parts.append(f"{name}{old} to {value:.12g}")
+        if self.outage:
+            parts.append(self.outage.describe())
         if self.restores_terms:
             parts.append("back to the config's terms")
         if self.cancel is not None:
@@ -116,7 +128,10 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
         terms, ramp = (before.terms, before.ramp) if before else (None, RampKeys())
         in_force = terms_in_force(configured, before) if configured else None
         step = old = _step_of(before)
+        outages = before.outages if before else ()
         try:
+            if self.outage and self.outage.agent in out:
+                raise ValueError("it is out already")
             after = self._terms_after(terms, ramp, in_force), self._events_after(step, in_force, gate)
             (terms, ramp), step = after
         except (ValueError, TypeError) as error:
@@ -125,8 +140,10 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             followed = described(old.events, step.events, gate.interval) if self.listing else []
             what = ", ".join(followed) or self.describe(in_force)
             out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
+            others = (each for each in outages if each.agent not in self.agents)
+            outages = tuple(sorted([*others, *filter(None, [self.outage])]))
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
-        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed, ramp)
+        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages)
 
     def _events_after(self, step: Step, in_force: Terms | None, gate: Gate) -> Step:
         if (self.call or self.listing) and (in_force is None or in_force.island):
@@ -312,7 +329,8 @@ class Posted(msgspec.Struct, frozen=True):
     ) -> Controls | None:
         """Returns those of that interval's record, which follows the one that has `recorded`."""
         due = [(first, order) for first, order in self.starts(recorded, interval) if first == interval]
-        return _applied(due, recorded, configured, rules)[0]
+        ramped_down = [(interval, order) for order in _after_their_ramps(recorded, interval)]
+        return _applied(ramped_down[: MOST_CHANGES - len(due)] + due, recorded, configured, rules)[0]
 
     def controls_to_come(
         self, recorded: Controls | None, configured: Terms | None, interval: int, rules: EventRules
@@ -375,6 +393,15 @@ class Posted(msgspec.Struct, frozen=True):
         lacks_its_price = self.price_posts.lacks(last.price_mark, interval)
         nominated = self.nomination_posts.mark_after(last.nomination_mark, interval)
         return AtGate(bid, controls, mark, lacks_its_price, nominated)
+
+
+def _after_their_ramps(recorded: Controls | None, interval: int) -> Iterator[Order]:
+    """Yields an order for each outage whose ramp is over. They are dated before every order that waits."""
+    at = recorded.changes[-1].at if recorded else 0.0
+    for outage in recorded.outages if recorded else ():
+        if outage.out_from <= interval:
+            at = math.nextafter(at, math.inf)
+            yield Order(outage.by, at, {outage.agent: True})
 
 
 def _applied(

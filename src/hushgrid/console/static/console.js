@@ -12,6 +12,7 @@ import { showSchedule } from "./schedule.js";
 import { showServices } from "./services.js";
 import { byId, clock, dated, number, power, seconds, showFailure } from "./text.js";
 import { showTimes } from "./times.js";
+import { showUnits } from "./units.js";
 
 const POLL_MS = 1000;
 const OLD_AFTER_S = 10;
@@ -141,7 +142,7 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
-  const parts = [showCharts, showTimes, showAlarmList, showEvents, showSchedule, () => showControls(schedule, health)];
+  const parts = [showCharts, showTimes, showAlarmList, showEvents, showSchedule, showUnits, () => showControls(schedule, health)];
   const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
   const failure = outcomes.find((outcome) => outcome.reason)?.reason;

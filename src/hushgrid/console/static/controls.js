@@ -9,7 +9,7 @@ const isEdited = (input) => input.value !== input.defaultValue;
 const lostGenerators = () => health.problems.find(({ code }) => code === "generator_lost")?.about.map(Number) ?? [];
 let schedule, health, failedPath;
 
-async function order(change, path, body, method) {
+export async function order(change, path, body, method) {
   if (!confirm(`${change}?\n\nIt is pending until the next gate's record lists it, under your name.`)) return;
   try {
     const state = await send(path, body, method);
@@ -46,7 +46,8 @@ function inThePagesWords(what) {
   const event = (_, first, last) => `event of ${gate(first)}${last ? ` to ${gate(Number(last) + 1)}` : ""}`;
   const label = (key) => form.elements[key]?.parentNode.textContent.trim().replace(/,.*/, "") ?? key;
   const timed = newest && period_s ? what.replace(/event (\d+)(?:, through interval (\d+))?/g, event) : what;
-  return timed.replace(/\w+_\w+/g, label).replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
+  const timedOutage = newest && period_s ? timed.replace(/from interval (\d+)/g, (_, first) => `from ${gate(first)}`) : timed;
+  return timedOutage.replace(/\w+_\w+/g, label).replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
 }
 
 function changeRow({ at, by, what, recorded, lost, interval }) {

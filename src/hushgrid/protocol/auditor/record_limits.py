@@ -62,7 +62,8 @@ def _can_be_changed_again(controls: Controls | None, last: Controls | None, now:
         return False
     highest = (last.number if last else 0) + MOST_CHANGES
     latest = max(now + timeouts.CHANGES_DATED_WITHIN_S, last.changes[-1].at + 1 if last else 0)
-    are_agents = all(0 <= agent < MAX_AGENTS for agent in controls.generators_out)
+    named = *controls.generators_out, *(outage.agent for outage in controls.outages)
+    are_agents = all(0 <= agent < MAX_AGENTS for agent in named)
     return are_agents and all(
         0 <= each.number <= highest and 0 <= each.at <= latest for each in controls.changes
     )

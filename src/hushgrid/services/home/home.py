@@ -1,6 +1,7 @@
 """One home's agent, or one generator's: a host of one agent whose equipment is real."""
 
 import contextlib
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -192,6 +193,7 @@ class _Home:
         self.adapters.catch_up()
         if not self.take_outlook:
             self._read_the_record(interval)
+        self._mind_an_outage(agents)
         self._apply_opt_out(interval)
         opts_out = self._is_paused and self._events.has_one_in(interval)
         self._choices_at_gate = self._choices.values()
@@ -282,6 +284,7 @@ class _Home:
         """Gives the household the outlook and terms that it had before a restart."""
         saved = self._saved_bids(interval) or self._saved_bids(interval - 1)
         terms = self._membership.fleet.terms_at(interval)
+        self._mind_an_outage(self.host.device.agents)
         if self.take_outlook:
             self.take_outlook(saved.outlook if saved and saved.outlook else FIRST_OUTLOOK, terms)
         else:
@@ -291,6 +294,16 @@ class _Home:
         """Generators alone pay no fee and hide in no crowd, so any signed outlook will do for them."""
         outlook = outlook_for(interval, self.host.newest_record[0], self._membership)
         self._household.take_outlook(outlook, replace(self._membership.fleet.terms_at(interval), fee=0.0))
+
+    def _mind_an_outage(self, agents: Index) -> None:
+        """No record can ramp down a home's generator. One that has ramped down waits at zero to be out."""
+        record = self.host.newest_record[0]
+        if not (record and record.controls and self._is_public(agents)):
+            return
+        agent = int(agents[0])
+        if agent not in record.controls.generators_out or agent not in record.generators:
+            firsts = (outage.first for outage in record.controls.outages if outage.agent == agent)
+            self._household.out_from = min(firsts, default=math.inf)
 
     def _left_s(self, interval: int) -> float | None:
         """None unless our clock, which may be wrong, says that this interval is under way."""
