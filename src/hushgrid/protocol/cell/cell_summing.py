@@ -17,6 +17,7 @@ from hushgrid.fleet.names import Peer
 from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_gossip import CellGossip
 from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
@@ -101,9 +102,12 @@ class CellSumming:
             self.planner.faltered.add(host)
 
     def plan_ahead(self) -> None:
-        """Sets only shrink, so a pass that follows another has no more hosts. A look does not count."""
+        """A second pass has no more hosts than the first. It is rare after a look, and so is a third."""
         played = self.current if self.current and not self.current.setting.is_a_look else None
-        self.planner.plan_ahead(lambda: played.present - played.bare if played else self.fleet.carrying)
+        if played is None:
+            self.planner.plan_ahead(lambda: self.fleet.carrying)
+        elif played.setting.announce.number == 1 and self._membership.fleet.home_count < looks.FEWEST_HOMES:
+            self.planner.plan_ahead(lambda: played.present - played.bare)
 
     def sum(self, request: m.Sum, offset_s: float, asked_at: float) -> Work[m.Summed]:
         """`offset_s` is that of the market's time, in which the request is dated."""

@@ -54,6 +54,7 @@ class Planner:
         self._is_up_to_date = is_up_to_date
         self._ticked_at = self._drafted_at = -math.inf
         self._draft: Draft | None = None
+        self._drafted_on: tuple[float, int] | None = None
 
     def tick(self, at_once: bool = False) -> None:
         if at_once or self._context.now() >= self._ticked_at + timeouts.TICK_S:
@@ -74,8 +75,11 @@ class Planner:
 
     def plan_ahead(self, among: Callable[[], Set[int]]) -> None:
         """Draws up the plan that these hosts will probably need, so that the request finds it made."""
-        if not self.preparation.awaited and self._context.now() >= self._drafted_at + timeouts.DRAFT_EVERY_S:
-            self._drafted_at = self._context.now()
+        preparation = self.preparation
+        news = preparation.heard_at, len(preparation.ready)
+        is_quiet = self._context.now() >= max(preparation.heard_at, self._drafted_at) + timeouts.DRAFT_EVERY_S
+        if is_quiet and not preparation.awaited and news != self._drafted_on:
+            self._drafted_at, self._drafted_on = self._context.now(), news
             if hosts := self.ready() & among():
                 _ = self._draft_for(hosts).with_trees
 

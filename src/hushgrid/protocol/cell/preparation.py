@@ -7,13 +7,15 @@ always has the hosts that a pass could begin with. Nothing here depends on a bid
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import cache
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import host_edges, peers
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.closing import Patience
+from hushgrid.protocol.cell.closing import Patience, Turnout, turnout
 from hushgrid.protocol.cell.debtors import Debtors
+from hushgrid.protocol.cell.echoes import HOSTS_A_ROUND
 from hushgrid.protocol.cell.history import History
 from hushgrid.protocol.cell.lasting_seeds import Agreement
 from hushgrid.protocol.cell.patience import MUCH_AT_STAKE, Pace
@@ -39,8 +41,8 @@ class Preparation:
         self.awaited: set[int] = set()
         """Those that are neither ready nor absent."""
         self.ready: dict[int, m.Ready] = {}
-        self.changed_at = context.now()
-        """When a host last became ready."""
+        self.changed_at = self.heard_at = context.now()
+        """When a host last became ready, and when one last answered."""
         self.has_seen_a_restart = False
         """A host has lost its seeds since it was ready. Only a new preparation mends its edges."""
         self._said: dict[int, m.Ready] = {}
@@ -50,11 +52,11 @@ class Preparation:
         self._context = context
         self._fleet = fleet
         self._pace = pace
-        self._debtors = Debtors(context, fleet, pace.spare_s, self._patience)
+        self._debtors = Debtors(context, fleet, pace.spare_s, cache(self._patience))
         self._absent: set[int] = set()
         self._absent_asked_at = -math.inf
         self._trips = history.trips
-        self._has_timed_again = False
+        self._to_time_again: list[int] = []
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
         for src, dst in self.edges.ends():
             self._senders[dst].add(src)
@@ -85,6 +87,10 @@ class Preparation:
         self._absent |= self.invited & {host}
 
     def tick(self) -> None:
+        """While a crowd is getting ready it is in a queue, which any ask would lengthen."""
+        is_a_crowd = turnout(len(self.awaited), len(self.invited)) is not Turnout.NEARLY_ALL
+        if is_a_crowd and self._context.now() < self.changed_at + 2 * timeouts.TICK_S:
+            return
         present = self.invited - self._absent if self.awaited else set()
         to_ask, absent = self._debtors.review(self.awaited, present)
         for host in absent:
@@ -92,11 +98,9 @@ class Preparation:
         if self._context.now() >= self._absent_asked_at + self._pace.silence_s:
             self._absent_asked_at = self._context.now()
             to_ask += sorted(self._absent)
-        if not self._has_timed_again and self.ready and len(self.awaited) <= len(self.ready) / 8:
-            self._has_timed_again = True  # any queue has now gone
-            to_ask += [
-                host for host, trip_s in self.extra_trips_s().items() if trip_s > timeouts.PROMPT_S / 2
-            ]
+        if not is_a_crowd:
+            to_ask += self._to_time_again[:HOSTS_A_ROUND]
+            del self._to_time_again[:HOSTS_A_ROUND]
         if to_ask:
             self._ask(to_ask, [])
         self._have_seeds_sent_again()
@@ -106,8 +110,9 @@ class Preparation:
             return self._debtors.hear_an_echo(host, message)
         if message.preparation != self.number or host not in self.invited:
             return
-        now = self._context.now()
-        self._trips.note(self._fleet.host_numbers[host], now - message.asked_at)
+        self.heard_at = now = self._context.now()
+        if self._trips.note(self._fleet.host_numbers[host], now - message.asked_at):
+            self._to_time_again.append(host)
         if host not in self.ready or self.ready[host].exchange != message.exchange:
             self.changed_at = now
             self._lacking[host] = Resend()

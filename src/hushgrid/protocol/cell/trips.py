@@ -1,6 +1,6 @@
 """The round trips of a cell's hosts.
 
-They are timed while every host sends its seeds, so a queue may lengthen any one reading by more than a far
+They are timed while every host gets ready, so a queue may lengthen any one reading by more than a far
 host's distance. The least reading so far is therefore kept from one interval to the next.
 """
 
@@ -18,8 +18,11 @@ class Trips:
     def __init__(self) -> None:
         self._least_s: dict[int, float] = {}
 
-    def note(self, host: int, trip_s: float) -> None:
-        self._least_s[host] = min(self._least_s.get(host, math.inf), max(0.0, trip_s))
+    def note(self, host: int, trip_s: float) -> bool:
+        """Returns whether the reading is worth taking again: it is long, and no other has borne it out."""
+        before_s = self._least_s.get(host, math.inf)
+        self._least_s[host] = min(before_s, max(0.0, trip_s))
+        return timeouts.PROMPT_S / 2 < trip_s < before_s - timeouts.TICK_S
 
     def doubt(self, hosts: Set[int]) -> None:
         """Their lines may have become slower. One reading is not trusted far, since a stall may be in it."""
