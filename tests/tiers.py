@@ -6,6 +6,8 @@ import pytest
 
 _STARTS_A_PROCESS = {"subprocess.Popen", "os.fork", "os.posix_spawn"}
 
+_quick, _running = set(), []
+
 
 def pytest_addoption(parser):
     parser.addoption(
@@ -25,14 +27,24 @@ def pytest_configure(config):
 
 def pytest_collection_modifyitems(config, items):
     items.sort(key=_minutes, reverse=True)
+    first_cases = {}
+    for item in items:
+        if not item.get_closest_marker("processes") and not item.get_closest_marker("slow"):
+            first_cases.setdefault((item.path, item.originalname), item)
+    _quick.update(first_cases.values())
     if config.getoption("quick"):
-        first_cases = {}
-        for item in items:
-            if not item.get_closest_marker("processes") and not item.get_closest_marker("slow"):
-                first_cases.setdefault((item.path, item.originalname), item)
-        config.hook.pytest_deselected(items=list(set(items) - set(first_cases.values())))
+        config.hook.pytest_deselected(items=list(set(items) - _quick))
         items[:] = first_cases.values()
-        sys.addaudithook(_refuse_processes)
+    sys.addaudithook(_refuse_processes)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item):
+    _running[:] = [item]
+    try:
+        return (yield)
+    finally:
+        _running.clear()
 
 
 def pytest_itemcollected(item):
@@ -47,5 +59,5 @@ def _minutes(item):
 
 
 def _refuse_processes(event, _arguments):
-    if event in _STARTS_A_PROCESS:
+    if event in _STARTS_A_PROCESS and _quick.intersection(_running):
         pytest.fail("this test starts a process, so it needs @pytest.mark.processes")
