@@ -42,6 +42,7 @@ TROUBLES = {
     "uneven": "each of 8 groups of homes is behind by up to 0.5 s, for a while",
     "freeze": "all lines stop for 12 s, and come back over 3 s",
     "carrier": "40% of the homes are cut off for good",
+    "stolen": "the cell's process stops for up to 80 ms at a time, for about a third of the time",
     "overload": "the cell's process is ten times slower",
 }
 _SENDING_S, _READING_S, _READING_A_BID_S = 1.5e-5, 2.5e-5, 1e-4
@@ -235,6 +236,8 @@ class Cell:
                         self.time += self._cost * _SENDING_S
                         self.carry(self.time + home.one_way_s, home.hear, message)
                 busy_until = self.time + 0.002 * (not self._inbox)
+                if self.terms.trouble == "stolen" and self.draw.random() < 0.03:
+                    busy_until += 0.08 * self.draw.random()
         except _Closed:
             pass
         out = [home for home in self.homes if home.number not in played.tally.inside]

@@ -99,6 +99,13 @@ def verdict(debt: Debt, patience: Patience, counted_s: float, anew_at_s: float) 
     return "overdue" if now_s > max(debt.since_s, anew_at_s) + patience.work_s else None
 
 
+def begun_by(debt: Debt, latest_s: float) -> Debt:
+    """Returns the debt, once a queue has gone in which its ask may have been. It then counts the sooner."""
+    if debt.silent_since_s is None or (sooner_s := debt.silent_since_s - latest_s) <= 0:
+        return debt
+    return Debt(min(debt.since_s, latest_s), latest_s, debt.asks, debt.ask_at_s - sooner_s, debt.stood_s)
+
+
 def has_come_back(debt: Debt, clock: Clock, patience: Patience) -> bool:
     """Returns whether a host that answers now would have been absent, if the clock had not stood.
 

@@ -56,10 +56,12 @@ class Debtors:
         self._absent: dict[int, Verdict] = {}
         self._anew_at_s = -math.inf
         self._stepped_at = self._echoed_at = -math.inf
+        self._late_s = 0.0
+        """The next step makes up for that."""
 
     @property
     def next_step_at(self) -> float:
-        return self._stepped_at + TICK_S
+        return self._stepped_at + TICK_S - self._late_s
 
     def have_been_asked(self, hosts: Iterable[int], crowd: Iterable[int] = ()) -> None:
         """Both have been told what they owe in some other way."""
@@ -152,6 +154,7 @@ class Debtors:
 
     def _step(self, present: Set[int]) -> Clock:
         now = self._context.now()
+        self._late_s = min(now - self.next_step_at, TICK_S / 2)
         passed_s, self._stepped_at = now - self._stepped_at, now
         if passed_s > timeouts.LONGEST_TICK_S:  # nobody was waited for, or this process was paused
             passed_s = TICK_S
@@ -176,6 +179,7 @@ class Debtors:
     def _due(self, debts: dict[int, Debt]) -> list[int]:
         """Returns those that are to be asked again, and takes note that they are."""
         clock, lead_s = self.clock, TICK_S * self._echoes.under_way
+        debts |= {host: closing.begun_by(debt, clock.counted_s + lead_s) for host, debt in debts.items()}
         due = sorted(host for host, debt in debts.items() if debt.ask_at_s < clock.counted_s + TICK_S / 2)
         for host in due:
             debt = debts[host]

@@ -12,6 +12,8 @@ from hushgrid.protocol.step import Context
 
 HOSTS_A_ROUND = 32
 _ROUNDS_KEPT = 64
+_ROUNDS_IN_HAND = 2
+"""That came back together, and count in two steps. Any more are lost, so no outage ends in a jump."""
 
 
 @dataclass(slots=True)
@@ -30,7 +32,7 @@ class Echoes:
         self._draw = random.Random(context.nonce())
         self._rounds: dict[int, _Round] = {}
         """By their echoes' numbers, oldest first."""
-        self._sent = self._back = 0
+        self._sent = self._back = self._in_hand = 0
         self._best = Turnout.FEW
 
     @property
@@ -58,12 +60,14 @@ class Echoes:
             if (reached := turnout(len(echoed.missing), echoed.drawn)) > echoed.reached:
                 echoed.reached, self._best = reached, max(self._best, reached)
                 self._back = max(self._back, echoed.place)
+                self._in_hand = min(self._in_hand + (reached is Turnout.NEARLY_ALL), _ROUNDS_IN_HAND)
 
     def take_news(self) -> tuple[Turnout, set[int]]:
-        """Returns the best turnout that a round has reached since the last call.
+        """Returns the best turnout that a round has reached since the last call, or that is in hand.
 
         It also returns the hosts that are missing from the newest round that is back, if they are few.
         """
-        best, self._best = self._best, Turnout.FEW
+        best, self._best = Turnout.NEARLY_ALL if self._in_hand else self._best, Turnout.FEW
+        self._in_hand = max(0, self._in_hand - 1)
         newest = next((each for each in reversed(self._rounds.values()) if each.place == self._back), None)
         return best, newest.missing if newest and best and newest.reached is Turnout.NEARLY_ALL else set()
