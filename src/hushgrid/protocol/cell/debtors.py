@@ -157,7 +157,7 @@ class Debtors:
         self._late_s = min(now - self.next_step_at, TICK_S / 2)
         passed_s, self._stepped_at = now - self._stepped_at, now
         if passed_s > timeouts.LONGEST_TICK_S:  # nobody was waited for, or this process was paused
-            passed_s = TICK_S
+            passed_s, self._late_s = TICK_S, 0.0
         echoed, missing = self._echoes.take_news()
         self._doubt(missing & present)
         return closing.after(self.clock, echoed, passed_s, self.spare_s)
