@@ -87,6 +87,7 @@ def _version(program: str) -> str:
 
 def _environment() -> dict[str, str]:
     environment = {key: value for key, value in os.environ.items() if not _configures_etcd(key)}
+    environment.setdefault("RES_OPTIONS", "timeout:1")  # a dial to a peer has 1.5 s, with its look-up
     if os.uname().machine == "aarch64":
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     return environment

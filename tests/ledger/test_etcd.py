@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.ledger import etcd, renewal
-from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
+from hushgrid.ledger.gateway import Gateway, Refused, client_context, encoded, http_client
 from hushgrid.ledger.location import LedgerConfig, open_ledger, open_reader
 from hushgrid.protocol.ledger import Conflict, Unavailable
 from hushgrid.system.config import load_table
@@ -70,6 +70,23 @@ def test_a_coordinator_goes_back_to_its_own_member_once_a_second_has_confirmed_a
         assert reader.notice() == b"new" and len(set(asked)) > 1
         asked.clear()
         assert reader.notice() == b"new" and asked == [then_asked]
+
+
+@pytest.mark.parametrize("code", [7, 8, 9, 16])
+def test_one_members_refusal_stands_only_if_no_other_does_better(code):
+    refusing = {"a"}
+
+    def member(request):
+        if request.url.host in refusing:
+            return httpx.Response(400, json={"code": code, "error": "no", "message": "not for a learner"})
+        return httpx.Response(200, json={"from": request.url.host})
+
+    with httpx.Client(transport=httpx.MockTransport(member)) as client:
+        gateway = Gateway(client, ["http://a", "http://b"])
+        assert gateway.call("kv/range", {}) == {"from": "b"}
+        refusing.add("b")
+        with pytest.raises(Refused, match="not for a learner"):
+            gateway.call("kv/range", {})
 
 
 @pytest.mark.parametrize("write_s", [0.9, 1.9])

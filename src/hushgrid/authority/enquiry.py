@@ -32,6 +32,7 @@ from hushgrid.fleet.directory.index import DirectoryIndex, open_index
 from hushgrid.fleet.identity import AUTHORITY_FILE, read_credential, tls_context
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.protocol.releases import Software
+from hushgrid.system import lookups, tcp
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import Rejected
 from hushgrid.transport.enquiries import WHICH_SOFTWARE
@@ -185,9 +186,12 @@ class Enquiry:
 
     @contextlib.asynccontextmanager
     async def _call(self, peer: Peer) -> AsyncIterator[_Call]:
+        """The time for an answer starts once the name is known."""
+        address = self._addresses[peer]
+        await lookups.awaited_addresses_of(parse_address(address)[0])
         async with asyncio.timeout(_ANSWER_WITHIN_S) as timeout:
-            address = parse_address(self._addresses[peer])
-            reader, writer = await asyncio.open_connection(*address, ssl=self._context)
+            plain = await tcp.connect(address)
+            reader, writer = await asyncio.open_connection(sock=plain, ssl=self._context, server_hostname="")
             try:
                 credential = read_credential(writer.get_extra_info("peercert"))
                 if credential.peer != peer or self._has_revoked(credential):

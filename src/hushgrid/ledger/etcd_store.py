@@ -19,7 +19,7 @@ REPORTS = "hushgrid-reports/"
 
 
 def connect(config: LedgerConfig) -> httpx.Client:
-    return http_client(client_context(config.ca_file, config.cert_file, config.key_file))
+    return http_client(client_context(config.ca_file, config.cert_file, config.key_file), config.endpoints)
 
 
 class EtcdStore:

@@ -15,10 +15,12 @@ from email.utils import parsedate_to_datetime
 from pathlib import Path
 from typing import Any
 
+import httpcore
 import httpx
 import msgspec
 
 from hushgrid.protocol.ledger import Unavailable
+from hushgrid.system import lookups
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import Watch
 
@@ -27,12 +29,18 @@ _WRITES = ("kv/txn", "kv/put", "lease/grant")
 _FIRST_ATTEMPT_S = 0.4
 _SLOWEST_WRITE_S = 2.0
 _FAILURES = httpx.HTTPError, OSError, ValueError, msgspec.DecodeError
-_FINAL_CODES = {3, 5, 7, 8, 9, 16}
+_FINAL_CODES = {3, 5}
 """The gRPC codes for which every member would give the same answer."""
+_REFUSING_CODES = {7, 8, 9, 16}
+"""These may be one member's own, as when it is a learner. They stand only if no other does better."""
 
 
 class Refused(Unavailable):
     """The cluster answered, and said no."""
+
+
+class _RefusedByOne(Refused):
+    """Another member may yet say yes."""
 
 
 def encoded(data: bytes | str) -> str:
@@ -72,9 +80,36 @@ def _read_context(ca_file: Path | None, cert_file: Path | None, key_file: Path |
     return context
 
 
-def http_client(context: ssl.SSLContext) -> httpx.Client:
-    limits = httpx.Limits(max_connections=32, keepalive_expiry=60)
-    return httpx.Client(verify=context, trust_env=False, limits=limits)
+def http_client(context: ssl.SSLContext, endpoints: Sequence[str] = ()) -> httpx.Client:
+    """It starts to look up the names in `endpoints`, so that none is unknown when another member fails."""
+    for url in endpoints:
+        with suppress(httpx.InvalidURL):
+            lookups.begin(httpx.URL(url).host)
+    return httpx.Client(transport=_Transport(context), trust_env=False)
+
+
+class _Transport(httpx.HTTPTransport):
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self._pool = httpcore.ConnectionPool(
+            context, max_connections=32, keepalive_expiry=60, network_backend=_Dialler()
+        )
+
+
+class _Dialler(httpcore.SyncBackend):
+    """It goes by `lookups`, since no timeout would end the library's own look-up of a name."""
+
+    def connect_tcp(
+        self, host: str, port: int, timeout: float | None = None, *arguments: Any, **options: Any
+    ) -> httpcore.NetworkStream:
+        try:
+            *others, last = lookups.addresses_of(host, timeout)
+        except OSError as error:
+            kind = httpcore.ConnectTimeout if isinstance(error, TimeoutError) else httpcore.ConnectError
+            raise kind(str(error)) from error
+        for address in others:
+            with suppress(httpcore.ConnectError, httpcore.ConnectTimeout):
+                return super().connect_tcp(address, port, timeout, *arguments, **options)
+        return super().connect_tcp(last, port, timeout, *arguments, **options)
 
 
 class Gateway:
@@ -104,16 +139,18 @@ class Gateway:
         if is_write := method in _WRITES:
             attempt_s = max(attempt_s, self._write_patience_s)
         while True:
-            start, anyone_there = self._preferred, False
+            start, anyone_there, refusal = self._preferred, False, None
             for step in range(len(self.endpoints)):
                 at = (start + step) % len(self.endpoints)
                 url, left_s = self.endpoints[at], deadline - time.monotonic()
                 if left_s <= 0:
                     if is_write:
                         self._write_patience_s = _SLOWEST_WRITE_S
-                    raise _no_answer(problems)
+                    raise refusal or _no_answer(problems)
                 try:
                     answer = self._post(f"{url}/v3/{method}", body, min(attempt_s, left_s))
+                except _RefusedByOne as error:
+                    refusal = error
                 except _FAILURES as error:
                     problems[url] = str(error) or type(error).__name__
                     anyone_there |= not isinstance(error, httpx.ConnectError)
@@ -124,8 +161,8 @@ class Gateway:
                         took_s = left_s - (deadline - time.monotonic())
                         self._write_patience_s = min(2 * took_s, _SLOWEST_WRITE_S)
                     return answer
-            if not anyone_there:
-                raise _no_answer(problems)
+            if refusal or not anyone_there:
+                raise refusal or _no_answer(problems)
             attempt_s *= 2
             time.sleep(_PAUSE_BETWEEN_LAPS_S)
 
@@ -140,6 +177,9 @@ class Gateway:
                 f"{url}/v3/kv/txn", content=body, timeout=_SLOWEST_WRITE_S, extensions={"trace": _never_dial}
             )
             return self._answer_in(response)
+        except _RefusedByOne:
+            self.pass_over()
+            raise
         except _FAILURES as error:
             self.pass_over()
             raise _no_answer({url: str(error) or type(error).__name__}) from error
@@ -185,8 +225,9 @@ class Gateway:
         if response.status_code == 200 and "error" not in answer:
             self.connection = response.extensions.get("network_stream")
             return answer
-        if answer.get("code") in _FINAL_CODES:
-            raise Refused(f"etcd refused: {answer.get('message')}")
+        if answer.get("code") in _FINAL_CODES | _REFUSING_CODES:
+            kind = Refused if answer["code"] in _FINAL_CODES else _RefusedByOne
+            raise kind(f"etcd refused: {answer.get('message')}")
         raise ValueError(str(answer.get("message") or answer.get("error")))
 
 

@@ -11,6 +11,7 @@ import socket
 import ssl
 import struct
 
+from hushgrid.system import lookups
 from hushgrid.system.addresses import parse_address
 
 _BACKLOG = 2048  # a few seconds of handshakes: in a longer queue, callers give up before their turn
@@ -50,21 +51,20 @@ def default_listen(advertised: str) -> tuple[str, int]:
 
 
 async def connect(address: str) -> socket.socket:
-    """Raises `OSError`. A name is looked up afresh each time, since a replaced machine may have moved."""
+    """Raises `OSError`."""
     loop, failure = asyncio.get_running_loop(), OSError(f"{address} has no address")
-    try:
-        targets = await loop.getaddrinfo(*parse_address(address), type=socket.SOCK_STREAM)
-    except UnicodeError as error:
-        raise failure from error
-    for family, _, _, _, target in targets:
+    name, port = parse_address(address)
+    for found in await lookups.awaited_addresses_of(name):
         with contextlib.ExitStack() as on_failure:
             try:
-                tcp = on_failure.enter_context(socket.socket(family))
+                tcp = on_failure.enter_context(
+                    socket.socket(socket.AF_INET6 if ":" in found else socket.AF_INET)
+                )
                 tcp.setblocking(False)
                 # Or the port that this end happens to get could keep a restarting node from listening.
                 tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                 async with asyncio.timeout(_CONNECT_S):
-                    await loop.sock_connect(tcp, target)
+                    await loop.sock_connect(tcp, (found, port))
             except OSError as error:
                 failure = error
                 continue

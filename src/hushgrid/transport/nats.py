@@ -23,7 +23,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
-from hushgrid.system import tcp
+from hushgrid.system import lookups, tcp
 from hushgrid.system.addresses import parse_address
 from hushgrid.transport.link_clock import TICK_S, LinkClock
 
@@ -92,7 +92,7 @@ class _Connection:
         self.turn_booked = False
         self._sealed_in = ssl.MemoryBIO()
         self._sealed_out = ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._sealed_in, self._sealed_out, server_hostname=name)
+        self._tls = context.wrap_bio(self._sealed_in, self._sealed_out, server_hostname=name.rstrip("."))
 
     async def await_greeting(self) -> None:
         """It comes before TLS, and so is not believed."""
@@ -167,7 +167,7 @@ class NatsClient:
         self.on_reply_subject: Callable[[bytes | None, int], None] = lambda subject, size: None
         """Told of each message that has one, and its size. Its own subject is None if it can't be known."""
         self._loop = loop
-        self._servers = servers
+        self._note_servers(servers)
         self._server = servers[first % len(servers)]
         self._credentials = credentials
         self._owner = owner
@@ -237,7 +237,7 @@ class NatsClient:
 
     def use(self, servers: Sequence[str], first: int) -> None:
         """These from now on. It stays with its server, if that is among them."""
-        self._servers = servers
+        self._note_servers(servers)
         if self._server not in servers and self._connection:
             self._lose(self._connection, "it is no longer one of this node's")
             self._server = servers[first % len(servers)]
@@ -275,6 +275,11 @@ class NatsClient:
         self._dialling.cancel()
         self._send(b"")
         self._hang_up()
+
+    def _note_servers(self, servers: Sequence[str]) -> None:
+        self._servers = servers
+        for server in servers:
+            lookups.begin(parse_address(server)[0])
 
     async def _dial(self, wait_s: float) -> None:
         allowed_s = ANSWER_S
