@@ -1,28 +1,31 @@
 """Which concentrator runs each cell.
 
 The index names a cell's concentrator and its standby. If neither is live, the cell goes to the live one with
-the fewest. No concentrator gets more than its most, so a cell sits out rather than swamp the survivors.
+the fewest hosts. One that has its most gets no more, so a cell sits out rather than swamp the survivors.
 
 One that answers may yet be cut off from its brokers, or lie. So a cell can be *passed on* to the next in its
 line, and stays there until it is *brought back*. The concentrators tell each new leader of such moves.
 """
 
-import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol.world import Membership
 
 OWN = -1
 """The number of the leader's own concentrator."""
-_CELLS_ANY_CAN_RUN = 12
+_HOSTS_ANY_CAN_CARRY = 17_500  # with one more cell, a pass takes it about 6 s
 _MOST_MOVES = 1 << 30  # that a leader believes: half of what orders can carry, so it has room for its own
 
 
-def most_cells(membership: Membership) -> int:
-    """Returns how many one concentrator may be given. It is twice an even share."""
-    share = math.ceil((len(membership.fleet.cells) - 1) / max(1, len(membership.concentrators)))
-    return max(_CELLS_ANY_CAN_RUN, 2 * share)
+def share_for_one(membership: Membership) -> float:
+    """Returns the share of the hosts outside cell 0 that fills a concentrator: at least twice an even one."""
+    return max(_HOSTS_ANY_CAN_CARRY / _hosts_in(membership.fleet), 2 / max(1, len(membership.concentrators)))
+
+
+def _hosts_in(fleet: Fleet) -> int:
+    return max(1, fleet.carrying_count - fleet.cell(0).carrying_count)
 
 
 class Assignment:
@@ -72,14 +75,17 @@ class Assignment:
         fleet, before = self._membership.fleet, self.runners
         if self._settled_for == (facts := (fleet, live, going_back)):
             return []
-        self._settled_for, usable, most = facts, {OWN, *live}, most_cells(self._membership)
+        self._settled_for, usable = facts, {OWN, *live}
+        most = round(share_for_one(self._membership) * _hosts_in(fleet))
         self.runners = {cell: runner for cell, runner in before.items() if runner in usable}
-        loads = Counter(self.runners.values())
+        sizes, loads = [fleet.cell(cell).carrying_count for cell in fleet.cells], Counter[int]()
+        for cell, runner in self.runners.items():
+            loads[runner] += sizes[cell]
 
         def give(cell: int, runner: int) -> None:
             if runner == OWN or loads[runner] < most:
-                loads[self.runners.get(cell, OWN)] -= 1
-                loads[runner] += 1
+                loads[self.runners.get(cell, OWN)] -= sizes[cell]
+                loads[runner] += sizes[cell]
                 self.runners[cell] = runner
 
         for cell in fleet.cells:

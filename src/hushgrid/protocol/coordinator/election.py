@@ -29,7 +29,7 @@ import msgspec
 from hushgrid.fleet.names import Peer, Role
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.coordinator.assignment import most_cells
+from hushgrid.protocol.coordinator.assignment import share_for_one
 from hushgrid.protocol.coordinator.jobs import Campaign, Post, Resign
 from hushgrid.protocol.ledger import Topic, Unavailable
 from hushgrid.protocol.record import Record
@@ -132,9 +132,7 @@ class Election:
         hosts = set() if self._route().is_cut else self._answering("host")
         central = sum(map(fleet.cell(0).size_of, hosts))
         agents = central if self._membership.concentrators else int(fleet.host_sizes[list(hosts)].sum())
-        share = (
-            most_cells(self._membership) * len(self._answering("concentrator")) / max(1, len(fleet.cells) - 1)
-        )
+        share = share_for_one(self._membership) * len(self._answering("concentrator"))
         agents += int(min(1.0, share) * (fleet.agent_count - fleet.cell(0).agent_count))
         return self.weighted(agents, central) if self._answering("auditor") else 0
 
