@@ -1,4 +1,4 @@
-"""A server that is behind reads before it shakes hands or asks again, so that overload does not feed itself."""
+"""A server that is behind reads before it shakes hands or asks again, so overload does not feed itself."""
 
 import math
 from contextlib import ExitStack, closing

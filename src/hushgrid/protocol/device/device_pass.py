@@ -89,6 +89,10 @@ class DevicePass:
             self._context.send([self.cell], m.Refusal(self.plan, reason.args[0]))
         return min(self._wake_at - self._context.now(), self.gossiping.tick() if self.gossiping else math.inf)
 
+    def end(self) -> None:
+        """Its work would wait for ever, and keep all its rows until the collector next ran."""
+        self._work.close()
+
     def _hand_in(self, read_by: Deadline) -> Work[None]:
         frozen = yield from self._save_the_bids(read_by)
         bid, row = yield from self._prove(frozen)

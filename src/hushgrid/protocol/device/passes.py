@@ -78,7 +78,7 @@ class Passes:
 
     def end(self, is_over: Callable[[DevicePass], bool]) -> None:
         for running in [*filter(is_over, self._running.values())]:
-            del self._running[running.cell]
+            self._running.pop(running.cell).end()
             if running.saving_s:
                 self._disk.note(running.announce.interval, running.saving_s, len(running.alive))
         self.current = next(reversed(self._running.values()), None)
