@@ -291,6 +291,7 @@ def describe(figures: Figures) -> str:
         "CPU ms for a home and a pass, after the first interval: {cpu_ms_a_pass}.",
         "CPU ms for a home before the gate: {cpu_ms_before_the_gate}.",
         "CPU ms for a home from the gate to the last act: {cpu_ms_to_the_last_act}.",
+        "Of that, after the commit: {cpu_ms_to_deliver}. In the 4 s after it: {cpu_ms_for_a_record}.",
         "Emulated homes took part {emulated_took_part[0]} times of {emulated_took_part[1]}. The median and"
         " the 95th centile of their acts came {emulated_acted_after_s} s after the commit.",
         "Memory: {memory_gb} GB at the peak. MB at the end: {memory_mb_by_role}.",

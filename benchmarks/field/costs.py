@@ -7,11 +7,13 @@ import pyarrow.parquet as pq
 from hushgrid_testbed.cluster.launcher import Launcher
 
 _ROLES = "broker", "concentrator", "coordinator", "host"
+_RECORD_S = 4.0  # from a commit, until the answers and the ratio have been dealt with too
 
 
 def cpu_ms_by_phase(launcher: Launcher, clearing_s: list[float], homes: int) -> dict[str, dict[str, float]]:
     """Returns the mean for a home, by role. It leaves out the first interval, which follows the start."""
     gates_at = np.array([record.gate_closed_at for record in launcher.records])
+    commits_at = np.array([record.committed_at for record in launcher.records])
     ends_at = np.minimum(gates_at + clearing_s, [*gates_at[1:], np.inf])
 
     def between(starts_at: np.ndarray, ends_at: np.ndarray) -> dict[str, float]:
@@ -24,6 +26,8 @@ def cpu_ms_by_phase(launcher: Launcher, clearing_s: list[float], homes: int) -> 
     return {
         "cpu_ms_before_the_gate": between(ends_at[:-1], gates_at[1:]),
         "cpu_ms_to_the_last_act": between(gates_at[1:], ends_at[1:]),
+        "cpu_ms_to_deliver": between(commits_at[1:], ends_at[1:]),
+        "cpu_ms_for_a_record": between(commits_at[1:-1], commits_at[1:-1] + _RECORD_S),
     }
 
 
