@@ -13,7 +13,6 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.machines.inventory import read_inventory, with_role
 from benchmarks.machines.layout import COORDINATORS, Kills, Layout, read_layout
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.market.timetable import Timetable
@@ -31,12 +30,13 @@ _FIELD_LINES = {
 def provision(given: argparse.Namespace) -> int:
     from benchmarks.machines import placing
     from benchmarks.machines.provision import provision
+    from hushgrid.authority.inventory import read_inventory
     from hushgrid.protocol.coordinator.tuning import Tuning
     from hushgrid_testbed.cluster.prepare import Options
     from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe
     from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
 
-    listed = read_inventory(given.inventory)
+    inventory = read_inventory(given.inventory)
     options = Options(
         coordinators=COORDINATORS,
         auditors=COORDINATORS,
@@ -47,16 +47,14 @@ def provision(given: argparse.Namespace) -> int:
         field=given.field,
         swarm=given.swarm,
         cell_hosts=given.cell_hosts,
-        sites=len(placing.sites_of(listed)),
+        sites=len(placing.sites_of(inventory)),
     )
-    machines = placing.place_the_centre(listed)
-    if not given.field:
-        machines = placing.with_hosts(listed, machines)
-    for_homes, kills = with_role(listed, "homes"), None
+    machines = placing.place_servers(inventory, given.cell_hosts, given.field)
+    for_homes, kills = placing.with_role(inventory, "homes"), None
     hosts = len(for_homes)
     if not 0 <= given.kill_hosts < hosts:
         raise BadInput(f"{given.inventory} has {hosts} machines for homes, which is too few")
-    if given.kill_hosts and given.field and for_homes != with_role(listed, "cells"):
+    if given.kill_hosts and given.field and for_homes != placing.with_role(inventory, "cells"):
         raise BadInput("in the field, --kill-hosts needs the roles `cells` and `homes` on the same machines")
     if given.kill_in is not None:
         if not 0 <= given.kill_in < given.intervals:
@@ -73,10 +71,10 @@ def provision(given: argparse.Namespace) -> int:
         "min_share": DEFAULT_MIN_SHARE,
         "faults": faults,
     }
-    recipe = Recipe(given.homes, given.generators, given.intervals, **fleet)
+    recipe = Recipe(inventory.homes, given.generators, given.intervals, **fleet)
     timetable = Timetable(given.period_s, 0.0, given.deadline_s, given.intervals)
     layout = Layout(machines, given.port, recipe, timetable, kills)
-    provision(given.folder, given.kits / f"{given.folder.name}.kit", listed, layout, options)
+    provision(given.folder, given.kits / f"{given.folder.name}.kit", inventory, layout, options)
     return 0
 
 
@@ -173,7 +171,6 @@ def make_parser() -> argparse.ArgumentParser:
     add("folder", type=Path, help="a new folder, whose name is the run's")
     add("--inventory", type=Path, required=True, help="a TOML file of the machines, their roles and sites")
     add("--kits", type=Path, required=True, help="the folder for NAME.kit, which every machine needs")
-    add("--homes", type=int, required=True)
     add("--generators", type=int, default=60)
     add("--intervals", type=int, default=30)
     add("--seed", type=int, default=1, help="draws the fleet, and the hosts to kill")

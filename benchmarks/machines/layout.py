@@ -36,6 +36,8 @@ class Machine(msgspec.Struct, frozen=True):
     cores: int
     coordinator: int | None = None
     ledger: int | None = None
+    auditor: int | None = None
+    """It has that member of the auditor's etcd too."""
     host: int | None = None
     emulators: tuple[int, ...] = ()
     """The swarm's processes are among them."""
@@ -51,10 +53,13 @@ class Machine(msgspec.Struct, frozen=True):
         return self.emulators if self.host is None else (self.host,)
 
     @property
+    def is_central(self) -> bool:
+        return {self.coordinator, self.ledger, self.auditor} != {None}
+
+    @property
     def names(self) -> list[str]:
-        """The auditor shares the operator's machines, as it never would in a deployment."""
-        roles = dict.fromkeys(STORE_PORTS, self.ledger)
-        roles |= {"auditor": self.coordinator, "coordinator": self.coordinator}
+        roles = {"ledger": self.ledger, "auditor_store": self.auditor, "auditor": self.auditor}
+        roles["coordinator"] = self.coordinator
         return [
             *(f"{role}-{number}" for role, number in roles.items() if number is not None),
             *(f"worker-{number}" for number in self.workers),

@@ -86,7 +86,7 @@ class Player:
             keep_sampling(self._book.samples, self._nodes.names, self._nodes.pid)
             clocks.ask_time(self._layout, self._index, self._book.clock)
         try:
-            if self._machine.coordinator is not None or self._machine.ledger is not None:
+            if self._machine.is_central:
                 self._serve()
             elif self._machine.host is not None:
                 self._host(self._machine.host)

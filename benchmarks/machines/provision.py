@@ -6,7 +6,6 @@ In the field it holds the authority's in place of the homes', and each machine m
 
 import dataclasses
 import tarfile
-from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 
 from benchmarks.machines import layout as at
 from benchmarks.machines import placing
-from benchmarks.machines.inventory import Listed
+from hushgrid.authority.inventory import Inventory
 from hushgrid.fleet.authority import key_pem
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.names import Peer, parse_peer
@@ -30,15 +29,15 @@ from hushgrid_testbed.scenario.generate import generate
 from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 
 
-def provision(folder: Path, kit: Path, listed: Sequence[Listed], layout: at.Layout, options: Options) -> None:
-    """In the field, `layout` has only the centre, and the rest is placed here."""
+def provision(folder: Path, kit: Path, inventory: Inventory, layout: at.Layout, options: Options) -> None:
+    """In the field, `layout` has no homes yet."""
     allow_open_files()
     with new_folder(folder):
         generate(folder / "scenario", layout.recipe)
         scenario, run = load_scenario(folder / "scenario"), RunFolder(folder / "prepared")
         stores = Stores(_store(run, layout, "ledger"), _store(run, layout, "auditor_store"))
         if options.field:
-            layout = _prepare_field(run, scenario, listed, layout, stores, options)
+            layout = _prepare_field(run, scenario, inventory, layout, stores, options)
         else:
             _prepare_hosts(run, scenario, layout, stores, options)
         _list_the_workers(run, layout)
@@ -60,25 +59,22 @@ def _prepare_hosts(
 def _prepare_field(
     run: RunFolder,
     scenario: Scenario,
-    listed: Sequence[Listed],
+    inventory: Inventory,
     layout: at.Layout,
     stores: Stores,
     options: Options,
 ) -> at.Layout:
     """Concentrators and homes are placed by cell, and so only after the authority has drawn the cells."""
-    machines = placing.with_brokers(listed, layout.machines, options.cells_of_homes(scenario.agents))
-    layout, concentrators = replace(layout, machines=machines), placing.concentrator_count(listed, machines)
-    addresses = _addresses(layout) | {
-        Peer("concentrator", n): f"unplaced:{n + 1}" for n in range(concentrators)
-    }
+    addresses = _addresses(layout)
+    concentrators = sum(peer.role == "concentrator" for peer in addresses)
     servers = dataclasses.replace(options, swarm=False, concentrators=concentrators)
     unplaced = np.zeros(scenario.agents, np.int32)
     made = prepare(
         run, scenario, unplaced, addresses, stores, servers, layout.brokers(), with_hosts=False
     ).provisioned
     fleet, at_broker = made.published.fleet, _machines_of_first_brokers(made.published, layout)
-    machines = placing.with_concentrators(listed, machines, fleet, at_broker)
-    machines, field = placing.with_homes(listed, machines, made.directory.fleet, at_broker, options.swarm)
+    machines = placing.beside_their_brokers(layout.machines, fleet, at_broker)
+    machines, field = placing.with_homes(inventory, machines, made.directory.fleet, at_broker, options.swarm)
     layout = replace(layout, machines=machines)
     addresses = _addresses(layout)
     placed = tuple(addresses[Peer("concentrator", n)] for n in range(concentrators))
@@ -98,11 +94,13 @@ def _machines_of_first_brokers(directory: Directory, layout: at.Layout) -> list[
 def _addresses(layout: at.Layout) -> dict[Peer, str]:
     addresses = {}
     for machine in layout.machines:
-        if machine.coordinator is not None:
-            for role, port in (("coordinator", at.COORDINATOR_PORT), ("auditor", at.AUDITOR_PORT)):
-                addresses[Peer(role, machine.coordinator)] = f"{machine.address}:{layout.port + port}"
-        if machine.host is not None:
-            addresses[Peer("host", machine.host)] = f"{machine.address}:{layout.port + at.HOST_PORT}"
+        for role, port in (
+            ("coordinator", at.COORDINATOR_PORT),
+            ("auditor", at.AUDITOR_PORT),
+            ("host", at.HOST_PORT),
+        ):
+            if (number := getattr(machine, role)) is not None:
+                addresses[Peer(role, number)] = f"{machine.address}:{layout.port + port}"
         for name, port in layout.ports_after_the_brokers(machine).items():
             if name.startswith("concentrator"):
                 addresses[parse_peer(name)] = f"{machine.address}:{port}"
@@ -125,7 +123,8 @@ def _list_the_workers(run: RunFolder, layout: at.Layout) -> None:
 def _store(run: RunFolder, layout: at.Layout, role: str) -> LedgerConfig:
     """With every path relative, since machines choose their own folders."""
     ports = [layout.port + port for port in at.STORE_PORTS[role]]
-    members = [Address(machine.address, *ports) for machine in layout.machines if machine.ledger is not None]
+    own = [each for each in layout.machines if any(name.startswith(f"{role}-") for name in each.names)]
+    members = [Address(machine.address, *ports) for machine in own]
     disks = [RunFolder(Path("../../..")).disk(f"{role}-{number}") for number in range(len(members))]
     ledger = provision_members(run.setup / role, members, disks, tls=True).ledger
     files = {key: getattr(ledger, key) for key in ("ca_file", "cert_file", "key_file")}

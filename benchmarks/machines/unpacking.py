@@ -37,7 +37,7 @@ def unpack(kit: Path, index: int, work: Path, disks: Path) -> None:
             PARTS_FOLDER,
             *machine.names,
             f"auditor-{machine.replica}",
-            *(STORE_PORTS if machine.coordinator is not None or machine.ledger is not None else []),
+            *(STORE_PORTS if machine.is_central else []),
         ]
         wanted = [one for one in archive if one.name.count("/") < 2 or one.name.split("/")[1] in own]
         archive.extractall(work, [one for one in wanted if one.isfile()])

@@ -24,7 +24,7 @@ from hushgrid_testbed.cluster.run_folder import RunFolder
 
 COMMAND = [sys.executable, "-m", "benchmarks.machines"]
 REPOSITORY = Path(__file__).parents[2]
-CENTRE = ["coordinator ledger"] * 3
+CENTRE = ["coordinator ledger auditor"] * 3
 
 
 def machines(*arguments: object) -> subprocess.Popen[str]:
@@ -38,14 +38,17 @@ def assemble(folder: Path) -> tuple[int, dict]:
     return process.returncode, json.loads((folder / "trial" / "run" / "machines.json").read_text())
 
 
-def inventory(tmp_path: Path, roles: list[str], sites: str = "a") -> Path:
+def inventory(tmp_path: Path, homes: int, roles: list[str], sites: str = "a") -> Path:
     """The machines go to the sites in turn."""
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
+    size = {"cores": 1, "memory_gb": 4}
     listed = [
         {"addresses": [f"{network}.{n + 1}"], "roles": own.split(), "site": sites[n % len(sites)]}
         for n, own in enumerate(roles)
     ]
-    (tmp_path / "inventory.toml").write_text(tomli_w.dumps({"machines": listed}))
+    (tmp_path / "inventory.toml").write_text(
+        tomli_w.dumps({"homes": homes, "machines": [each | size for each in listed]})
+    )
     return tmp_path / "inventory.toml"
 
 
@@ -55,8 +58,8 @@ def provision_here(tmp_path: Path, listed: Path, fleet: str) -> RunFolder:
     return RunFolder(tmp_path / "big" / "prepared")
 
 
-def play(tmp_path: Path, roles: list[str], *fleet: object) -> None:
-    count, places = len(roles), ["--inventory", inventory(tmp_path, roles), "--kits", tmp_path]
+def play(tmp_path: Path, homes: int, roles: list[str], *fleet: object) -> None:
+    count, places = len(roles), ["--inventory", inventory(tmp_path, homes, roles), "--kits", tmp_path]
     assert machines("provision", tmp_path / "trial", *places, *fleet).wait() == 0
     players = [
         machines(
@@ -72,7 +75,7 @@ def play(tmp_path: Path, roles: list[str], *fleet: object) -> None:
 @pytest.mark.processes(minutes=2)
 def test_a_swarm_in_cells_makes_its_own_keys_and_its_times_are_tabled(tmp_path: Path) -> None:
     cells = ["--field", "--swarm", "--cell-hosts", 100, "--tuning", "silence_s=4.0"]
-    play(tmp_path, [*CENTRE, "workers", "cells homes", "cells"], "--homes", 200, "--intervals", 1, *cells)
+    play(tmp_path, 200, [*CENTRE, "workers", "cells homes", "cells"], "--intervals", 1, *cells)
     code, figures = assemble(tmp_path)
     assert (code, figures["agents_connected"]) == (0, 260)
 
@@ -84,7 +87,7 @@ def test_a_swarm_in_cells_makes_its_own_keys_and_its_times_are_tabled(tmp_path: 
 
 @pytest.mark.processes(minutes=2)
 def test_a_run_outlives_its_leader_and_a_lost_record_would_show(tmp_path: Path) -> None:
-    play(tmp_path, CENTRE + ["homes"] * 6, "--homes", 300, "--intervals", 2, "--kill-in", 1, "--down-s", 2)
+    play(tmp_path, 300, CENTRE + ["homes"] * 6, "--intervals", 2, "--kill-in", 1, "--down-s", 2)
     code, figures = assemble(tmp_path)
     assert (code, figures["contradictions"]) == (0, [])
     assert figures["killed_after_gate_s"]["leader"][0] == 1
@@ -105,8 +108,8 @@ def test_a_clock_is_read_by_the_quickest_recent_round_trip() -> None:
 
 
 def test_servers_are_at_their_sites_and_a_cell_is_on_its_first_brokers_machine(tmp_path: Path) -> None:
-    listed = inventory(tmp_path, CENTRE + ["cells homes"] * 6, sites="abc")
-    run = provision_here(tmp_path, listed, "--swarm --homes 480 --cell-hosts 40 --generators 2")
+    listed = inventory(tmp_path, 480, CENTRE + ["cells homes"] * 6, sites="abc")
+    run = provision_here(tmp_path, listed, "--swarm --cell-hosts 40 --generators 2")
     authority = read_key(run.setup / AUTHORITY_KEY_FILE).public_key()
     directory, field = files.read_directory(run.setup / DIRECTORY_FILE, authority), run.read_plan().field
     machine_of = {name: each for each in read_layout(run.setup).machines for name in each.names}
@@ -122,14 +125,14 @@ def test_servers_are_at_their_sites_and_a_cell_is_on_its_first_brokers_machine(t
 
 
 def test_an_inventory_that_lacks_a_role_is_refused_by_name(tmp_path: Path) -> None:
-    listed = inventory(tmp_path, [*CENTRE, "cells homes", "cells homes", "homes"], sites="abc")
-    with pytest.raises(BadInput, match="no machine at the site c has the role `cells`"):
-        provision_here(tmp_path, listed, "--homes 120 --cell-hosts 40")
+    listed = inventory(tmp_path, 120, [*CENTRE, "cells homes", "cells homes", "homes"], sites="abc")
+    with pytest.raises(BadInput, match="the role `cells` must be at a, b, c"):
+        provision_here(tmp_path, listed, "--cell-hosts 40")
 
 
 def test_every_machine_gets_the_parts_of_a_directory_that_is_too_large_for_one_file(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "MOST_BYTES_IN_ONE_FILE", 0)
-    listed = inventory(tmp_path, [*CENTRE, "cells", "homes"])
-    provision_here(tmp_path, listed, "--homes 120 --cell-hosts 40 --generators 2")
+    listed = inventory(tmp_path, 120, [*CENTRE, "cells", "homes"])
+    provision_here(tmp_path, listed, "--cell-hosts 40 --generators 2")
     unpack_kit(tmp_path / "big.kit", 4, tmp_path / "work", tmp_path / "disks")
     assert any((tmp_path / "work" / "setup" / files.PARTS_FOLDER).iterdir())

@@ -141,7 +141,8 @@ def test_systemd_accepts_the_units(tmp_path):
         (tmp_path / unit.name).write_text(text)
     command = ["systemd-analyze", "verify", "--man=no", *(tmp_path / unit.name for unit in units)]
     verified = subprocess.run(command, capture_output=True, text=True)
-    assert len(units) == 9 and verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr
+    assert len(units) == 10
+    assert verified.returncode == 0 and "hushgrid" not in verified.stderr, verified.stderr
 
 
 HOME = "host-5"

@@ -296,7 +296,7 @@ class Deployment:
         is_unused = pair == len(pairs) or pair in self.register.servers.notes.waiting_pairs
         self.register.place_pair(pair, addresses, is_waiting=is_unused and self.has_a_service)
         self.touch(*self.nodes("concentrator"))
-        self._writes.placed_pair = pair
+        self._writes.placed_pairs.append(pair)
         self._writes.first_tokens |= not pairs
         return pair
 

@@ -90,7 +90,7 @@ class NodeFolders:
             [peer for peer in hosts if peer in certified or self.of_node(peer).exists()], certified, access
         )
         self._write_first_etcd_keys()
-        self._write_brokers(access, {change.placed_pair for change in changes})
+        self._write_brokers(access, {pair for it in changes for pair in (*it.placed_pairs, it.placed_pair)})
         if register.servers.index.brokers and any(change.first_tokens for change in changes):
             self._write_first_tokens(access)
 

@@ -33,7 +33,9 @@ class Writes(msgspec.Struct):
 
     touched: set[Peer] = set()
     certified: list[Certified] = []
+    placed_pairs: list[int] = []
     placed_pair: int | None = None
+    """An earlier release gave this instead."""
     first_tokens: bool = False
     action: str = ""
     report: str = ""

@@ -2,18 +2,22 @@
 
 import argparse
 import math
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 
 from hushgrid.authority.chain import timetable_of
-from hushgrid.authority.deployment import creating
+from hushgrid.authority.deployment import Deployment, creating
+from hushgrid.authority.inventory import read_inventory
 from hushgrid.authority.keys import shared_etcd_key_warning
+from hushgrid.authority.machines import add_servers
 from hushgrid.authority.register import Register
 from hushgrid.authority.settings import Settings, place_of
 from hushgrid.cli.enroll.currency import parse_currency
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
+from hushgrid.cli.first_machines import Centre, centre_of, lay_out
 from hushgrid.cli.fleet_size import what_it_costs
 from hushgrid.cli.ratings import add_rating_arguments
 from hushgrid.cli.times import machines_calendar, parse_zone
@@ -23,6 +27,7 @@ from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.fleet.ledger_access import CLIENTS_FILES
+from hushgrid.fleet.names import Peer
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.shaping import USUAL_RAMP_PRICE, USUAL_RAMP_SHARE
 from hushgrid.market.units import MAX_AGENT_KW
@@ -53,6 +58,7 @@ _NO_CONNECTION = (
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("folder", type=Path, metavar="DIR")
+    add("--inventory", type=Path, metavar="FILE", help="of the machines, in place of the servers' addresses")
     add("--coordinator", action="append", metavar="HOST:PORT", help=f"once for each (default {_COORDINATOR})")
     add("--price-floor", type=float, default=-1000.0, help="per MWh (default -1000)")
     add("--price-cap", type=float, default=17500.0, help="per MWh (default 17500)")
@@ -98,7 +104,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     timetable = timetable_of(arguments.period_s, arguments.first_gate_at, arguments.deadline_s)
     rating_kw = arguments.rating_kw or math.inf
-    settings = Settings(timetable, _ledger_etcd(arguments), rating_kw, grid=_grid(arguments))
+    inventory = read_inventory(arguments.inventory) if arguments.inventory else None
+    centre = centre_of(inventory, arguments) if inventory else _centre(arguments)
+    settings = Settings(timetable, centre.ledger, rating_kw, grid=_grid(arguments))
     calendar = arguments.zone or machines_calendar()
     min_homes = arguments.min_homes
     register = Register.create(
@@ -111,15 +119,19 @@ def main(arguments: argparse.Namespace) -> int:
     with creating(arguments.folder, register, settings) as deployment:
         register.servers.change_charter(chain=ChainListing(timetable, place_of(settings.etcd)))
         register.servers.change_charter(currency=arguments.currency or "", zone=calendar.zone)
-        if not arguments.direct:
-            deployment.place_brokers(arguments.broker or [_BROKER])
-        if etcd := AUDITOR_ETCD.read(arguments):
-            deployment.place_auditor_log(etcd)
-        nodes = [deployment.add_auditor(address) for address in arguments.auditor or [_AUDITOR]]
-        nodes += [deployment.add_coordinator(address) for address in arguments.coordinator or [_COORDINATOR]]
+        if centre.brokers:
+            deployment.place_brokers([*centre.brokers])
+        if centre.log:
+            deployment.place_auditor_log(centre.log)
+        nodes = [*map(deployment.add_auditor, centre.auditors)]
+        nodes += map(deployment.add_coordinator, centre.coordinators)
         if settings.grid is None and not arguments.island:
             raise BadInput(_NO_CONNECTION)
         deployment.certify(dict.fromkeys(nodes), CERTIFICATE_DAYS)
+        servers = add_servers(deployment, inventory) if inventory else None
+    to_start = (
+        lay_out(deployment, inventory, servers) if inventory and servers else _starts(deployment, nodes)
+    )
     first_gate = datetime.fromtimestamp(settings.timetable.first_gate_at, UTC)
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
     print(f"Days and months go by {calendar.zone}. For another: hushgrid enroll {arguments.folder} zone ZONE")
@@ -129,15 +141,7 @@ def main(arguments: argparse.Namespace) -> int:
         limit_kw, price = settings.grid.limit_kw, settings.grid.wholesale_price
         print(f"It may import {limit_kw:,.0f} kW, at {price:g} per MWh wherever no price has been posted.")
         print("Give it the meter's readings and the wholesale prices: see docs/grid.md.")
-    for role in deployment.settings.roles_with_etcd_keys:
-        file = arguments.folder / CLIENTS_FILES[role]
-        print(f"Copy {file} to the folder of each member of the {role}s' etcd, before it starts.")
-    if etcd and etcd.cert_file:
-        print(shared_etcd_key_warning("auditor"))
-    for number in () if arguments.direct else deployment.register.servers.brokers_of(0):
-        print(f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}")
-    for peer in nodes:
-        print(f"Start:      hushgrid {peer.role} {deployment.folders.of_node(peer) / CONFIG_FILE}")
+    print(*to_start, sep="\n")
     fuse = "" if arguments.rating_kw else " --fuse PHASESxAMPS"
     if not arguments.direct:
         print(f"Start:      hushgrid enroll {arguments.folder} serve")
@@ -147,6 +151,28 @@ def main(arguments: argparse.Namespace) -> int:
     print(f"Intervals are stale until the homes that take part number {min_homes:,} or more.")
     print(what_it_costs(min_homes, arguments.folder))
     return 0
+
+
+def _centre(arguments: argparse.Namespace) -> Centre:
+    return Centre(
+        arguments.coordinator or [_COORDINATOR],
+        arguments.auditor or [_AUDITOR],
+        [] if arguments.direct else arguments.broker or [_BROKER],
+        _ledger_etcd(arguments),
+        AUDITOR_ETCD.read(arguments),
+    )
+
+
+def _starts(deployment: Deployment, nodes: list[Peer]) -> Iterator[str]:
+    for role in deployment.settings.roles_with_etcd_keys:
+        file = deployment.folder / CLIENTS_FILES[role]
+        yield f"Copy {file} to the folder of each member of the {role}s' etcd, before it starts."
+    if (log := deployment.settings.auditor_etcd) and log.cert_file:
+        yield shared_etcd_key_warning("auditor")
+    for number in deployment.register.servers.brokers_of(0) if deployment.has_brokers else ():
+        yield f"Start:      hushgrid broker {deployment.folders.of_broker(number) / SERVER_CONFIG_FILE}"
+    for peer in nodes:
+        yield f"Start:      hushgrid {peer.role} {deployment.folders.of_node(peer) / CONFIG_FILE}"
 
 
 def _grid(arguments: argparse.Namespace) -> GridConfig | None:

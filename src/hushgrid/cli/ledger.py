@@ -6,7 +6,7 @@ Exits 1 if a chain is broken or a ledger refuses or does not answer, and 2 on a 
 import argparse
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -44,6 +44,7 @@ from hushgrid.system.files import new_file
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.transport.config import load_config
 from hushgrid_etcd.config import Address, MemberConfig
+from hushgrid_etcd.provision import Provisioned, provision
 from hushgrid_etcd.supervisor import Supervisor
 
 _SOURCE = "a config with a [ledger] table (.toml), an export (.jsonl), a backup, or a SQLite ledger"
@@ -106,22 +107,22 @@ def main(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _init(arguments: argparse.Namespace) -> None:
-    from hushgrid_etcd.provision import provision
-
-    folder: Path = arguments.folder
+def make_members(folder: Path, addresses: Sequence[str]) -> Provisioned:
     try:
         if folder.exists() and any(folder.iterdir()):
             raise BadInput(f"{folder} is not empty: choose a new folder")
-        addresses = map(parse_address, arguments.members)
-        members = [Address(host, *range(port, port + 4)) for host, port in addresses]
+        members = [Address(host, *range(port, port + 4)) for host, port in map(parse_address, addresses)]
         if any(member.founding_port > 65535 for member in members):
             raise BadInput("a member needs four ports in a row: choose one below 65533")
-        made = provision(folder, members, [Path("data")] * len(members), tls=True)
+        return provision(folder, members, [Path("data")] * len(members), tls=True)
     except (ValueError, OSError) as error:
         raise BadInput(str(error)) from error
-    for member, file in zip(members, made.member_files, strict=True):
-        print(f"Copy {file.parent} to {member.host}, and run there: hushgrid ledger member {file.name}")
+
+
+def _init(arguments: argparse.Namespace) -> None:
+    made = make_members(arguments.folder, arguments.members)
+    for (host, _), file in zip(map(parse_address, arguments.members), made.member_files, strict=True):
+        print(f"Copy {file.parent} to {host}, and run there: hushgrid ledger member {file.name}")
     print(f"Coordinators need only {made.ledger.ca_file}. Give it to `hushgrid init` as --etcd-ca.")
     print(
         f"{made.client_file} and its key can't be revoked. It is for backups, or for an auditor's replicas."

@@ -33,6 +33,7 @@ COMMANDS = {
     "chaos": Command("run a seeded fault campaign against real processes", "testbed"),
     "attack": Command("try to read homes' usage from a run's transcripts", "testbed"),
     "init": Command("create a deployment and its enrolment authority", "operator"),
+    "inventory": Command("show what an inventory's machines would run, and if they are enough", "operator"),
     "enroll": Command("issue, renew or revoke a node's keys", None),
     "join": Command("enrol this home, with an invitation from the board", None),
     "settle": Command("write each member's credit for a month's peak events", "operator"),

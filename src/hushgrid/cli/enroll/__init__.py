@@ -17,6 +17,7 @@ from hushgrid.cli.enroll import (
     chain,
     currency,
     joining,
+    machines,
     members,
     nodes,
     overview,
@@ -73,6 +74,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     upgrades.add_updates_arguments(action("updates", upgrades.updates, "tell the boxes where releases are"))
     sites = action("sites", nodes.place_servers, "say at which site each server is")
     sites.add_argument("sites", nargs="+", metavar="SITE=SERVER,...", help="such as north=auditor-0,broker-0")
+    inventory = action("inventory", machines.grow, "add the servers that an inventory's fleet lacks")
+    inventory.add_argument("file", type=Path, metavar="FILE", help="see docs/inventory.md")
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
     terms.add_arguments(change_terms)
     currency.add_arguments(action("currency", currency.change, "name the currency that members see"))
@@ -207,7 +210,8 @@ def _change(arguments: argparse.Namespace) -> int:
             witnesses.tell_auditor(deployment)
         follows_the_hold = action == "recover" or deployment.held_back < register.version
         is_held_back = bool(deployment.held_back) and (deployment.is_served or follows_the_hold)
-        to_do = [*overview.left_to_do(deployment)]
+        to_do = [*machines.write_folders(deployment, arguments)] if action == "inventory" else []
+        to_do += overview.left_to_do(deployment)
     actions = action, *(change.action for change in cut_short)
     if changed and "replace-auditor-key" not in actions and not is_held_back:  # those need another order
         # Said first, because other nodes must know of a node or a key before they meet it.

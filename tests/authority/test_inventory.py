@@ -1,0 +1,178 @@
+"""One file of machines gives every server's folder and units, and says if the machines are too few."""
+
+import random
+import shutil
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+import tomli_w
+
+from hushgrid.authority.register import Register
+from tests.authority.enrolled import hushgrid
+from tests.support import eventually
+
+UNITS = Path(__file__).parents[2] / "deploy/systemd"
+SITES = "abc"
+
+
+def group(addresses: str, roles: str, site: str = "main", cores: int = 8, memory_gb: int = 32) -> dict:
+    sizes = {"cores": cores, "memory_gb": memory_gb}
+    return {"addresses": addresses.split(), "roles": roles.split(), "site": site, **sizes}
+
+
+def at_three_sites(cells: int = 1) -> list[dict]:
+    return [
+        each
+        for site in SITES
+        for each in (
+            group(f"ops-{site}", "coordinator ledger", site),
+            group(f"board-{site}", "auditor", site),
+            group(f"proofs-{site}", "workers", site, cores=2),
+            group(" ".join(f"cells-{site}{n}" for n in range(cells)), "cells", site),
+        )
+    ]
+
+
+PILOT = [group("ops", "coordinator cells"), group("board", "auditor")]
+
+
+def written(tmp_path: Path, homes: int, machines: list[dict]) -> Path:
+    (tmp_path / "fleet.toml").write_text(tomli_w.dumps({"homes": homes, "machines": machines}))
+    return tmp_path / "fleet.toml"
+
+
+def init(tmp_path: Path, homes: int, machines: list[dict], *more: object) -> tuple[int, str]:
+    return hushgrid(
+        "init", tmp_path / "grid", "--island", "--inventory", written(tmp_path, homes, machines), *more
+    )
+
+
+def units_of(grid: Path) -> dict[str, list[str]]:
+    return {path.parent.name: path.read_text().split() for path in grid.glob("machines/*/units")}
+
+
+def setting(unit: str, key: str) -> str:
+    template, _, instance = unit.partition("@")
+    lines = (UNITS / f"{template}@.service").read_text().replace("%i", instance).splitlines()
+    return next(line.removeprefix(f"{key}=") for line in lines if line.startswith(f"{key}="))
+
+
+def folder_of(unit: str) -> str:
+    return setting(unit, "WorkingDirectory").removeprefix("/var/lib/hushgrid/")
+
+
+def test_each_unit_of_each_machine_finds_its_config_and_every_server_has_its_site(tmp_path):
+    code, printed = init(tmp_path, 30_000, at_three_sites())
+    assert code == 0 and "enough for 30,000 homes" in printed
+    grid, units = tmp_path / "grid", units_of(tmp_path / "grid")
+    assert units["ops-b"] == ["hushgrid-coordinator@1", "hushgrid-ledger@1"]
+    assert units["proofs-c"] == ["hushgrid-auditor-worker@7320", "hushgrid-auditor-worker@7321"]
+    for machine, own in units.items():
+        for unit in own:
+            config = next(
+                word for word in setting(unit, "ExecStart").split() if word.endswith((".toml", ".conf"))
+            )
+            assert (grid / "machines" / machine / folder_of(unit) / config).is_file()
+    index = Register.load(grid / "authority").directory.index
+    assert (len(index.brokers), len(index.concentrators)) == (4, 12)
+    for name, site in index.sites:
+        if "//" not in name:
+            (machine,) = (path.parent.name for path in grid.glob(f"machines/*/{name}"))
+            assert machine.partition("-")[2][0] == site
+    assert not (grid / "machines/proofs-a/auditor-worker/auditor.key").exists()
+
+
+def test_a_pilot_grows_by_the_same_file_and_nothing_moves(tmp_path):
+    assert init(tmp_path, 3000, PILOT)[0] == 0
+    grid, before = tmp_path / "grid", units_of(tmp_path / "grid")
+    assert before["ops"] == ["hushgrid-coordinator@0", "hushgrid-broker@0", "hushgrid-broker@1"]
+    key = (grid / "nodes/broker-0/broker.key").read_bytes()
+
+    larger = written(
+        tmp_path, 20_000, [*PILOT, group("east west", "cells"), group("proofs", "workers", cores=2)]
+    )
+    code, printed = hushgrid("enroll", grid, "inventory", larger)
+    assert code == 0 and "Added 2 pairs of brokers, and 8 concentrators" in printed
+    assert "auditor-0 has other workers" in printed
+    assert tomllib.loads((grid / "nodes/auditor-0/node.toml").read_text())["workers"] == [
+        "proofs:7320",
+        "proofs:7321",
+    ]
+    after = units_of(grid)
+    assert after["ops"][:3] == before["ops"] and (grid / "nodes/broker-0/broker.key").read_bytes() == key
+    assert all((grid / f"nodes/broker-{n}/nats.conf").exists() for n in range(6))
+    version = Register.load(grid / "authority").version
+
+    assert "Added 0 pairs of brokers, and 0 concentrators" in hushgrid("enroll", grid, "inventory", larger)[1]
+    assert (units_of(grid), Register.load(grid / "authority").version) == (after, version)
+
+    code, printed = hushgrid("enroll", grid, "inventory", written(tmp_path, 20_000, PILOT))
+    assert code == 2 and "the inventory has no such machine" in printed
+    assert (units_of(grid), Register.load(grid / "authority").version) == (after, version)
+
+
+def test_too_few_machines_are_named_with_what_they_lack(tmp_path):
+    code, printed = hushgrid("inventory", written(tmp_path, 400_000, at_three_sites(cells=2)))
+    assert code == 1
+    assert "the machines for cells have 48 cores, and 400,000 homes need 200" in printed
+    assert "without a, the machines for cells have 128 GB of memory, and 400,000 homes need 134" in printed
+    assert "the auditor at board-c has 2 cores for proofs, and needs 16" in printed
+    assert hushgrid("inventory", written(tmp_path, 40_000, at_three_sites()))[0] == 0
+
+
+@pytest.mark.parametrize(
+    ("machines", "said"),
+    [
+        ([group("one", "coordinator cells auditor")], "must not run on a machine of the operator's"),
+        ([group("ops:7400", "coordinator cells"), PILOT[1]], "with no port"),
+        ([*PILOT, group("../up", "cells")], "is not a machine's name"),
+        ([*PILOT, group("ops", "cells")], "ops is listed twice"),
+        ([*PILOT, group("more", "coordinator")], "the role `ledger` takes 3 machines"),
+        ([*PILOT, group("more", "broker")], "'broker'"),
+        ([group("ops", "coordinator"), PILOT[1]], "no machine has the role `cells`"),
+        ([PILOT[0], group("board", "auditor", "far")], "one site's loss would stop the market"),
+    ],
+)
+def test_a_bad_inventory_is_refused_with_its_cause_and_nothing_is_made(tmp_path, machines, said):
+    for code, printed in (init(tmp_path, 100, machines), hushgrid("inventory", tmp_path / "fleet.toml")):
+        assert code == 2 and said in printed
+    assert not (tmp_path / "grid").exists()
+
+
+def test_an_address_beside_an_inventory_is_refused(tmp_path):
+    assert "leave out --broker" in init(tmp_path, 100, PILOT, "--broker", "x:1")[1]
+
+
+@pytest.mark.processes(minutes=2)
+def test_copies_of_the_machines_folders_run_by_their_units_and_write_a_record(tmp_path):
+    network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
+    roles = ["coordinator ledger cells"] * 3 + ["auditor"] * 3
+    machines = [group(f"{network}.{n + 1}", own, SITES[n % 3]) for n, own in enumerate(roles)]
+    assert init(tmp_path, 100, machines, "--period-s", 3)[0] == 0
+    assert hushgrid("enroll", tmp_path / "grid", "host", "--homes", 1, "--fuse", "3x25")[0] == 0
+    host = shutil.copytree(tmp_path / "grid/nodes/host-0", tmp_path / "host")
+    shutil.copytree(tmp_path / "grid/machines", tmp_path / "copies")
+    units, running = units_of(tmp_path / "grid"), []
+    shutil.rmtree(tmp_path / "grid")
+    try:
+        running.append(subprocess.Popen([sys.executable, "-m", "hushgrid.cli", "host", host / "node.toml"]))
+        for machine, unit in ((machine, unit) for machine, own in units.items() for unit in own):
+            command = [sys.executable, "-m", "hushgrid.cli", *setting(unit, "ExecStart").split()[1:]]
+            running.append(subprocess.Popen(command, cwd=tmp_path / "copies" / machine / folder_of(unit)))
+        config = tmp_path / "copies" / f"{network}.2" / "coordinator-1/node.toml"
+        export = "ledger", "export", config, "--out", (out := tmp_path / "ledger.jsonl")
+
+        def has_a_record() -> bool:
+            out.unlink(missing_ok=True)
+            return hushgrid(*export)[0] == 0 and bool(out.read_text())
+
+        eventually(has_a_record, 90)
+        assert all(process.poll() is None for process in running)
+    finally:
+        for process in running:
+            process.terminate()
+        for process in running:
+            process.wait()
