@@ -25,6 +25,8 @@ _FIELD_LINES = {
     "slow_disks": 0.01,
     "thin_lines": 0.01,
 }
+_REAL_LINES = dict.fromkeys(("delay_ms", "jitter_ms", "loss", "duplicate", "reorder", "control_loss"), 0.0)
+_REAL_LINES["far_ms"] = 540.0  # beside a real round trip of 60 ms
 
 
 def provision(given: argparse.Namespace) -> int:
@@ -61,9 +63,8 @@ def provision(given: argparse.Namespace) -> int:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
         victims = random.Random(given.seed).sample(range(hosts), given.kill_hosts)
         kills = Kills(given.kill_in, victims, given.down_s)
-    faults = msgspec.structs.replace(
-        STANDARD_FAULTS, seed=given.seed, churn_over=given.churn_over, **(_FIELD_LINES if given.field else {})
-    )
+    lines = (_FIELD_LINES if given.field else {}) | (_REAL_LINES if given.real_lines else {})
+    faults = msgspec.structs.replace(STANDARD_FAULTS, seed=given.seed, churn_over=given.churn_over, **lines)
     fleet = {
         "seed": given.seed,
         "hosts": None if given.field else hosts,
@@ -181,6 +182,7 @@ def make_parser() -> argparse.ArgumentParser:
         help="the first of a machine's; give runs that follow each other their own",
     )
     add("--field", action="store_true", help="every home on its own line, with 60 ms round trips and jitter")
+    add("--real-lines", action="store_true", help="inject no usual delay or loss: the network has its own")
     add("--churn-over", choices=("clearing", "period"), default="clearing", help="when homes crash")
     add("--swarm", action="store_true", help="in the field: the load generator plays all but 1%% of them")
     add("--cell-hosts", type=int, default=CELL_HOSTS)
