@@ -9,6 +9,7 @@ what staying connected costs. It exits 1 if an interval is stale or a promise is
 
 import argparse
 import json
+import math
 import os
 import statistics
 import subprocess
@@ -45,7 +46,7 @@ from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.summary import Summary
 from hushgrid_testbed.field.faults import handicaps
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
-from hushgrid_testbed.scenario.recipe import Recipe
+from hushgrid_testbed.scenario.recipe import PRODUCTS_SHARE, Recipe
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 Figures = dict[str, Any]
@@ -320,6 +321,12 @@ def describe(figures: Figures) -> str:
     )
 
 
+def usual_emulators(arguments: argparse.Namespace) -> int:
+    """Beside the swarm each has few homes, or those would be the last to bid and to act."""
+    agents = PRODUCTS_SHARE * arguments.homes + arguments.generators
+    return min(math.ceil(agents / 20), len(os.sched_getaffinity(0))) if arguments.swarm else 12
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -328,7 +335,9 @@ def main() -> int:
     add("--homes", type=int, default=2500)
     add("--generators", type=int, default=Recipe.generators)
     add("--intervals", type=int, default=100)
-    add("--emulators", type=int, default=12, help="processes, besides the real home's")
+    add(
+        "--emulators", type=int, help="processes, besides the real home's: 12, or one for 20 beside the swarm"
+    )
     add("--brokers", type=int, default=0, help="by default as many as `hushgrid run` would start")
     add("--concentrators", type=int, help="by default one for each cell of homes")
     add("--sites", type=int, choices=(1, 3), default=1, help="each has a coordinator, an auditor and etcd")
@@ -353,6 +362,7 @@ def main() -> int:
     add("--out", type=Path, help="keep the scenario and the run in this new folder")
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()
+    arguments.emulators = arguments.emulators or usual_emulators(arguments)
     if "site" in arguments.kill and arguments.sites == 1:
         parser.error("--kill site needs --sites 3")
     if "carrier" in arguments.kill and (

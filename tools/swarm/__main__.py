@@ -11,6 +11,9 @@ from hushgrid_testbed.cluster.run_folder import RunFolder
 
 from .compiled import native
 from .swarm import Swarm
+from .views import shape_of
+
+_USUAL_PROBES = 150
 
 
 def main(root: str, name: str) -> None:
@@ -18,6 +21,7 @@ def main(root: str, name: str) -> None:
     log_to_stderr(f"swarm-{number}", "info")
     tune_process()
     native.use_huge_pages()
+    native.tabulate(shape_of(_USUAL_PROBES, 1))
     with locked(run.disk(name)):
         swarm = Swarm(run, number)
         await_release(run, name)

@@ -1,6 +1,6 @@
 """native/module.c. A *seat* is a home's place in this process, from zero. `peers.py` numbers the peers."""
 
-from .views import CellView, ExcerptView, GraphView, Handicaps, PlanView, Rules
+from .views import CellView, ExcerptView, GraphView, Handicaps, PlanView, Rules, Shape
 
 # The kinds of event that `Rules.hear` is given, after the seat and before a peer and some data.
 
@@ -31,6 +31,9 @@ def take_waits() -> tuple[bytes, bytes]:
 
 def keep_portable(is_wanted: bool, /) -> None:
     """Has it do without AVX-512, even where there is that."""
+
+def tabulate(shape: Shape, /) -> None:
+    """Makes the tables for a ladder's proofs, which would otherwise hold up the first pass."""
 
 def view_cell(source: CellView, /) -> object:
     """Each of these four returns a handle."""

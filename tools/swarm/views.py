@@ -125,7 +125,7 @@ class BidRows:
         self.has_a_bid = ~among(numbers, np.union1d(frozen.unsound, bids.unsound_agents(fleet.rating_of)))
 
 
-class _Shape(NamedTuple):
+class Shape(NamedTuple):
     probes: int
     roots_per_probe: int
     on_falls: bytes
@@ -143,7 +143,7 @@ class PlanView:
         self.pass_digest, self.digest, self.name = context.pass_digest, context.digest, _name_of(fleet)
         self.prices: Floats = announce.ladder
         self.floor, self.cap = fleet.limits
-        self.fine, self.coarse = _shape(context.probes, 1), _shape(context.probes, 2)
+        self.fine, self.coarse = shape_of(context.probes, 1), shape_of(context.probes, 2)
         self.rows, self.first_row, self.has_a_bid = bids.rows, bids.first_row, bids.has_a_bid
 
 
@@ -166,6 +166,6 @@ def _firsts(host: NDArray[np.integer], hosts: int) -> Index:
 
 
 @lru_cache(maxsize=16)
-def _shape(probes: int, each: int) -> _Shape:
+def shape_of(probes: int, each: int) -> Shape:
     on_falls, on_roots, draws = fixed_parts(probes, each)
-    return _Shape(probes, each, on_falls.tobytes(), on_roots.tobytes(), draws, curve.generator("B"))
+    return Shape(probes, each, on_falls.tobytes(), on_roots.tobytes(), draws, curve.generator("B"))

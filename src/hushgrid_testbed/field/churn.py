@@ -21,6 +21,7 @@ from hushgrid_testbed.faults.injection import reaching
 from hushgrid_testbed.field.faults import Crash, crashes, handicaps
 
 _RESTART_S = 5.0  # to start from its journal, connect and say hello
+_DRAW_AFTER_S = 2.0  # a record, the next victims are drawn, since that holds up a large fleet's homes
 _PACKET_BYTES = 35 + 40 + 22  # around a frame: the session's header and tag, the broker's line, and TLS
 
 
@@ -72,7 +73,7 @@ class Churn:
             if not self._faults.is_spread:
                 self._crash_until(1.0, record.committed_at)
             self.end_the_clearing()
-            self._call_later(_RESTART_S, self._crashes, self._interval + 1)  # so not after the gate
+            self._call_later(_DRAW_AFTER_S, self._crashes, self._interval + 1)
 
     def count(self, home: int, frame_bytes: int) -> None:
         if home in self._counted:

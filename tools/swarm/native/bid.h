@@ -4,6 +4,7 @@
 #include <math.h>
 
 #include "ciphers.h"
+#include "hash_lanes.h"
 #include "multiples.h"
 #include "prover.h"
 
@@ -74,9 +75,9 @@ static void round_openly(u8 *roots, const shape *s, const member *who, const dou
 }
 
 /* The tables of each F and each H. They are made at their first use, and serve every ladder. */
-static table *of_falls[MOST_ROOTS], *of_roots[MOST_ROOTS];
+static place_table *of_falls[MOST_ROOTS], *of_roots[MOST_ROOTS];
 
-static const table *places_in(table **tables, const u8 *points, int index, int bits) {
+static const place_table *places_in(place_table **tables, const u8 *points, int index, int bits) {
     if (!tables[index]) tables[index] = tabulate_places(points + POINT_BYTES * index, bits);
     return tables[index];
 }
@@ -200,12 +201,20 @@ static void write_edge_key(u8 key[KEY_BYTES], const edge *e, const u8 context[HA
     hmac(key, e->seed, sizeof e->seed, PIECES({"edge", 4}, {context, HASH_BYTES}, {e, sizeof e->number}));
 }
 
-static drawn_row mask_of_edge(const edge *e, const u8 context[HASH_BYTES], bool is_sender) {
-    u8 round = e->layer % SECRET_ROUNDS;
-    drawn_row mask = {.bits = MASK_BITS[round], .is_taken_off = is_sender};
-    write_edge_key(mask.key, e, context);
-    hmac(mask.key, mask.key, KEY_BYTES, PIECES({&round, 1}));
-    return mask;
+/* As `write_edge_key`, and then the key of its round, for up to sixteen edges. The signs are left to the caller. */
+static void list_masks(drawn_row *masks, const edge *const *edges, int count, const u8 context[HASH_BYTES]) {
+    u8 keys[HASH_LANES][KEY_BYTES], about[HASH_LANES][HASH_BLOCK_BYTES], rounds[HASH_LANES][HASH_BLOCK_BYTES];
+    for (int i = 0; i < count; i++) {
+        memcpy(keys[i], edges[i]->seed, KEY_BYTES);
+        memcpy(mempcpy(mempcpy(about[i], "edge", 4), context, HASH_BYTES), edges[i], sizeof edges[i]->number);
+        rounds[i][0] = edges[i]->layer % SECRET_ROUNDS;
+    }
+    hmac_in_lanes(keys, about, 4 + HASH_BYTES + sizeof(u64), count);
+    hmac_in_lanes(keys, rounds, 1, count);
+    for (int i = 0; i < count; i++) {
+        masks[i] = (drawn_row){.bits = MASK_BITS[rounds[i][0]]};
+        memcpy(masks[i].key, keys[i], KEY_BYTES);
+    }
 }
 
 /* An Ed25519 signature whose nonce is 1. It takes no point arithmetic, and any verifier. */

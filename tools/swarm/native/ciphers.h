@@ -40,13 +40,17 @@ static void hmac(u8 out[HASH_BYTES], const u8 *key, size_t key_size, const piece
     sha256(out, PIECES({pad, sizeof pad}, {inner, sizeof inner}));
 }
 
-static void blake2s_block(u32 state[8], const u8 block[HASH_BLOCK_BYTES], const u32 start[8], u32 hashed, bool is_last) {
+/* Both SHA-256 and BLAKE2s start from this. */
+static const u32 HASH_START[8] = {0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a,
+                                  0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19};
+
+static void blake2s_block(u32 state[8], const u8 block[HASH_BLOCK_BYTES], u32 hashed, bool is_last) {
     static const char *ORDER[] = {"0123456789abcdef", "ea489fd61c02b753", "b8c052fdae367194", "7931dcbe265a40f8",
                                   "905724afe1bc683d", "2c6a0b834d75fe19", "c51fed4a0763928b", "db7ec13950f4862a",
                                   "6fe9b308c2d714a5", "a2847615fb9e3cd0"};
     u32 words[16], v[16];
     memcpy(words, block, sizeof words);
-    memcpy(mempcpy(v, state, 32), start, 32);
+    memcpy(mempcpy(v, state, 32), HASH_START, 32);
     v[12] ^= hashed;
     v[14] ^= -is_last;
     for (int round = 0; round < 10; round++) {
@@ -64,17 +68,16 @@ static void blake2s_block(u32 state[8], const u8 block[HASH_BLOCK_BYTES], const 
 
 /* RFC 7693, with a key and a personal word of eight letters. The message is not empty. */
 static void blake2s(u8 *out, int size, const u8 key[KEY_BYTES], const char *person, piece message) {
-    const u32 start[8] = {0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19};
     u32 state[8] = {0x01010000 | KEY_BYTES << 8 | size};
     u8 padded[2 * HASH_BLOCK_BYTES + message.size];
     size_t end = HASH_BLOCK_BYTES + message.size;
     memcpy(state + 6, person, 8);
-    for (int i = 0; i < 8; i++) state[i] ^= start[i];
+    for (int i = 0; i < 8; i++) state[i] ^= HASH_START[i];
     memcpy(memset(padded, 0, sizeof padded), key, KEY_BYTES);
     memcpy(padded + HASH_BLOCK_BYTES, message.data, message.size);
     for (size_t at = 0, next; at < end; at = next) {
         next = at + HASH_BLOCK_BYTES < end ? at + HASH_BLOCK_BYTES : end;
-        blake2s_block(state, padded + at, start, next, next == end);
+        blake2s_block(state, padded + at, next, next == end);
     }
     memcpy(out, state, size);
 }

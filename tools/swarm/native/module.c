@@ -103,6 +103,13 @@ static PyObject *py_keep_portable(PyObject *self, PyObject *is_wanted) {
     Py_RETURN_NONE;
 }
 
+static PyObject *py_tabulate(PyObject *self, PyObject *source) {
+    fixed_parts fixed = fixed_parts_in(source);
+    for (int k = 0; k < fixed.shape.probes; k++) places_in(of_falls, fixed.on_falls, k, 64);
+    for (int j = 0; j < fixed.shape.roots; j++) places_in(of_roots, fixed.on_roots, j, 32);
+    Py_RETURN_NONE;
+}
+
 /* A home's machine */
 
 static PyObject *py_install(PyObject *self, PyObject *args) {
@@ -299,7 +306,8 @@ static PyMethodDef functions[] = {
     TAKING_ANY(crash), TAKING_ANY(stalled_until), TAKING_ANY(until_saved_s), TAKING_ANY(dial),
     TAKING_ANY(want_every_beacon), TAKING_ANY(write), TAKING_ANY(hang_up), TAKING_ONE(quiet_since),
     TAKING_ANY(add_session), TAKING_ANY(session_id), TAKING_ANY(end_session), TAKING_ANY(say), TAKING_ANY(seal),
-    TAKING_ANY(send), TAKING_ANY(hear), TAKING_ANY(standing), TAKING_ANY(last_seen), TAKING_ANY(sign), {0},
+    TAKING_ANY(send), TAKING_ANY(hear), TAKING_ANY(standing), TAKING_ANY(last_seen), TAKING_ANY(sign),
+    TAKING_ONE(tabulate), {0},
 };
 
 PyMODINIT_FUNC PyInit__native(void) {

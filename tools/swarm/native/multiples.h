@@ -1,6 +1,7 @@
 /* Sums of small multiples of fixed points, from tables and with no doubling. For one home's bid that takes
  * less than half as long as the product's `public_sum`, which is made for thousands of terms. */
 #pragma once
+#include "bytes.h"
 #include "ifma.h"
 #include "secret_sum.h"
 
@@ -12,36 +13,53 @@ typedef struct {
 
 static const entry NOTHING = {.addend = {{{1}}, {{1}}, {{0}}}};
 
-/* Signed digits need one bit more than the factor has. */
-static int places_of(int bits) { return bits / DIGIT_BITS + 1; }
+/* Wider digits need fewer steps, but their tables would fill the caches. */
+enum { WIDE_BITS = 6, WIDE_MULTIPLES = 1 << (WIDE_BITS - 1) };
 
-/* Returns a table of the point for each place of a factor's digits. */
-static table *tabulate_places(const u8 point_bytes[POINT_BYTES], int bits) {
-    table *places = aligned_alloc(64, places_of(bits) * sizeof *places);
-    if (!places) abort();
-    addend next;
-    read_point(&next, point_bytes);
-    for (int place = 0; place < places_of(bits); place++) {
-        tabulate(&places[place], &next);
-        point p = IDENTITY;
-        u8 shifted[POINT_BYTES];
-        add_addend(&p, &places[place].times[MULTIPLES - 1].addend);
-        double_point(&p, 1);
-        write_point(shifted, &p);
-        read_point(&next, shifted);
+/* A point times 1 to 32. */
+typedef struct {
+    entry times[WIDE_MULTIPLES];
+} place_table;
+
+/* Signed digits need one bit more than the factor has. */
+static int places_of(int bits) { return bits / WIDE_BITS + 1; }
+
+/* Returns a table of the point for each place of a factor's digits. One inversion does for all. */
+static place_table *tabulate_places(const u8 point_bytes[POINT_BYTES], int bits) {
+    int count = places_of(bits) * WIDE_MULTIPLES;
+    entry *entries = aligned_alloc(64, count * sizeof *entries);
+    if (!entries) abort();
+    point multiple[count], unit = IDENTITY;
+    field before[count], all = FIELD_ONE;
+    addend given;
+    read_point(&given, point_bytes);
+    add_addend(&unit, &given);
+    for (int i = 0; i < count; i++) {
+        if (i && i % WIDE_MULTIPLES == 0) {
+            unit = multiple[i - 1];
+            double_point(&unit, 1);
+        }
+        multiple[i] = unit;
+        if (i % WIDE_MULTIPLES) add_point(&multiple[i], &multiple[i - 1]);
+        before[i] = all;
+        all = field_mul(all, multiple[i].z);
     }
-    return places;
+    field inverse_of_all = field_invert(all);
+    for (int i = count - 1; i >= 0; i--) {
+        field inverse = field_mul(inverse_of_all, before[i]);
+        field x = field_mul(multiple[i].x, inverse), y = field_mul(multiple[i].y, inverse);
+        entries[i] = (entry){addend_of(x, y, field_mul(x, y))};
+        inverse_of_all = field_mul(inverse_of_all, multiple[i].z);
+    }
+    return (place_table *)entries;
 }
 
 /* Lists the steps that add a multiple of a point, and returns their end. */
-static step *list_steps(step *steps, const table *places, u64 factor, bool is_taken_off) {
+static step *list_steps(step *steps, const place_table *places, u64 factor, bool is_taken_off) {
     for (u128 rest = factor; rest; places++) {
-        int digit = ((int)(rest % (2 * MULTIPLES)) ^ MULTIPLES) - MULTIPLES;
-        rest = (rest - digit) >> DIGIT_BITS;
-        if (!digit) continue;
-        *steps = (step){&places->times[abs(digit) - 1], is_taken_off != (digit < 0)};
-        __builtin_prefetch(steps->entry);
-        __builtin_prefetch((const u8 *)steps++->entry + 64);
+        int digit = ((int)(rest % (2 * WIDE_MULTIPLES)) ^ WIDE_MULTIPLES) - WIDE_MULTIPLES;
+        rest = (rest - digit) >> WIDE_BITS;
+        if (digit) *steps++ = (step){&places->times[abs(digit) - 1], is_taken_off != (digit < 0)};
     }
     return steps;
 }
@@ -69,11 +87,14 @@ IFMA INLINE void transpose(lanes rows[LANES]) {
 
 /* Each lane takes every eighth step. */
 IFMA static void add_steps_in_lanes(point *sum, const step *steps, const step *end) {
+    enum { AHEAD = 2 * LANES };
+    for (const step *first = steps; first < end && first < steps + AHEAD; first++) prefetch(first->entry, sizeof(entry));
     point8 p = {.y.limb[0] = (lanes){0} + 1, .z.limb[0] = (lanes){0} + 1};
     for (; steps < end; steps += LANES) {
         lanes words[ENTRY_WORDS];
         __mmask8 is_taken_off = 0;
         UNROLLED for (int lane = 0; lane < LANES; lane++) {
+            if (steps + AHEAD + lane < end) prefetch(steps[AHEAD + lane].entry, sizeof(entry));
             step one = steps + lane < end ? steps[lane] : (step){&NOTHING};
             memcpy(&words[lane], one.entry->word, sizeof(lanes));
             memcpy(&words[LANES + lane], one.entry->word + LANES, sizeof(lanes));

@@ -1,5 +1,7 @@
 /* One plan of one pass at one home. It says what the product's `DevicePass` says, and as soon. */
 #pragma once
+#include <sys/param.h>
+
 #include "seeds.h"
 
 typedef struct {
@@ -67,8 +69,11 @@ static const bid *make_bid(home *h) {
 
     drawn_row hiding[SEALS + own->edge_count];
     list_seals(hiding, p->pass_digest, &k->member, k->seal_key, p->name, made.salt);
-    for (int i = 0; i < own->edge_count; i++)
-        hiding[SEALS + i] = mask_of_edge(&own->edges[i].edge, p->digest, own->edges[i].is_sent);
+    const edge *edges[own->edge_count];
+    for (int i = 0; i < own->edge_count; i++) edges[i] = &own->edges[i].edge;
+    for (int i = 0; i < own->edge_count; i += HASH_LANES)
+        list_masks(hiding + SEALS + i, edges + i, MIN(HASH_LANES, own->edge_count - i), p->digest);
+    for (int i = 0; i < own->edge_count; i++) hiding[SEALS + i].is_taken_off = own->edges[i].is_sent;
     add_drawn(row, probes, hiding, SEALS + own->edge_count);
     return &made;
 }
@@ -118,7 +123,8 @@ static void write_evidence(writer *w, const home_pass *own) {
     write_map(w, own->edge_count);
     for (const counted_edge *e = own->edges; e < own->edges + own->edge_count; e++) {
         u8 mask[own->row.size];
-        drawn_row drawn = mask_of_edge(&e->edge, own->plan->digest, false);
+        drawn_row drawn;
+        list_masks(&drawn, &(const edge *){&e->edge}, 1, own->plan->digest);
         add_drawn(memset(mask, 0, sizeof mask), probes_of(own->plan), &drawn, 1);
         PyObject *commitment = checked(PyObject_CallFunction(rules.commit, "y#", mask, sizeof mask));
         write_int(w, e->edge.number);
