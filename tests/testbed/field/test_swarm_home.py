@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from hushgrid.consensus.masks import SecretEdge, edge_number, hash_of
+from hushgrid.consensus.masks import SecretEdge, edge_number, hash_of, next_seed
 from hushgrid.consensus.members import members_of, seal_of
 from hushgrid.consensus.plan import Role
 from hushgrid.consensus.salts import salt_of
@@ -127,6 +127,19 @@ def test_it_reports_its_seeds_once_it_has_all_and_repeats_one_that_a_neighbour_l
 
     assert seed == (1, m.Seed(PREPARATION, bench.edges[1].seed))
     assert (again.exchange, again.sent) == (bench.ready.exchange, bench.ready.sent)
+
+
+def test_it_goes_on_from_its_last_seeds_except_with_the_neighbours_that_it_is_told_of() -> None:
+    bench = Bench()
+    prepare = m.Prepare(2**62, bench.fleet.version, [], 0.0, follows=PREPARATION, fresh=[0, 5])
+
+    ((neighbour, new),) = bench.answers(prepare)
+    ((_, ready),) = bench.answers(m.Seed(2**62, bytes(32)), sender=5)
+
+    kept = [hash_of(next_seed(edge.seed, 2**62)) for edge in bench.edges[1:]]
+    assert neighbour == 0 and ready.sent == {0: hash_of(new.seed), 1: kept[0]}
+    assert ready.heard == dict(zip([*INTO, 5], [*kept[1:], hash_of(bytes(32))], strict=True))
+    assert bench.begin() == [(CELL, m.Refusal(PLAN, "not_prepared"))]
 
 
 @pytest.mark.parametrize(("rating_kw", "first_kw"), [(100.0, 7.25), (20.0, -3.125), (500.0, 500.0)])
