@@ -1,0 +1,62 @@
+"""A lost record costs its home one round trip, and no answer is sent while others may still lack theirs."""
+
+import pytest
+
+from hushgrid.protocol import messages as m
+from hushgrid.protocol.device.jobs import FollowRecord
+from hushgrid.protocol.timeouts import FIRST_RESEND_S, QUEUE_S_A_HOST
+from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street
+
+SERVER = "coordinator"
+
+
+def losing(street, kind, times):
+    """Returns those that it has kept from the home."""
+    lost = []
+
+    def lose(receiver, said):
+        is_hit = receiver.number == A_HOME and len(lost) < times and getattr(said, "records", True)
+        return lost.append(said) if is_hit else said
+
+    street.alter_by_receiver(SERVER, kind, lose)
+    return lost
+
+
+def acted_late_s(street) -> float:
+    """Returns how long after the first host the home acted."""
+    assert street.outcome() == (set(), {})
+    acts = {act.host: act.setpoints.acted_at.max() for act in street.cluster.acts if act.setpoints.hash}
+    return acts[A_HOME] - min(acts.values())
+
+
+@pytest.mark.parametrize(("commits", "notices"), [(1, 0), (1, 2), (6, 0)])
+def test_a_home_that_loses_its_record_need_not_wait_for_the_others_answers(commits, notices):
+    street = Street()
+    street.delay("host", 2.0, m.Acted)
+    lost = losing(street, m.Commit, commits), losing(street, m.Committed, notices)
+    assert acted_late_s(street) < 0.05
+    assert [*map(len, lost)] == [commits, notices]
+
+
+def test_a_home_that_skips_the_notices_as_earlier_releases_do_gets_a_repeat():
+    street = Street()
+    losing(street, m.Commit, 1)
+    losing(street, m.Committed, 3)
+    assert FIRST_RESEND_S < acted_late_s(street) < 2 * FIRST_RESEND_S
+
+
+def test_homes_act_at_once_and_answer_later_and_date_their_acts():
+    street, answers = Street(), []
+    street.alter("host", m.Acted, lambda said: answers.append(said) or said)
+    assert acted_late_s(street) < 0.01
+    held_s = [said.acted_ago_s for said in answers if said.next_interval == 1]
+    assert held_s == [pytest.approx(QUEUE_S_A_HOST * (GENERATORS + HOMES), abs=0.004)] * (GENERATORS + HOMES)
+
+
+def test_repeats_that_come_while_a_home_is_busy_with_its_record_get_one_answer():
+    street, answers, sent = Street(), [], []
+    street.slow_job(A_HOME, FollowRecord, 1.5)
+    street.alter(A_HOME, m.Acted, lambda said: answers.append(said.next_interval) or said)
+    street.alter_by_receiver(SERVER, m.Commit, lambda peer, said: sent.append(peer.number) or said)
+    assert acted_late_s(street) == pytest.approx(1.5, abs=0.05)
+    assert sent.count(A_HOME) > 3 and answers.count(1) == 1
