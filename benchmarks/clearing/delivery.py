@@ -30,7 +30,7 @@ LOSS = 0.01
 FAR, SLOW = range(1, HOMES, 50), range(2, HOMES, 100)
 FAR_S, NEAR_S, SYNC_S = 0.3, 0.01, 1.5
 """The first two are each way."""
-SENDING_S = 1e-5
+SENDING_S = 2e-5
 """Of each message, on its way through the concentrator and the broker."""
 _PLAYED_S = 4.0
 

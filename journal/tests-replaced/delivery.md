@@ -1,0 +1,14 @@
+# Tests changed with the notices behind a record
+
+[The design](../design/delivery.md) no longer tells a lost record from silence, so `test_wait.py` became `test_broadcast.py`.
+
+| test | what changed |
+|---|---|
+| The missing are late a quarter of the time after nearly all have replied | The rule is now 0.15 s after that, and the test pins it as closely |
+| Stragglers have a patience at most; one host can't move that time | Gone with the quarter. No reply enters the length of the wait any more |
+| Laggards are no crowd | Gone. Far hosts count like the others, since only a lost answer now waits for this rule |
+| A record reaches every home in one far trip | Unchanged. Its homes now ask, and a notice takes as long to send as a record |
+| A queue that moves gets no copies | The same limit. A home has four messages for one, and each takes a quarter as long, so the queue takes the same 5 s |
+| A crowd that is dead gets single copies | Stricter: the others act within one far trip, and not within 3 s |
+
+`timing/test_delivery.py` is new. It loses records and notices between the product's own cell and homes.
