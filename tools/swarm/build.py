@@ -49,7 +49,7 @@ def _compile(path: Path) -> None:
     command += [f"-I{sysconfig.get_path('include')}", f"-I{_PROOFS_SOURCES}", str(_SOURCES / "module.c")]
     try:
         path.parent.mkdir(exist_ok=True)
-        subprocess.run([*command, "-lssl", "-lcrypto", "-lm"], capture_output=True, text=True, check=True)
+        subprocess.run([*command, "-lcrypto", "-lm"], capture_output=True, text=True, check=True)
     except (OSError, subprocess.CalledProcessError) as error:
         raise BadInput(
             "the swarm can't be built. It needs Linux, a C compiler, and the headers of Python and OpenSSL "

@@ -68,7 +68,6 @@ class Swarm:
         self.cell_after = lru_cache(maxsize=32)(self._cell_after)
         self._lasting: list[Lasting] = []
         """By seat, as the homes are."""
-        native.trust(roster.broker_authority)
         native.start(len(homes), self._rules)
         for each in roster.cells:
             cell = self._cell_of(open_directory(each.directory, self._authority))

@@ -17,6 +17,5 @@ class CellRoster(msgspec.Struct, frozen=True):
 
 class Roster(msgspec.Struct, frozen=True):
     authority: bytes
-    broker_authority: bytes
-    """Both are certificates."""
+    """Its certificate."""
     cells: list[CellRoster]

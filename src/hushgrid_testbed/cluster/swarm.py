@@ -76,13 +76,13 @@ def write_rosters(homes: Mapping[Path, list[int]], authority: Authority, directo
     """Writes each file's homes. It takes only the authority's key, so a machine can make its own."""
     access, numbers = BrokerAccess(authority), [*chain(*homes.values())]
     enrolled = dict(zip(numbers, map_in_forks(partial(_enrol, authority, access), numbers), strict=True))
-    authorities = [each.certificate.public_bytes(Encoding.DER) for each in (authority, access.authority)]
+    certificate = authority.certificate.public_bytes(Encoding.DER)
     for path, own in homes.items():
         cells = dict[int, list[Enrolled]]()
         for number in own:
             cells.setdefault(directory.fleet.cell_of(number), []).append(enrolled[number])
         rosters = [CellRoster(directory.for_hosts(cell), cells[cell]) for cell in sorted(cells)]
-        path.write_bytes(msgspec.msgpack.encode(Roster(authorities[0], authorities[1], rosters)))
+        path.write_bytes(msgspec.msgpack.encode(Roster(certificate, rosters)))
 
 
 def _processes_for(homes: int) -> int:

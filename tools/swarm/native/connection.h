@@ -75,7 +75,7 @@ static void send_unsent(connection *c) {
 /* The bytes are lost unless the connection is open. */
 static void write_plain(connection *c, const void *data, size_t size) {
     if (c->phase != OPEN) return;
-    seal_records(&c->tls, &c->unsent, data, size);
+    seal_records(&c->tls, &c->unsent, APPLICATION_DATA, data, size);
     if (!c->is_blocked) send_unsent(c);
 }
 
@@ -95,17 +95,18 @@ static ssize_t receive(int socket, u8 *into, size_t room, double *came_at) {
 /* Goes on with the handshake, or adds to `received`. Returns why the connection has failed, or NULL. */
 static const char *read_some(connection *c, double *came_at) {
     static u8 chunk[1 << 16];
-    if (c->phase != SHAKING_HANDS) {
-        ssize_t size = receive(c->socket, chunk, sizeof chunk, came_at);
-        if (size < 0) return errno == EAGAIN ? NULL : strerror(errno);
-        if (size == 0) return "it hung up";
-        if (c->phase == OPEN) {
-            append(&c->sealed, chunk, size);
-            return open_records(&c->tls, &c->sealed, &c->received) ? NULL : "a TLS record is forged";
-        }
+    ssize_t size = receive(c->socket, chunk, sizeof chunk, came_at);
+    if (size < 0) return errno == EAGAIN ? NULL : strerror(errno);
+    if (size == 0) return "it hung up";
+    if (c->phase == AWAITING_GREETING) {
         if (chunk[size - 1] != '\n') return NULL;
+        say_hello(&c->tls, &c->unsent);
+    } else {
+        append(&c->sealed, chunk, size);
+        if (c->phase == OPEN) return open_records(&c->tls, &c->sealed, &c->received) ? NULL : "a TLS record is forged";
+        if (!shake_hands(&c->tls, &c->sealed, &c->unsent)) return "the TLS handshake failed";
     }
-    progress handshake = shake_hands(&c->tls, c->socket);
-    c->phase = handshake == AGREED ? OPEN : SHAKING_HANDS;
-    return handshake == FAILED ? "the TLS handshake failed" : NULL;
+    c->phase = c->tls.handshake ? SHAKING_HANDS : OPEN;
+    if (c->unsent.size) send_unsent(c);
+    return NULL;
 }

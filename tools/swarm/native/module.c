@@ -35,13 +35,6 @@ static PyObject *py_use_huge_pages(PyObject *self, PyObject *nothing) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_trust(PyObject *self, PyObject *certificate) {
-    piece authority;
-    if (!to_piece(certificate, &authority)) return NULL;
-    if (!start_tls(authority.data, authority.size)) return PyErr_Format(PyExc_ValueError, "not a certificate");
-    Py_RETURN_NONE;
-}
-
 static PyObject *py_start(PyObject *self, PyObject *args) {
     PyObject *source;
     if (!PyArg_ParseTuple(args, "iO", &seats, &source)) return NULL;
@@ -300,7 +293,7 @@ static PyObject *py_sign(PyObject *self, PyObject *args) {
 #define TAKING_ANY(name) {#name, py_##name, METH_VARARGS, NULL}
 
 static PyMethodDef functions[] = {
-    TAKING_ANY(use_huge_pages), TAKING_ONE(trust), TAKING_ANY(start), TAKING_ONE(play), TAKING_ANY(take_waits),
+    TAKING_ANY(use_huge_pages), TAKING_ANY(start), TAKING_ONE(play), TAKING_ANY(take_waits),
     TAKING_ONE(keep_portable), TAKING_ONE(view_cell), TAKING_ONE(view_graph), TAKING_ONE(view_plan),
     TAKING_ONE(view_excerpt), TAKING_ANY(install), TAKING_ANY(give_keys), TAKING_ANY(adopt), TAKING_ANY(boot),
     TAKING_ANY(crash), TAKING_ANY(stalled_until), TAKING_ANY(until_saved_s), TAKING_ANY(dial),
