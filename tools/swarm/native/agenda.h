@@ -66,4 +66,6 @@ static booking take_next(agenda *a) {
 enum { LONGEST_COUNTED_MS = 4000 };
 typedef u32 waits[LONGEST_COUNTED_MS + 1];
 
-static void count_wait(waits counted, double seconds) { counted[(int)fmin(fmax(1000 * seconds, 0), LONGEST_COUNTED_MS)]++; }
+static void count_wait(waits counted, double seconds) {
+    counted[(int)fmin(fmax(1000 * seconds, 0), LONGEST_COUNTED_MS)]++;
+}

@@ -170,7 +170,8 @@ static void add_drawn(u8 *row, int probes, const drawn_row *rows, int count) {
         tally_add(&blinding[each->is_taken_off], random + 2 * probes, DRAW_WORDS);
     }
     u8 sum[row_bytes(probes)];
-    for (int k = 0; k < probes; k++) memcpy(sum + CELL_BYTES * k, &(u128){((u128)high[k] << HALF_BITS) + low[k]}, CELL_BYTES);
+    for (int k = 0; k < probes; k++)
+        memcpy(sum + CELL_BYTES * k, &(u128){((u128)high[k] << HALF_BITS) + low[k]}, CELL_BYTES);
     scalar net = signed_tally_mod_q(&(signed_tally){blinding[0], blinding[1]});
     memcpy(sum + CELL_BYTES * probes, &net, SCALAR_BYTES);
     add_row(row, sum, probes, false);
@@ -186,8 +187,8 @@ static void write_salt(u8 salt[SALT_BYTES], const u8 *input, int probes, const u
 }
 
 /* As `members.seal_of`: one seal under the key and the cell's name, and one under those and the salt. */
-static void list_seals(drawn_row seals[SEALS], const u8 pass[HASH_BYTES], const member *who, const u8 seal_key[KEY_BYTES],
-                       piece name, const u8 salt[SALT_BYTES]) {
+static void list_seals(drawn_row seals[SEALS], const u8 pass[HASH_BYTES], const member *who,
+                       const u8 seal_key[KEY_BYTES], piece name, const u8 salt[SALT_BYTES]) {
     u8 joined[KEY_BYTES + name.size + SALT_BYTES];
     memcpy(mempcpy(mempcpy(joined, seal_key, KEY_BYTES), name.data, name.size), salt, SALT_BYTES);
     for (int is_salted = 0; is_salted < SEALS; is_salted++) {

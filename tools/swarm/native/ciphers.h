@@ -55,7 +55,8 @@ static void blake2s_block(u32 state[8], const u8 block[HASH_BLOCK_BYTES], u32 ha
     v[14] ^= -is_last;
     for (int round = 0; round < 10; round++) {
         UNROLLED for (int step = 0; step < 16; step++) {
-            int a = step / 2 % 4, skew = step / 8, b = 4 + (a + skew) % 4, c = 8 + (a + 2 * skew) % 4, d = 12 + (a + 3 * skew) % 4;
+            int a = step / 2 % 4, skew = step / 8, b = 4 + (a + skew) % 4, c = 8 + (a + 2 * skew) % 4,
+                d = 12 + (a + 3 * skew) % 4;
             int digit = ORDER[round][step], first = step % 2 ? 8 : 16, second = step % 2 ? 7 : 12;
             v[d] ^= v[a] += v[b] + words[digit % 16 + 9 * (digit >> 6)];
             v[d] = v[d] >> first | v[d] << (32 - first);

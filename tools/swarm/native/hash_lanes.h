@@ -19,14 +19,16 @@ static void compress_lanes(hash_word state[8], hash_word w[16]) {
         0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
         0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
     };
-    hash_word a = state[0], b = state[1], c = state[2], d = state[3], e = state[4], f = state[5], g = state[6], h = state[7];
+    hash_word a = state[0], b = state[1], c = state[2], d = state[3], e = state[4], f = state[5], g = state[6],
+              h = state[7];
     for (int first = 0; first < 64; first += 16) {
         UNROLLED for (int i = 0; i < 16; i++) {
             hash_word far = w[(i + 1) % 16], near = w[(i + 14) % 16];
             if (first)
                 w[i] += (TURNED(far, 7) ^ TURNED(far, 18) ^ far >> 3) + w[(i + 9) % 16] +
                         (TURNED(near, 17) ^ TURNED(near, 19) ^ near >> 10);
-            hash_word one = h + (TURNED(e, 6) ^ TURNED(e, 11) ^ TURNED(e, 25)) + ((e & f) ^ (~e & g)) + K[first + i] + w[i];
+            hash_word one =
+                h + (TURNED(e, 6) ^ TURNED(e, 11) ^ TURNED(e, 25)) + ((e & f) ^ (~e & g)) + K[first + i] + w[i];
             hash_word two = (TURNED(a, 2) ^ TURNED(a, 13) ^ TURNED(a, 22)) + ((a & b) ^ (a & c) ^ (b & c));
             h = g, g = f, f = e, e = d + one, d = c, c = b, b = a, a = one + two;
         }

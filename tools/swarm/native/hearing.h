@@ -36,7 +36,8 @@ static void hear_frame(home *h, int peer, piece frame) {
     piece tag = read_tag(&r);
     size_t start_bytes = 2; /* of the array, and of the protocol's number */
     if (peer >= 0) {
-        if (IS_TEXT(tag, "Branch")) return hear_branch(h, (piece){(u8 *)frame.data + start_bytes, frame.size - start_bytes});
+        if (IS_TEXT(tag, "Branch"))
+            return hear_branch(h, (piece){(u8 *)frame.data + start_bytes, frame.size - start_bytes});
         if (IS_TEXT(tag, "Seed")) return hear_seed(h, peer, r);
         if (IS_TEXT(tag, "Ratio")) return hear_ratio(h, frame);
     } else {
@@ -100,7 +101,8 @@ static void read_home(home *h, double now) {
     c->received = (bytes){0};
     operation op;
     size_t at = 0, size;
-    while (c->phase == OPEN && at < received.size && (size = read_operation(&op, received.data + at, received.size - at))) {
+    while (c->phase == OPEN && at < received.size &&
+           (size = read_operation(&op, received.data + at, received.size - at))) {
         at += size;
         if (op.kind == MESSAGE) {
             count_wait(unread_packets, now - came_at);

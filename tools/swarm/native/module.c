@@ -7,7 +7,7 @@
 #include "hearing.h"
 
 enum { AT_A_TURN = 32, WORK_AT_A_TURN = 4 }; /* so that no kind of task holds up another */
-#define NAP_S 0.004                          /* when it is idle, since waking for each packet costs more than the packet */
+#define NAP_S 0.004 /* when it is idle, since waking for each packet costs more than the packet */
 
 static int seats;
 
@@ -309,7 +309,8 @@ PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (!module || PyModule_AddIntMacro(module, FRAME) || PyModule_AddIntMacro(module, PACKET) ||
         PyModule_AddIntMacro(module, BEACON) || PyModule_AddIntMacro(module, OPENED) ||
-        PyModule_AddIntMacro(module, PONG) || PyModule_AddIntMacro(module, LOST) || PyModule_AddIntMacro(module, UNSENT))
+        PyModule_AddIntMacro(module, PONG) || PyModule_AddIntMacro(module, LOST) ||
+        PyModule_AddIntMacro(module, UNSENT))
         return NULL;
     return module;
 }

@@ -88,7 +88,8 @@ IFMA INLINE void transpose(lanes rows[LANES]) {
 /* Each lane takes every eighth step. */
 IFMA static void add_steps_in_lanes(point *sum, const step *steps, const step *end) {
     enum { AHEAD = 2 * LANES };
-    for (const step *first = steps; first < end && first < steps + AHEAD; first++) prefetch(first->entry, sizeof(entry));
+    for (const step *first = steps; first < end && first < steps + AHEAD; first++)
+        prefetch(first->entry, sizeof(entry));
     point8 p = {.y.limb[0] = (lanes){0} + 1, .z.limb[0] = (lanes){0} + 1};
     for (; steps < end; steps += LANES) {
         lanes words[ENTRY_WORDS];

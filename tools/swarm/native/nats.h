@@ -16,7 +16,8 @@ static bool is_a_concentrator(int peer) { return peer < 0 && ~peer % 2; }
 
 static u8 *write_name(u8 *out, int peer) {
     if (peer >= 0) return write_number(WRITE_TEXT(out, "host-"), peer);
-    return write_number(is_a_concentrator(peer) ? WRITE_TEXT(out, "concentrator-") : WRITE_TEXT(out, "coordinator-"), ~peer / 2);
+    return write_number(is_a_concentrator(peer) ? WRITE_TEXT(out, "concentrator-") : WRITE_TEXT(out, "coordinator-"),
+                        ~peer / 2);
 }
 
 static int read_name(const char *name) {

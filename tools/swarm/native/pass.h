@@ -111,8 +111,8 @@ static void write_own_branch(writer *w, const home *h, bool is_signed) {
     u8 row_hash[HASH_BYTES], signature[SIGNATURE_BYTES];
     sha256(row_hash, PIECES({sum, own->row.size}));
     sign_openly(signature, h->keys.signing_key, h->keys.public_key,
-                PIECES(rules.signature_context, {"hushgrid branch \x93\xc4\x20", 19}, {own->plan->digest, HASH_BYTES}, hosts,
-                       {"\xc4\x20", 2}, {row_hash, HASH_BYTES}));
+                PIECES(rules.signature_context, {"hushgrid branch \x93\xc4\x20", 19}, {own->plan->digest, HASH_BYTES},
+                       hosts, {"\xc4\x20", 2}, {row_hash, HASH_BYTES}));
     write_array(w, 2);
     write_bytes(w, signature, sizeof signature);
     write_bytes(w, h->certificate.data, h->certificate.size);

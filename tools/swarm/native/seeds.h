@@ -118,7 +118,8 @@ static exchange *begin_exchange(home *h, int server, int64_t preparation, const 
     for (int i = 0; i < count; i++) {
         edge_end end = g->ends[g->first_end[host] + i];
         u64 number = end.is_sent ? (u64)host << 24 | end.neighbour : (u64)end.neighbour << 24 | host;
-        const edge *old = last && !has_number(fresh, end.neighbour) ? held_edge(last, end.neighbour, end.is_sent) : NULL;
+        const edge *old =
+            last && !has_number(fresh, end.neighbour) ? held_edge(last, end.neighbour, end.is_sent) : NULL;
         drawn_edge *e = &x->edges[i];
         *e = (drawn_edge){{number, end.layer}, end.is_sent, old || end.is_sent, end.neighbour};
         x->lacking += !e->is_held;

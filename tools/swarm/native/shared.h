@@ -148,8 +148,8 @@ static void let_go(void *any) {
 
 static PyObject *py_view_cell(PyObject *self, PyObject *source) {
     cell filled = {
-        INTEGER(version), INTEGER(hosts), NUMBER(ratio_within_s), ARRAY(host_numbers), ARRAY(has_homes), ARRAY(takes_any),
-        OBJECT(graph), OBJECT(plan), OBJECT(excerpt), OBJECT(own_price),
+        INTEGER(version), INTEGER(hosts), NUMBER(ratio_within_s), ARRAY(host_numbers), ARRAY(has_homes),
+        ARRAY(takes_any), OBJECT(graph),  OBJECT(plan),           OBJECT(excerpt),     OBJECT(own_price),
     };
     return handle_of(&filled, sizeof filled, source);
 }

@@ -1,5 +1,5 @@
 /* A client's end of TLS 1.3, with X25519 and AES-128-GCM (RFC 8446). A broker does all its usual work, but the client
- * takes its certificate and its signature on trust. OpenSSL's own client was a third of what it cost to start a home. */
+ * takes its certificate and signature on trust. OpenSSL's client was a third of the cost of starting a home. */
 #pragma once
 #include "pack.h"
 
@@ -49,7 +49,8 @@ static void seal_records(tls *end, bytes *sealed, u8 kind, const u8 *plain, size
 /* Returns the size of the record that starts here, or zero if it is not yet whole. */
 static size_t whole_record(const bytes *sealed, size_t at) {
     size_t left = sealed->size - at;
-    size_t size = left < RECORD_HEADER_BYTES ? 0 : RECORD_HEADER_BYTES + (sealed->data[at + 3] << 8 | sealed->data[at + 4]);
+    size_t size =
+        left < RECORD_HEADER_BYTES ? 0 : RECORD_HEADER_BYTES + (sealed->data[at + 3] << 8 | sealed->data[at + 4]);
     return size <= left ? size : 0;
 }
 
@@ -58,7 +59,8 @@ static bool open_record(tls *end, u8 *record, size_t size, u8 kind, bytes *plain
     int text = size - RECORD_HEADER_BYTES - 1 - TAG_BYTES;
     u8 nonce[NONCE_BYTES];
     next_nonce(nonce, &end->receiving);
-    if (text < 0 || !open_packet(&aes128, end->receiving.key, nonce, record, RECORD_HEADER_BYTES, text + 1)) return false;
+    if (text < 0 || !open_packet(&aes128, end->receiving.key, nonce, record, RECORD_HEADER_BYTES, text + 1))
+        return false;
     if (record[RECORD_HEADER_BYTES + text] == kind) append(plain, record + RECORD_HEADER_BYTES, text);
     return true;
 }
