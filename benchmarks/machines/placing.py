@@ -2,6 +2,7 @@
 
 Servers go where `hushgrid init` would put them, but at other ports. Once the directory is made, each cell's
 concentrator moves to its first broker's machine, and its homes go there too if that machine takes any.
+Otherwise they stay at its site, if they can.
 """
 
 from collections import Counter
@@ -84,8 +85,11 @@ def with_homes(
     cell = np.array([*map(fleet.cell_of, range(fleet.hosts))], np.int32)
     home_cells, at_home = np.unique(cell[~generator]).tolist(), list[int]()
     for each in home_cells:
-        is_beside = at_broker[each] in for_homes
-        at_home.append(at_broker[each] if is_beside else _emptiest(machines, for_homes, at_home))
+        broker = at_broker[each]
+        at_its_site = [n for n in for_homes if machines[n].site == machines[broker].site]
+        at_home.append(
+            broker if broker in for_homes else _emptiest(machines, at_its_site or for_homes, at_home)
+        )
     process = np.zeros(fleet.agents, np.int32)
     is_swarms = with_the_swarm(process, cell, generator) > 0 if swarm else np.zeros_like(generator)
     placed = [for_homes[-1]]
