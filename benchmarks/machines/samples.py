@@ -8,12 +8,14 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from benchmarks.machines.logbook import append, entries
+from hushgrid.market.units import Floats
 from hushgrid_testbed.cluster.meter import children
 
 _EVERY_S = 0.1
@@ -23,7 +25,7 @@ _LEVEL = "resident_mb"
 Counters = Iterator[tuple[str, int]]
 
 
-class Samples(msgspec.Struct, frozen=True):
+class Samples(msgspec.Struct, dict=True):
     at: list[float]
     rises: dict[str, list[int]]
     """By counter: what it had gained at each sample since the one before."""
@@ -32,8 +34,13 @@ class Samples(msgspec.Struct, frozen=True):
     def between(self, counter: str, from_at: float, until: float) -> float:
         if counter not in self.rises:
             return 0.0
-        start, end = np.interp([from_at, until], self.at, np.cumsum(self.rises[counter]))
+        start, end = np.interp([from_at, until], *self._totals[counter])
         return float(end - start)
+
+    @cached_property
+    def _totals(self) -> dict[str, tuple[Floats, Floats]]:
+        at = np.array(self.at)
+        return {counter: (at, np.cumsum(rises, dtype=float)) for counter, rises in self.rises.items()}
 
 
 def keep_sampling(path: Path, names: Sequence[str], pid_of: Callable[[str], int | None]) -> None:

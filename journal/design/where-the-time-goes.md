@@ -21,8 +21,11 @@ On three machines, 20,000 homes were then played in two ways, for three interval
 | each has four cells: their brokers, concentrators and homes | 4.8 s | 0.46, 0.40, 0.35 | 1,320 |
 | one has the servers, and the other the homes | 9.0 s | 0.71, 0.63, 0.47 | 12,984 |
 
-The second also gives the servers only half of the cores, so it does not show the tunnels' cost alone. But it would need many more machines.
-**So a cell's homes are on the machine of its broker and concentrator,** and add their lines' delays themselves. No run here puts the homes' packets on a real network.
+The second also gives the servers only half of the cores, so we tried again with 50,000 homes on ten machines, at three sites. Together, five intervals took
+7.1 to 8.1 s. Apart, with six machines for the servers, the median took 44 s, up to 2% of the healthy homes were left out, and we stopped it after four.
+The two machines that we looked at were about 85% idle, and sent thousands of segments again each second. A tunnel's queue holds 2,000 packets, and a cell sends 2,500 at once.
+In a later run it dropped 5% of all that the brokers' machines sent.
+**So a cell's homes are on the machine of its broker and concentrator,** and add their lines' delays themselves. No run of 400,000 puts the homes' packets on a real network.
 
 | machines | cores each | each runs |
 |---|---|---|
@@ -84,3 +87,17 @@ the tunnels'. *Stolen* is what the hypervisor gave to others.
 
 **A wrong guess.** We expected trouble at the start, from the directory's size, the leader or the handshakes. There was none, with two cores a cell.
 We also expected the proofs' line to be the limit. It was not, with eight machines for each replica, and we did not try fewer.
+
+## Packets that are really lost
+
+Injected loss drops a message, and the next gets through. A real loss holds up all that follows on that connection, until TCP sends it again. So 10,000 homes
+were played on two machines of their own, with `--real-lines`, a real round trip of 60 ms and packets of 1,500 bytes. The servers had three machines of eight cores.
+The code was from between the two large runs. The tunnels' own drops, about 5% of what the brokers sent, come on top in both rows.
+
+| loss that was set, each way | intervals | median | slowest | healthy homes left out, in an interval | `check` |
+|---|---|---|---|---|---|
+| none | 4 | 4.9 s | 6.2 s | 0 to 20 | clean |
+| 1% | 10 | 5.1 s | 7.0 s | 0 to 23 | **promise 5 broken once** |
+
+All were fresh, and at least 99.76% of the healthy homes took part. But in one interval the 23 that were left out moved the price from 62.54 to 62.21, which `check` does not allow.
+They were ordinary homes, and none was far. We infer that a second or third resend by TCP outlasts a cell's patience.
