@@ -14,7 +14,7 @@ from tests.console.posting import BACK, FIRST, OUT, SECOND, alarms, back_up, gat
 from tests.console.support import HOMES, Site
 
 PERIOD_S = 300.0
-GAS = Unit("gas", "running", 3000.0, 2000.0, 900.0, 7)
+GAS = Unit("gas", "running", 3000.0, 2000.0, 700.0, 7)
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ import tomli_w
 from selenium.webdriver.support.select import Select
 
 from hushgrid_testbed.engine import Controller, Machine
-from tests.authority.enrolled import COORDINATOR, Enrolled, output_of
+from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid, output_of
 from tests.console.browser import open_browser
 from tests.console.support import answers, bearer
 from tests.devices.engines import registers
@@ -20,7 +20,7 @@ from tests.devices.support import MqttPeer, mosquitto
 from tests.pages.cooperative import signed_in, start_with_a_console
 from tests.support import eventually, free_port
 
-PERIOD_S, RAMP_KW_PER_MIN = 2, 900
+PERIOD_S, RAMP_KW_PER_MIN = 2, 600
 ENGINE = {
     "kind": "generator",
     "max_kw": 90,
@@ -120,13 +120,21 @@ def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_p
         page.shows("#generators tr:nth-child(2)", "Mill Lane", "out", "Bring back")
         page.shows("#units tbody tr:nth-child(1)", "gas", "off", "0.0 kW")
         first, end = outage["first_interval"], outage["out_interval"]
-        lines = [station.get(f"schedule/{n}")["generators"].get(str(GAS)) for n in range(first - 1, end + 1)]
-        assert lines[0] == -90 and lines[-1] is None and lines[:-1] == sorted(lines[:-1])
-        assert -90 < lines[1] <= -60 and all(
-            later - earlier <= 30.01 for earlier, later in pairwise(lines[:-1])
-        )
+        records = {n: station.get(f"schedule/{n}") for n in range(first - 4, end + 1)}
+        lines = {n: it["generators"].get(str(GAS)) for n, it in records.items() if it["status"] == "fresh"}
+        assert {kw for n, kw in lines.items() if n < first} <= {-90, None} and GAS in records[end][
+            "generators_out"
+        ]
+        ramp = [
+            (first - 1, -90),
+            *((n, kw) for n, kw in lines.items() if first <= n < end and kw is not None),
+        ]
+        assert all(0 <= kw - before <= 20.01 * (n - at) for (at, before), (n, kw) in pairwise(ramp))
+        assert any(-90 < kw < 0 for _, kw in ramp)
         assert (len(machine.started_at), len(machine.stopped_at)) == (1, 1)
 
+        status = station.market.machine("host-2") / "home.toml", "--status"
+        eventually(lambda: "The operator has taken this generator out" in hushgrid("home", *status)[1])
         order(page, "Bring back")
         page.shows("#units tbody tr:nth-child(1)", "gas", "running")
         eventually(lambda: machine.output_kw > 40)

@@ -19,6 +19,8 @@ from hushgrid.protocol.messages import Unit
 _HEARD_WITHIN_S = 30.0
 """A host reports every 5 s."""
 _MOST_DAYS_AHEAD = 366
+_RAMP_SLACK = 1.25
+"""A unit whose readings are a minute old is bid down by only four fifths of its ramp."""
 
 
 class GeneratorOrder(Body):
@@ -144,7 +146,7 @@ def _ramp_intervals(board: Board, agent: int) -> int:
     if heard is None or not heard.units:
         return 0
     period_s = board.timetable.period_s or NOMINAL_PERIOD_S
-    return 1 + math.ceil(max(unit.ramp_down_s for unit in heard.units) / period_s)
+    return 1 + math.ceil(_RAMP_SLACK * max(unit.ramp_down_s for unit in heard.units) / period_s)
 
 
 def _shown(board: Board, outage: Outage, is_recorded: bool) -> PlannedOutage:

@@ -78,6 +78,8 @@ def with_a_record(record: Record, fault: Contradiction | None, agents: Index, is
     """The newest gives no fresh setpoint, and the next is not yet overdue."""
     if fault:
         return f"This home refused the operator's record ({fault.replace('_', ' ')}). Tell the board."
+    if record.controls and any(agent in record.controls.generators_out for agent in agents.tolist()):
+        return "The operator has taken this generator out."
     if record.status == "stale":
         why = _WHY_STALE.get(record.reason or "", str(record.reason))
         return f"The market found no price for anybody, because {why}."
