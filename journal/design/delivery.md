@@ -2,34 +2,74 @@
 
 ## The problem
 
-Of 400,000 homes, 8,000 are 0.3 s away. With 1% of messages lost, 80 of them lose the record in every interval, and a repeat that waits for
-their silence comes too late. The rule for repeats had a third, a spread, a rush, a crowd and a queue, with five constants of its own.
+The aim is 0.7 s from the commit to the last healthy home's act. A far home needs 0.4 s of that: 0.1 s for the signature, the append and the
+way to its cell, and 0.3 s for its line. With 1% of messages lost, 4,000 homes of 400,000 lose the record in every interval.
+
+At 134c14e6 the last act came after 1.5 to 3 s at 50,000 homes. `python -m benchmarks.field.last_acts RUN` names the last homes of a run.
+They were neither far nor slow. They were ordinary homes whose record had been lost, and a loss was told from silence. This is one
+cell of a run of 20,000 homes on 14 cores, with timers in its `Delivery`:
+
+| seconds after the commit | the cell | its CPU so far |
+|---|---|---|
+| 0.10 | gets the record | |
+| 0.24 | has sent 2,500 `Commit`s, and reads the first answer | 98 ms |
+| 0.74 | has seven eighths of the answers | 227 ms |
+| 0.96 | has waited a quarter longer, and sends 102 homes three more copies | 242 ms |
+
+So the last home waited for all the others' answers, which cost more than their records, and then for a quarter of that time again.
+Any slow process stretched both. From 76 to 841 homes of a cell also passed for far, since their trips were timed in a queue.
+
+My wrong guess was the leader's hand-over. A record of 400,000 homes has 16 kB. The leader parses it in 6 ms, and a concentrator cuts its
+cell's excerpt in 2 ms. There is nothing worth preparing before the record exists: `Delivery` takes 3 µs to make a home's `Commit`.
 
 ## The options
 
-`python -m benchmarks.clearing.delivery 480` plays the product's `Delivery` in virtual time, for three fleets of 160 cells. Its homes
-are a model. CPU is that of `Delivery` alone, on a busy machine.
+`python -m benchmarks.alternatives.fan_out` times a real broker with 2,500 TLS connections. These are medians of nine rounds, on a busy machine.
 
-| | last act in each fleet | `Commit`s a home | CPU a home |
-|---|---|---|---|
-| before | 0.46, 0.75, 0.75 s | 1.10 | 10 to 11 µs |
-| the new rule for repeats alone, with three copies | 0.41, 0.41, 0.41 s | 1.36 | 8 µs |
-| and two copies at once to far homes and slow disks | 0.30, 0.30, 1.05 s | 1.09 | 7 µs |
-| **and four** | **0.31, 0.31, 0.31 s** | 1.15 | 6 to 7 µs |
-| before, if each message takes 0.1 ms to send and not 0.02 | 0.67, 0.96, 0.96 s | 1.09 | |
-| after, likewise | 0.38, 0.38, 0.38 s | 1.15 | |
+| way | the broker's µs a home | verdict |
+|---|---|---|
+| a record of 2.1 kB to each home | 38 | As before. It needs the answers |
+| four records to each | 62 | It needs no answer, but a cell sends 21 MB for 5 |
+| **a record and three small notices to each** | **39** | Chosen. The broker writes the notices with the record |
+| one publication that the broker fans out | 31 | Rejected, see below |
+| the same, with three notices | 53 | |
+| an `Acted` from each, of 1.2 kB | 22 | |
+| a small answer from each, with the `Acted` later | 18 more | Rejected. The last home would still wait for all the answers |
 
-Three copies would all be lost to some far home once in 125 intervals, which is about the slowest 1%. So there are four.
-A slow disk is treated as a far home is, since its answer also comes too late to tell of a loss. Without that it drew a dozen repeats.
+**A fan-out saves little,** because a broker's cost is the write to each connection. It would save the concentrator about 40 µs a home. But
+the signature is not enough. The threat model shows a broker nothing but who talks, and any member may read any cell's subject, while an
+excerpt lists who is away. So it needs a key for the cell. A `Commit` also binds "this is the newest" to one life of one host, and bounds
+that host's clock, and both would need another way. Homes of earlier releases would keep the sealed sends alive beside it.
 
-The rule for the rest is now one: they are late once seven eighths have answered, and a quarter of that time more has passed.
-A larger crowd waits for a second of silence, and gets single copies. That is slower than before when over an eighth of a cell has
-just died and another home loses its record, which then takes a second.
+**A smaller message** would save a system call only under 512 bytes, I believe, since the broker makes about two writes for a record.
+The generators' lines alone are 720 bytes, and the signatures cover them. Compressing against the last record leaves 1,060.
 
-While answers come in, a cell does not count its health or its hosts' clocks, or look at the hosts that are in time. It cuts one excerpt for
-the whole cell, and keeps it for the repeats. Each `Commit` still has its own host's life and clock, so each is encoded by itself.
+## The design
 
-**Not measured:** lost TCP packets. Copies on one connection wait behind a lost one, so there they can only hasten its retransmission.
+- **Three notices follow each record.** A home that gets one without the record asks twice, and each ask gets the same `Commit` again.
+  Neither end needs a timer. Far homes get copies in place of the notices, since their round trip would end at 1 s.
+  By arithmetic some home of 400,000 loses all of that once in 220 intervals. With two notices it would be once in three.
+- **Answers are held back** for 0.25 ms for each host of the cell, since no loss has to be told from them. Each says how long ago its host
+  acted, so an interval's times now end with the last act, and not with a slow disk's sync.
+- **Silence is only the fallback,** for a lost answer and for homes of earlier releases, which skip the notices.
+- **A home acts on the same bytes as before,** and saves them in the same order. So nothing changes for a crash.
+
+Five timing constants went: the quarter, the time within which two `Commit`s counted as one, and three for the ratio and the large copy. One came.
+A home now skips only an exact copy, and starts no answer while the same one waits for its disk.
+
+## What it gains
+
+RESULTS
+
+## What is left
+
+- **The aim of 0.12 ms of CPU a home is not met,** and can't be with these brokers. The record, the answer and the ratio are three messages
+  of 40, 22 and about 60 µs there, and the concentrator adds about 45, 40 and 20.
+- **Restarts are in the way.** The standard faults start every crashed home again just as the record comes. A restart takes tens of packets,
+  so 2% of the homes cost the brokers about as much as all the records. Putting their handshakes off would only suit the benchmark.
+- **A record of over 32 kB goes to a concentrator once,** and again only after a second. That is from about 800,000 homes.
+- **Lost packets were not measured.** This machine's kernel has no `netem`. TCP loses no message, so there the notices can only hasten a
+  retransmission, and a home waits for that.
 
 ## One ratio a home
 
