@@ -52,9 +52,11 @@ The generators' lines alone are 720 bytes, and the signatures cover them. Compre
 - **Answers are held back** for 0.25 ms for each host of the cell, since no loss has to be told from them. Each says how long ago its host
   acted, so an interval's times now end with the last act, and not with a slow disk's sync.
 - **Silence is only the fallback,** for a lost answer and for homes of earlier releases, which skip the notices.
+- **Its waits grow with the time that the answers take.** They were fixed at first, and a run of 200,000 homes on one machine suggested that
+  repeats then fed its overload. I did not measure what the change gains.
 - **A home acts on the same bytes as before,** and saves them in the same order. So nothing changes for a crash.
 
-Five timing constants went: the quarter, the time within which two `Commit`s counted as one, and three for the ratio and the large copy. One came.
+Four timing constants went: the quarter, the time within which two `Commit`s counted as one, and those of the ratio and the large copy. One came.
 A home now skips only an exact copy, and starts no answer while the same one waits for its disk.
 
 ## What it gains

@@ -4,11 +4,12 @@
 
 | test | what changed |
 |---|---|
-| The missing are late a quarter of the time after nearly all have replied | The rule is now 0.15 s after that, and the test pins it as closely |
-| Stragglers have a patience at most; one host can't move that time | Gone with the quarter. No reply enters the length of the wait any more |
+| The missing are late a quarter of the time after nearly all have replied | The rule is now that time again and 0.15 s, and the test pins it as closely |
+| Stragglers have a patience at most | They have 5 s at most. Only a lost answer, or a home of an earlier release, now waits for this |
 | Laggards are no crowd | Gone. Far hosts count like the others, since only a lost answer now waits for this rule |
 | A record reaches every home in one far trip | Unchanged. Its homes now ask, and a notice takes as long to send as a record |
 | A queue that moves gets no copies | The same limit. A home has four messages for one, and each takes a quarter as long, so the queue takes the same 5 s |
 | A crowd that is dead gets single copies | Stricter: the others act within one far trip, and not within 3 s |
 
+The simulator gives a notice no moment of its own, so the tests that strike at every step have the steps that they had.
 `timing/test_delivery.py` is new. It loses records and notices between the product's own cell and homes.

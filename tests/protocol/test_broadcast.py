@@ -3,6 +3,8 @@
 from types import SimpleNamespace
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from benchmarks.clearing.delivery import FAR_S, HOMES, play
 from hushgrid.fleet.names import Peer
@@ -50,12 +52,19 @@ def test_a_host_that_keeps_asking_gets_no_more_records_than_its_notices_explain(
     assert cell.sent() == [(Peer("host", 0), COMMIT)] * 6
 
 
-def test_the_missing_are_late_a_moment_after_nearly_all_have_answered():
-    assert late_after_s([0.1] * 6 + [0.4, 0.45]) == 0.4 + FIRST_RESEND_S
+def test_the_missing_are_late_once_nearly_all_have_answered_and_as_long_again_has_passed():
+    assert late_after_s([0.1] * 6 + [0.4, 0.45]) == 0.8 + FIRST_RESEND_S
+    assert late_after_s([8.0] * 7) == 13.0 + FIRST_RESEND_S
+
+
+@given(st.floats(0, 100))
+def test_one_host_can_move_that_time_no_further_than_the_honest_answers_next_to_it(own_s):
+    late_s = late_after_s(sorted([0.2, 0.2, 0.3, 0.3, 0.3, 0.4, 0.48, own_s])[:7]).expected - FIRST_RESEND_S
+    assert 0.799 < late_s < 0.962
 
 
 def test_a_crowd_is_late_only_after_a_patience_of_silence():
-    assert [late_after_s([]), late_after_s([0.1, 3.0])] == [1.0, 4.0]
+    assert [late_after_s([]), late_after_s([0.1, 3.0])] == [1.0, 7.0]
 
 
 def test_hosts_that_answer_at_once_make_none_late_that_holds_its_answer_back():

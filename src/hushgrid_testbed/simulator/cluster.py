@@ -20,7 +20,7 @@ from hushgrid.market.units import MAX_AGENT_KW, Flags, Index
 from hushgrid.protocol.auditor.recall import Recall, Seen
 from hushgrid.protocol.coordinator.tuning import Tuning
 from hushgrid.protocol.device.proving import Prover
-from hushgrid.protocol.messages import Message
+from hushgrid.protocol.messages import Committed, Message
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.auditor.auditor import Auditor
 from hushgrid.services.concentrator.concentrator import ConcentratorNode
@@ -242,7 +242,10 @@ class Cluster:
 
 
 class _Momentous(Relay):
-    """Makes each message between a host and a coordinator a moment of its own."""
+    """Makes each message between a host and a coordinator a moment of its own.
+
+    The notices behind a record share its moment, since a fault between them could only lose some.
+    """
 
     def __init__(self, world: World, moment: Callable[[str], None]) -> None:
         super().__init__(world)
@@ -250,7 +253,8 @@ class _Momentous(Relay):
 
     def send(self, peers: Iterable[Peer], message: Message) -> None:
         for peer in peers:
-            self._moment(f"sending {type(message).__name__}")
+            if not isinstance(message, Committed):
+                self._moment(f"sending {type(message).__name__}")
             self.world.send([peer], message)
 
 

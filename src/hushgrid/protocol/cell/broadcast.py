@@ -5,7 +5,8 @@ it. A far host gets copies of the record in their place, since its round trip wo
 
 So no loss has to be told from silence, and the hosts hold back their answers until all can have acted. Those
 that are still missing are *late* a moment after nearly all have answered. While a crowd is missing, they are
-late only once no answer has come for a patience. So when everything is slow, no repeat adds to the queue.
+late only once no answer has come for a patience. Both waits grow by the time that the answers have taken, so
+when everything is slow, no repeat adds to the queue.
 """
 
 from collections import Counter
@@ -34,7 +35,7 @@ class Broadcast:
         self.acted_at = context.now()
         """When the last of those that have answered acted."""
         self._quiet_until = self.acted_at + quiet_s
-        self._late_at = self._quiet_until + patience_s
+        self._late_at = self._quiet_until + quiet_s + patience_s
         self._is_a_crowd = True
 
     def send(self, commits: dict[int, m.Commit], far: Container[int]) -> None:
@@ -60,7 +61,8 @@ class Broadcast:
             missing = len(self.missing)
             self._is_a_crowd = turnout(missing, missing + len(self.answered)) is not Turnout.NEARLY_ALL
             wait_s = self._patience_s if self._is_a_crowd else timeouts.FIRST_RESEND_S
-            self._late_at = max(self._context.now(), self._quiet_until) + wait_s
+            took_s = max(0.0, self._context.now() - self._quiet_until)
+            self._late_at = self._quiet_until + took_s + wait_s + min(took_s, timeouts.LONGEST_RESEND_S)
 
     def is_under_way(self) -> bool:
         """Returns whether the missing are still in time. Nothing that can wait goes ahead of them."""

@@ -78,7 +78,7 @@ class Device:
         self._joined = recovered.passes
         """The passes of the newest interval."""
         self._key_of_the_pass: bytes | None = None
-        self._checks = PriceChecks(self._context, self._disk, timetable.deadline_s)
+        self._checks = PriceChecks(self._context, self._disk, timeouts.RATIO_SHARE * timetable.deadline_s)
         self._clocks_due_at = -math.inf
         """A pass takes dozens of ticks, and need not look at them in each."""
 

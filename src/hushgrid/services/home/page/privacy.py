@@ -13,6 +13,7 @@ MEANINGS = {
     "sign of life": "Says that your home is still there.",
     "directory": "The cooperative's own list of members, passed on.",
     "request for the newest record": "Asks for the newest price.",
+    "request for a lost record": "Asks for a price that was sent to your box, and did not arrive.",
     "request for the time": "Asks a neighbour for the time, after your box's clock has jumped.",
     "time": "Tells a neighbour the time, after its clock has jumped.",
     "random seed": "A random number. Two homes use it to scramble their figures.",
