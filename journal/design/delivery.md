@@ -61,7 +61,8 @@ A home now skips only an exact copy, and starts no answer while the same one wai
 
 ## What it gains
 
-RESULTS
+In virtual time, `python -m benchmarks.clearing.delivery 160` gives a last act of 0.30 s for 160 cells, and 1.14 `Commit`s a home.
+That model has no queue, so the old design did as well in it.
 
 ## What is left
 
