@@ -37,15 +37,17 @@ and the limit under 2% churn is about 30. **So the warning sees this attack only
 
 ## Requests to the auditor
 
-Each costs 30 ms or more, which is worth about a dozen prices of the pass. A request therefore opens several prices, at equal parts of a chance that falls with the distance from the last price.
-This is the market with jumps, at 50,000 homes, over 288 intervals (`benchmarks.clearing.look`, seed 11):
+Each costs 30 ms or more, which is worth about a dozen prices of the pass. A request therefore opens several prices. At first they were at equal parts of a chance that falls with the distance from the last price.
+This is the market with jumps, at 50,000 homes, over 288 intervals (`benchmarks.clearing.ladder`, seed 11):
 
 | at most so many requests | mean requests | prices in the pass: mean | worst |
 |---|---|---|---|
 | 1 | 1.0 | 299 | 932 |
 | 2 | 2.0 | 131 | 413 |
-| **3** | 2.7 | 114 | 411 |
+| 3 | 2.7 | 114 | 411 |
 | 13, one price each | 6.7 | 112 | 330 |
+
+**Wrong guess: that the chance helps.** It spends its prices near the last one, and so needs a third request after a far jump. Evenly spread, **two requests** gave the same 109 prices as three, over 144 intervals.
 
 The leader does not ask the auditor to bear out the cells' totals, which saves another trip. A false total only misplaces the window, and the pass then finds the liar.
 The pass itself needs 6.2 requests for 10.5, since it no longer places a second window.
@@ -62,6 +64,39 @@ A reading ends the window if it clears a share of the weighed blur, and two of t
 
 The aim is the slowest interval, so 22 prices are cheaper than one miss. These homes are dealt to cells evenly. Cells that differ much, such as those of large hosts of one kind, may miss more often.
 
+## Waiting for nobody slow
+
+At 400,000 homes on real machines, seven eighths of a look's bids were in after 0.85 s, and it ended after 2.3 s with every machine idle. It waited for the dead, for lost branches and for their neighbours as a pass does.
+
+| option | verdict |
+|---|---|
+| No masks, so that the first three quarters of the rows will do | Rejected. The operator and the auditor would read every drawn home by listening, which promise 6 forbids |
+| Small masks that need not cancel, hidden in the blur | Rejected. Noise that a look can bear averages away within a year |
+| Small groups that are dropped whole | Rejected. Those two would read each group's sum |
+| A tenth of every cell, which spreads the work | Not built. A tenth of the graph has no cover, so it needs seeds of its own before the token draws it |
+| A pass that starts at the gate, aimed by the generators and the last interval | Not built. It hides the look only when the homes' own bids have not jumped, and the slowest intervals are those in which they have |
+| **Half a home's patience,** which is still four asks | Chosen. It saves 0.2 s in each round of repair. Less would cut off a packet that TCP sends again |
+| **No trees** | Chosen. In one run of 5,000 homes that had trees in every other look, the bids were in after 0.39 to 0.47 s without them and 0.44 to 0.64 s with them. Each look with trees also waited for a branch, and none without |
+| **No wait for hosts that are still at work** | Chosen. In a cell's first interval no disk is known to be slow, so its look took 2.1 to 2.7 s |
+| **One plan, and no trace** | Chosen, since a short patience is wrong more often. A home that a look drops keeps its seeds, its place and its patience for the pass |
+
+A home whose row comes after its neighbours' keys can be read by the operator and the auditor together. Without trees that is any late home, and not only a late root.
+In the simulator, with the standard crashes and losses but no stalling homes, they read none of 2,985 homes in six looks. Lines that really lose packets were not tried.
+
+## Shorter ladders
+
+A pass after a look has about 110 prices at 50,000 homes, and 60 at 400,000. The weighed blur sets that: at 50,000 it is worth 26 steps of the grid either way at one deviation, and a miss costs a whole pass.
+A home then sends 8.5 kB. With 1,250 prices in place of 110, a pass of 50,000 homes took about 5 s more, so 40 fewer would save under 0.2 s. They would also cost a second pass in one interval of 72, by the table of margins.
+
+| tried, at 10,000 homes | prices in an interval with jumps | why not |
+|---|---|---|
+| as it is | 218 | |
+| a first window of half the reach | 182 | The town of real device models missed as seldom, but at 3,000 homes in 5% of intervals for 3%. A jump in the wholesale price missed too, in a test that allows none. It saves 1.2 kB of a home's 12.4, and no wait |
+| a margin of 3 blurs for 4 | 213 | Churn alone is 1.6 blurs at 400,000 homes |
+
+**Hard markets are bound by their ladder.** A window must reach to where the total is more than a blur from zero, or the one exact pass could miss. In the inelastic market that is 400 prices or more even if it is perfectly aimed,
+and the look's blur is wider than the whole supply curve. So it has 1,250. Two passes would have 950 in all, and pay a second set of waits, which comes to about the same.
+
 ## What failed
 
 - **A fixed limit of 2 s.** In the first run of 50,000 homes, on a machine with a load of 70, four looks of five ran out. Each then cost its 2 s and a second pass of 6 to 10 s.
@@ -75,4 +110,5 @@ The aim is the slowest interval, so 22 prices are cheaper than one miss. These h
 ## Left open
 
 - A leader that dies between the look's first opening and the start of the pass leaves no window, and its successor may need two passes. That is about 0.1 s of an interval, so nothing is saved for it.
-- A fleet of one cell, such as 400,000 homes on 32 hosts, has no look. Drawing hosts in place of cells would give it one.
+- A fleet of one cell, such as 400,000 homes on 32 hosts, has no look. Each of its two passes takes 2.2 s, of which 2 s is the host that stalls. Drawing a tenth of each host's homes would give it one.
+  But that host has generators too, so the look would have to know of it beforehand and do without them. That would still take about 3.1 s, so it was not built.

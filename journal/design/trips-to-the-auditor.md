@@ -40,6 +40,33 @@ Mean ms from the last total to the end of the ledger's append. The first column 
 
 What is left is nine writes in turn: the save, the window's ends, four exact openings, the generators, the signature and the append.
 
+## Several blurred prices in a request
+
+On one site a request takes 36 ms, of which the testbed's delay is 30. A run of 10,000 homes had 6 requests between its passes and up to 12 after them. So blurred prices now go together:
+
+- **Both ends of every window.**
+- **Three at a time after a miss,** which divide what is in doubt into quarters.
+- **Five inside a moved window, with its ends.** The exact search then starts near the price, and keeps to the part that they leave in doubt. So its openings are also nearer the price, where they tell least.
+
+These are the mean and the worst of 288 intervals with jumps, a look's requests included (`benchmarks.clearing.ladder 10000 50000 --intervals 97 --draws 3 --seed 23`):
+
+| | requests: before | after | blurred openings: before | after |
+|---|---|---|---|---|
+| 10,000 homes | 9.4 / 17 | 7.3 / 14 | 6.3 | 9.3 |
+| the same, inelastic | 14.1 / 23 | 8.3 / 16 | 10.0 | 9.0 |
+| 50,000 homes | 7.8 / 15 | 6.9 / 10 | 2.0 | 7.0 |
+
+A missed pass has about eight blurred openings for six, so a fleet under 50,000 homes whose price keeps jumping spends [its budget](budgets.md) sooner. The inelastic market's ladders at 10,000 homes grew by 7%.
+
+**What failed.** The first version used all 13 blurred openings on a flat curve. That left 11 exact ones, which forced a bisection far from the price. A wide window now keeps some back.
+
+## The cell's seals, and a replica that lags
+
+**A cell asks for its seals as soon as it has all bids,** beside the last round of keys. The set seldom changes after that, and it asks again if it does. The wait after the last key went from 40 to 50 ms to under 15 ms.
+
+**One unproved cell ran the fleet again.** A cell goes on once any replica has its proofs, but the leader asks one. At 400,000 homes that one's worker was behind in one interval of seven.
+The leader then asked all 160 cells again, and 32 whose missing homes were back ran a new plan, which cost 6.6 s. Now the replica has a second to catch up, and after that only the cells that it lacks are asked.
+
 ## What was not built
 
 | option | would gain | why not |
@@ -47,10 +74,11 @@ What is left is nine writes in turn: the save, the window's ends, four exact ope
 | Move each etcd's lead to the leader's site | 260 ms, where it is elsewhere | A transfer drops writes in flight, and every fault test would meet it. It is the largest gain left |
 | Open exactly from memory, and log once | 3 writes | A crash would lose what was opened |
 | Open two neighbouring prices exactly at once | 1 or 2 writes | A wrong guess opens a total that was ruled out, and breaks the rule that openings close in |
-| Aim the first exact opening by the blurred ends | nothing | Tried at 400,000 homes. Exact openings went from 3.25 to 3.31 when calm, 3.54 to 3.70 with jumps, 4.66 to 5.07 on stairs, and 4.66 to 3.88 in the inelastic market |
+| Aim the first exact opening by the blurred ends alone | nothing | Tried at 400,000 homes. Exact openings went from 3.25 to 3.31 when calm, 3.54 to 3.70 with jumps, 4.66 to 5.07 on stairs, and 4.66 to 3.88 in the inelastic market |
 | Save while the ends are opened | 1 write | The save is fenced. Without it a leader that is cut off could fix a thin set, which binds its successor |
 | Save while the totals are checked | 1 trip, which is free at a near replica | A successor could open unchecked totals exactly, and lose the interval |
 | Show the generators with the last opening | 1 write | Only that opening's total shows that it is the last |
+| Ask for the token while the controls are read | 1 write, or 0.14 s at three real sites | The answer may be out of date if the ledger is slow, so it needs a rule for when to ask again |
 | Ask for the token before the gate | 1 write | It draws the look's cells, and 0.3.1 refuses a log whose interval began before its gate |
 
 ## CPU

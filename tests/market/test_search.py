@@ -37,10 +37,11 @@ def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_B
         assert np.isin(probes, GRID).all()
         lengths.append(len(probes))
         search.begin(search.window, probes)
-        while (price := search.next_blurred(left)) is not None:
-            assert left and price in probes
-            left -= 1
-            search.opened_blurred(price, total_kw(price) + blur * swing ** len(lengths) * blur_kw(homes))
+        while prices := search.next_blurred(left):
+            left -= len(prices)
+            assert left >= 0 and len({*prices} & {*probes}) == len(prices)
+            for price in prices:
+                search.opened_blurred(price, total_kw(price) + blur * swing ** len(lengths) * blur_kw(homes))
         if search.is_proven:
             break
         search.move_window()

@@ -158,7 +158,7 @@ OPENS_ALL_BLURRED_PRICES = """
 from hushgrid.market.search import Search
 def next_blurred(s, left):
     s.has_had_all = left <= 1
-    return float(s._grid[-1 - left]) if left > 0 else None
+    return [float(s._grid[-1 - left])] if left > 0 else []
 Search.next_blurred, Search.is_proven = next_blurred, property(lambda s: getattr(s, "has_had_all", False))
 """
 

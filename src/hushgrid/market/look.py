@@ -9,10 +9,10 @@ import numpy as np
 
 from hushgrid.market.connection import GridBid, curve_kw
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.search import Readings, Search, blur_kw
-from hushgrid.market.units import Floats, Ints, Limits
+from hushgrid.market.search import Readings, Search, blur_kw, spread
+from hushgrid.market.units import Floats, Limits
 
-_REQUESTS = 3
+_REQUESTS = 2
 _MARGIN = 0.9
 """Of the sample's weighed blur. It also covers how the sample differs from the fleet."""
 _MARGIN_FOR_THE_PROOF = 2.0  # of the fleet's blur
@@ -39,20 +39,12 @@ class Placing:
         self._requests_left = _REQUESTS
 
     def next_prices(self, most: int) -> list[float]:
-        """Returns those of the next request, if any can narrow the window. `most` may be opened in all.
-
-        They divide the chance of where its ends lie into equal parts. A move is taken to be as likely to
-        be one to two steps as ten to twenty.
-        """
-        cells = self._in_doubt()
-        if not (self._requests_left and len(cells)):
+        """Returns those of the next request, if any can narrow the window. `most` may be opened in all."""
+        if not self._requests_left:
             return []
         count = -(-(most - len(self._readings.kw)) // self._requests_left)
         self._requests_left -= 1
-        if count < len(cells):
-            chance = 1 / (self._search.coarse_cells + np.abs(cells - self._search.likeliest))
-            parts = np.arange(1, count + 1) / (count + 1) * chance.sum()
-            cells = np.unique(cells[np.searchsorted(chance.cumsum(), parts)])
+        cells = spread(self._readings.in_doubt(self._cells, self._margin_kw), count)
         prices: list[float] = self._grid[cells].tolist()
         return prices
 
@@ -63,11 +55,3 @@ class Placing:
 
     def move_the_window(self) -> None:
         self._search.move_by(self._readings, self._blur_kw, self._margin_kw)
-
-    def _in_doubt(self) -> Ints:
-        """Returns the probes that could yet become an end of the window."""
-        gaps = (self._readings.around(sign * self._margin_kw) for sign in (1, -1))
-        cells: Ints = self._cells[
-            np.any([(low < self._cells) & (self._cells < high) for low, high in gaps], 0)
-        ]
-        return cells

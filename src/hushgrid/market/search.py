@@ -18,7 +18,7 @@ import numpy as np
 from hushgrid.market.connection import GridBid, curve_kw
 from hushgrid.market.crossing import Crossing, likeliest_cell
 from hushgrid.market.price_grid import price_grid
-from hushgrid.market.units import Floats, Limits
+from hushgrid.market.units import Floats, Ints, Limits
 
 _LEAST_BLUR_KW = 400.0
 _BLUR_KW = 12.0  # times the square root of the enrolled homes
@@ -30,6 +30,9 @@ _REACH_A_KW = 400  # cells on each side of the last price, for each kW of blur a
 _FEWEST_HOMES_FOR_A_WINDOW = 1000  # in a smaller fleet, the blur is most of all that can respond
 _MARGIN = 4.0  # blurs: one for this reading, and the rest for the next pass's proof and for churn
 _OPENINGS_FOR_A_PROOF = 2
+_OPENINGS_AT_ONCE = 3  # after a miss. Each request is a round trip
+_OPENINGS_TO_AIM = 5
+_WIDE_CELLS = 128
 _KW_A_HOME_A_CELL = 0.007
 """How steep a fleet's curve is taken to be until it has been seen."""
 _NEAR_CELLS = 16
@@ -61,6 +64,12 @@ class Readings:
         above = max((cell for cell, kw in self.kw.items() if kw > level_kw), default=0)
         below = min((cell for cell in self.kw if cell > above), default=self._end)
         return above, below
+
+    def in_doubt(self, cells: Ints, margin_kw: float) -> Ints:
+        """Returns those of the cells that could yet become an end of the `window`."""
+        gaps = (self.around(sign * margin_kw) for sign in (1, -1))
+        inside: Ints = cells[np.any([(low < cells) & (cells < high) for low, high in gaps], 0)]
+        return inside
 
     def window(self, margin_kw: float) -> Window:
         """From the last cell that was short by the margin, to the first from which all were long by it."""
@@ -162,28 +171,23 @@ class Search:
         """Whether supply surely meets demand inside the window."""
         return not self._unproven_ends()
 
-    def next_blurred(self, blurred_left: int) -> float | None:
-        """The price to open next. None once the window is proven, or this pass has no more to tell."""
-        unproven = self._unproven_ends()
-        if unproven and not any(cell in self._blurred.kw for cell in unproven):
-            return float(self._grid[unproven[0]]) if blurred_left else None
-        if not unproven or blurred_left <= _OPENINGS_FOR_A_PROOF:
-            return None
-        coarse = self._coarse
-        for level_kw in (_MARGIN * self._blur_kw, -_MARGIN * self._blur_kw):
-            above, below = self._blurred.around(level_kw)
-            if len(between := coarse[(above < coarse) & (coarse < below)]):
-                return float(self._grid[between[len(between) // 2]])
-        return None
+    def next_blurred(self, blurred_left: int) -> list[float]:
+        """Returns the prices of the next request: none once the window is proven, or no more can be learnt.
 
-    def other_end(self, blurred_left: int) -> float | None:
-        """Returns a price to open together with `next_blurred`, to save a round trip.
-
-        A window that has been moved hardly ever misses, so its second end would be opened next anyway.
+        A window that has been moved is wide, so prices inside it come with its ends, to aim the exact ones.
         """
-        unproven = self._unproven_ends()
-        is_due = self.has_moved and not self._blurred.kw and min(len(unproven), blurred_left) > 1
-        return float(self._grid[unproven[1]]) if is_due else None
+        if not (ends := self._unproven_ends()):
+            return []
+        (low, high), margin_kw = self.window, _MARGIN * self._blur_kw
+        if self._blurred.kw.keys().isdisjoint(ends):
+            count = min(_OPENINGS_TO_AIM * self.has_moved, _spare(blurred_left, high - low))
+            cells = [*ends, *spread(np.arange(low + 1, high), count)]
+        else:
+            level = [cell for cell, kw in self._blurred.kw.items() if abs(kw) <= margin_kw] or [0]
+            count = min(_OPENINGS_AT_ONCE, _spare(blurred_left, max(level) - min(level)))
+            cells = spread(self._blurred.in_doubt(self._coarse, margin_kw), count)
+        prices: list[float] = self._grid[cells[:blurred_left]].tolist()
+        return prices
 
     def opened_blurred(self, price: float, total_kw: float) -> None:
         cell = int(np.searchsorted(self._grid, price))
@@ -198,28 +202,33 @@ class Search:
     def move_by(self, readings: Readings, blur_kw: float, margin_kw: float) -> None:
         """Moves the window to between the readings that clear the margin. Each is right to `blur_kw`."""
         self.has_moved = True
-        self.window = low, high = readings.window(margin_kw)
-        if readings.around(blur_kw)[0] <= self.likeliest <= readings.around(-blur_kw)[1]:
+        self.window = readings.window(margin_kw)
+        self._aim(readings, blur_kw, self.window)
+
+    def crossing(self) -> Crossing:
+        """For opening exactly that part of the window which the blurred totals leave in doubt."""
+        low, high = np.clip(self._blurred.window(self._blur_kw + self._bound_kw), *self.window).tolist()
+        self._aim(self._blurred, self._blur_kw, Window(low, high))
+        return Crossing(
+            self._grid[low : high + 1],
+            self._limits,
+            self.likeliest,
+            self._kw_a_cell,
+            self._bound_kw,
+            _NEAR_CELLS if high - low > 2 * _NEAR_CELLS else 0,
+            self._connection,
+        )
+
+    def _aim(self, readings: Readings, blur_kw: float, window: Window) -> None:
+        is_within = readings.around(blur_kw)[0] <= self.likeliest <= readings.around(-blur_kw)[1]
+        if is_within and abs(readings.kw.get(self.likeliest, 0.0)) <= blur_kw:
             return  # on a flat curve the last price is still the best guess, and near it openings tell least
-        self.likeliest = (low + high) // 2
+        self.likeliest = (window.low + window.high) // 2
         short, long = readings.around(0.0)
         if short in readings.kw and long in readings.kw and short < long:
             short_kw, long_kw = (readings.kw[at] - self._connection_kw[at] for at in (short, long))
             self._kw_a_cell = (short_kw - long_kw) / (long - short)
             self.likeliest = round(likeliest_cell(short, short_kw, self._kw_a_cell, self._connection_kw))
-
-    def crossing(self) -> Crossing:
-        """For opening the window exactly."""
-        probes = self._grid[self.window.low : self.window.high + 1]
-        return Crossing(
-            probes,
-            self._limits,
-            self.likeliest,
-            self._kw_a_cell,
-            self._bound_kw,
-            _NEAR_CELLS,
-            self._connection,
-        )
 
     def _unproven_ends(self) -> list[int]:
         """Demand must be short at the lower, and long at the higher. An end of the grid needs no proof."""
@@ -227,6 +236,21 @@ class Search:
         signs = {self.window.low: 1} if self.window.low > 0 else {}
         signs |= {self.window.high: -1} if self.window.high < self._end else {}
         return [cell for cell, sign in signs.items() if sign * self._blurred.kw.get(cell, 0.0) <= doubt_kw]
+
+
+def spread(cells: Ints, count: int) -> list[int]:
+    """Returns up to so many of the cells, which divide the others into equal parts."""
+    return sorted(
+        {cells.item(len(cells) * part // (count + 1)) for part in range(1, count + 1) if len(cells)}
+    )
+
+
+def _spare(blurred_left: int, width: int) -> int:
+    """Returns the blurred openings that a window of this width does not need for its proof.
+
+    Both kinds share a limit, and a wide window needs more exact ones if they are to stay near the price.
+    """
+    return blurred_left - _OPENINGS_FOR_A_PROOF - (width // _WIDE_CELLS).bit_length()
 
 
 def _thinned(cells: np.ndarray) -> np.ndarray:

@@ -71,6 +71,8 @@ class Cleared:
     """The auditor's, up to the record."""
     probes: list[int] = field(default_factory=list)
     """How many each pass had."""
+    requests: list[int] = field(default_factory=list)
+    """How many each pass made of the auditor. The first also has those of any look."""
     sets: list[OpenedSet] = field(default_factory=list)
     """One for each pass. Only the last has exact totals."""
     finding: Bracket | Imbalance | None = None
@@ -201,6 +203,7 @@ class PlainMarket:
             search.begin(search.window, probes, most_rounding_kw(int(present.sum())))
             opened, cleared.finding = _open_pass(search, audit, present)
             cleared.sets.append(opened)
+            cleared.requests.append(audit.requests - sum(cleared.requests))
             if opened.totals_kw:
                 break
             search.move_window()
@@ -230,6 +233,7 @@ class PlainAuditor:
 
     def __init__(self, fleet: Fleet, begun: Begun, secret: bytes) -> None:
         self.log = IntervalLog((begun,))
+        self.requests = 0
         self._fleet = fleet
         self._secret = secret
         self._passes = 0
@@ -260,6 +264,7 @@ class PlainAuditor:
         """Opens the pass as a look. Its totals, in kW, stand for the whole fleet."""
         fleet, announce, participants = self._fleet, self._announce, self._participants
         columns = [*map(announce.probes.index, prices)]
+        self.requests += 1
         request = AskLook(
             0, announce.interval, announce, pack_flags(participants), {}, fleet.home_count, columns
         )
@@ -283,13 +288,14 @@ def _open_pass(
 ) -> tuple[OpenedSet, Bracket | Imbalance | None]:
     """As `protocol.coordinator.unsealing` does."""
     totals_kw, blurred_kw = dict[float, float](), dict[float, float]()
-    crossing, start = search.crossing(), budgets.fixed_search_from(audit.log.begun)
-    while (price := search.next_blurred(audit.left(exact=False))) is not None:
-        also = search.other_end(audit.left(exact=False))
-        for each in [price] if also is None else [price, also]:
+    while prices := search.next_blurred(audit.left(exact=False)):
+        audit.requests += 1
+        for each in prices:
             blurred_kw[each] = audit.open(each, exact=False)
             search.opened_blurred(each, blurred_kw[each])
+    crossing, start = search.crossing(), budgets.fixed_search_from(audit.log.begun)
     while search.is_proven and (price := crossing.next_price(audit.left(exact=True), start)) is not None:
+        audit.requests += 1
         totals_kw[price] = audit.open(price, exact=True)
         crossing.opened(price, totals_kw[price])
     return OpenedSet(present, totals_kw, blurred_kw), crossing.finding()

@@ -108,11 +108,11 @@ def test_a_repeat_is_answered_alike_by_any_replica_and_logged_once():
 
 def test_two_columns_in_one_request_are_logged_first_and_answered_as_each_would_be():
     auditor, announce = begun()
-    auditor.about_to_append(replace(auditor.opening(announce, EVERYONE, 2, exact=False), also=5))
+    auditor.about_to_append(replace(auditor.opening(announce, EVERYONE, 2, exact=False), also=[5]))
     assert [each.price for each in auditor.jobs[0].entries[1:]] == [LADDER[2], LADDER[5]]
     together, entries = auditor.finish(), list(auditor.log.entries)
     alone = [auditor.open(announce, EVERYONE, column, exact=False).total for column in (2, 5)]
-    assert [together.total, together.also] == alone
+    assert [together.total, *together.also] == alone
     assert auditor.log.entries == entries
 
 
@@ -122,8 +122,8 @@ def test_a_second_column_that_the_rules_forbid_opens_neither(exact, most):
     for column in range(most - 1):
         auditor.open(announce, EVERYONE, column, exact)
     last = auditor.opening(announce, EVERYONE, 20, exact)
-    assert refused(auditor.ask(replace(last, also=21))) == "too_many_openings"
-    assert refused(auditor.ask(replace(last, also=len(LADDER)))) == "malformed"
+    assert refused(auditor.ask(replace(last, also=[21]))) == "too_many_openings"
+    assert refused(auditor.ask(replace(last, also=[len(LADDER)]))) == "malformed"
     assert len(auditor.standing().openings) == most - 1
 
 

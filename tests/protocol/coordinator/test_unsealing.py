@@ -83,18 +83,19 @@ def test_a_successor_finishes_the_exact_pass_although_its_own_directory_means_a_
 
 
 @pytest.mark.parametrize(
-    ("has_moved", "is_older", "sizes"),
-    [(True, False, [2, 1, 1, 1]), (False, False, [1] * 5), (True, True, [1] * 5)],
+    ("has_moved", "is_older", "blurred"),
+    [(True, False, [7]), (False, False, [2]), (True, True, [1, 1])],
     ids=["a moved window", "a first guess", "an auditor that opens one column"],
 )
-def test_both_ends_of_a_window_are_opened_at_once_only_if_it_will_hardly_miss(has_moved, is_older, sizes):
-    auditor, search, answered = Replica(FLEET), new_search(), []
+def test_one_request_proves_a_window_and_aims_within_a_moved_one(has_moved, is_older, blurred):
+    auditor, search, answered = Replica(FLEET), new_search(), {False: [], True: []}
     search.has_moved = has_moved
-    unsealing = Unsealing(FLEET, summed(auditor, search, 1, 1000, 1000.0), search, auditor.standing())
+    unsealing = Unsealing(FLEET, summed(auditor, search, 1, 1030, 1000.0), search, auditor.standing())
     while request := unsealing.next_request(0):
-        reply = auditor.ask(replace(request, also=None) if is_older else request)
+        reply = auditor.ask(replace(request, also=[]) if is_older else request)
         unsealing.enter(request, reply)
-        answered.append(len(reply.totals))
-    assert answered == sizes
-    assert [each.exact for each in auditor.standing().openings] == [False, False, True, True, True]
-    assert unsealing.finding().price_hi == GRID[1000]
+        answered[request.exact].append(len(reply.totals))
+    assert answered[False] == blurred and {*answered[True]} == {1}
+    assert unsealing.finding().price_hi == GRID[1030]
+    exact = np.searchsorted(GRID, [each.price for each in auditor.standing().openings if each.exact])
+    assert (np.abs(exact - 1030).max() <= 2) == (blurred == [7])

@@ -163,10 +163,12 @@ def test_nor_can_it_have_a_fill_or_price_that_its_true_totals_do_not_give(monkey
 
 
 def test_nor_can_true_totals_pass_for_those_of_two_other_prices_that_were_opened(monkeypatch, asked_for):
-    def two_more(own, new_opening=Unsealing._new_opening):
-        announce = own.sealed.announce
-        unopened = [price for price in announce.probes[1:3] if own._crossing.total_kw(price) is None]
-        return m.OpenedPrice(announce.number, unopened[0], True) if unopened else new_opening(own)
+    def two_more(own, new_prices=Unsealing._new_prices):
+        due = new_prices(own)
+        unopened = [
+            price for price in own.sealed.announce.probes[1:3] if own._crossing.total_kw(price) is None
+        ]
+        return unopened[:1] or due
 
     def at_those_prices(own, seals, verdict=Unsealing.verdict):
         true = verdict(own, seals)
@@ -175,7 +177,7 @@ def test_nor_can_true_totals_pass_for_those_of_two_other_prices_that_were_opened
             bracket=bracket_between(*own.sealed.announce.probes[1:3], *totals_kw, own._fleet.limits)
         )
 
-    monkeypatch.setattr(Unsealing, "_new_opening", two_more)
+    monkeypatch.setattr(Unsealing, "_new_prices", two_more)
     monkeypatch.setattr(Unsealing, "verdict", at_those_prices)
     assert_stopped(Street())
     assert asked_for[0].price < 0.8 * PRICE

@@ -198,7 +198,26 @@ def test_nor_for_a_slow_disk_whose_host_has_restarted_and_forgotten_that(monkeyp
     for host in sorted(cluster._slow_disks):
         cluster.network.after(PERIOD_S + 15, lambda host=host: cluster.kill(host, down_s=1.0))
     assert played(cluster) == [1, 1, 1]
-    assert max(logged(caplog, field="took_s")[1:]) < 0.3  # the first shows whose disks are slow
+    first_s, *later_s = logged(caplog, field="took_s")
+    assert max(later_s) < 0.3 and first_s < 0.5  # the first shows whose disks are slow
+
+
+@pytest.mark.slow
+def test_a_home_that_is_silent_in_a_look_costs_it_little_and_is_in_the_pass(monkeypatch, caplog):
+    monkeypatch.setattr(looks, "ONE_CELL_IN", 2)
+    silent, looked_at = {1, HOMES}, set()
+
+    def deaf_to_looks(peer, message):
+        if isinstance(message, m.Begin) and message.announce.probes[0] > cluster.setup.fleet.price_floor:
+            looked_at.add(message.plan)
+        is_lost = (
+            peer.role == "host" and peer.number in silent and getattr(message, "plan", None) in looked_at
+        )
+        return m.Echo(0) if is_lost else message
+
+    cluster = cluster_of(hosts=HOMES, cells=2, wrap=altering(deaf_to_looks))
+    assert played(cluster) == [1, 1, 1] and max(logged(caplog, field="summed_s")) < 0.4
+    assert [each.homes for each in looks_in(cluster)] == [HOMES // 2 - 1] * INTERVALS
 
 
 def test_a_far_host_of_many_homes_is_in_the_look(monkeypatch, caplog):

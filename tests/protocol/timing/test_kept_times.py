@@ -81,7 +81,17 @@ def test_they_name_a_dead_host_and_then_the_neighbour_whose_keys_came_last():
     dead, last = cell.waits[0], cell.waits[-1]
     assert (dead.host, dead.outcome, last.owed, last.outcome) == (A_HOME, "left_out", "keys", "paid")
     assert (cell.plans, cell.repairs, cell.left_out) == (1, 1, 1)
-    assert cell.most_bids_s < cell.all_bids_s < cell.all_rows_s < cell.seals_s <= cell.ended_s
+    assert cell.most_bids_s < cell.all_bids_s < cell.all_rows_s <= cell.seals_s <= cell.ended_s
+
+
+@pytest.mark.parametrize(("seals_take_s", "after_the_keys_s"), [(0.04, 0.0), (0.14, 0.04)])
+def test_the_seals_are_asked_for_beside_the_keys(seals_take_s, after_the_keys_s):
+    street = a_street()
+    street.silence_at_the_gate(A_HOME)
+    street.delay("host", 0.1, m.HandIn)
+    street.delay(AUDITOR, seals_take_s, m.Seals)
+    cell = step_of(times_of(street)[0], "summing").cells.slowest.times
+    assert cell.seals_s - cell.all_rows_s == pytest.approx(after_the_keys_s, abs=0.025)
 
 
 def test_a_slow_auditor_shows_in_the_step_that_waited_for_it():

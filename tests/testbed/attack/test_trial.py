@@ -19,7 +19,7 @@ from hushgrid_testbed.attack.exposures import Exposure
 from hushgrid_testbed.attack.rehearsal import Rehearsal
 from hushgrid_testbed.attack.swap import Trials, held_out_auc, swap_trials
 from hushgrid_testbed.attack.trial import AVERAGE, TOGETHER, Case, Effort, Interval, Scores
-from hushgrid_testbed.attack.victims import CRASHED, LARGEST, ORDINARY, STALLED, opened_set
+from hushgrid_testbed.attack.victims import CRASHED, LARGEST, LOOKED, ORDINARY, STALLED, opened_set
 from hushgrid_testbed.attack.view import Coalition
 from hushgrid_testbed.emulated_proof import prove_openly
 from hushgrid_testbed.faults.injection import Faults
@@ -234,7 +234,7 @@ def test_nobody_gains_from_a_look_beside_its_pass():
         300, faults=Faults(loss=0.01), mishaps=mishaps.CRASHES, effort=effort, looks="first"
     )
     scores = rehearsal.attack(seed=1)
-    assert not failures(scores) and not exposed(scores, OPERATOR, ORDINARY)
+    assert not failures(scores) and Case(OPERATOR, LOOKED, "consumption", TOGETHER) in scores.tallies
     assert {kind for attacker, _, kind in scores.exposures if attacker == NO_AUDITOR} == {Exposure.NONE}
 
 

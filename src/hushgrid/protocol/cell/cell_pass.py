@@ -151,7 +151,7 @@ class CellPass:
 
     def _collect(self, hurry_at: float) -> Work[bool]:
         """Returns True once nothing is owed, or False once the pass is not worth finishing."""
-        checked_at = self._context.now()
+        checked_at, expected = self._context.now(), 0
         while not self._are_too_many(self.lost, hurry_at):
             if has_all_bids := self.present <= self.book.members.keys():
                 self._times.reach("all_bids_s")
@@ -171,6 +171,9 @@ class CellPass:
             for host in lost:
                 self._lose(host, self._gone.get(host, "silent"))
             self._ask([host for host in to_ask if host in self.present])
+            if has_all_bids and not (lost or self._examination) and expected != len(self.tally.inside):
+                expected = len(self.tally.inside)
+                self.book.expect(self._participants())
             self._awaited = owing | self.tally.owing_branch
             while self._awaited and not lost and self._context.now() < self._debtors.next_step_at:
                 yield
@@ -182,12 +185,13 @@ class CellPass:
         """Returns those of the absent that are left out now.
 
         It waits for a crowd at work. Until `hurry_at` it also waits for a silent crowd, and for more hosts at
-        work than it can spare.
+        work than a pass can spare.
         """
         now = self._context.now()
         at_work = {host for host, why in absent.items() if why == "overdue"}
         are_too_many = len(at_work) > max(FEW_HOSTS, MAY_BE_LEFT_OUT / 2 * len(self.present))
-        if (are_too_many and now < hurry_at) or is_a_crowd(len(at_work), len(self.present)):
+        are_too_many &= now < hurry_at and not self.setting.is_a_look
+        if are_too_many or is_a_crowd(len(at_work), len(self.present)):
             absent = {host: why for host, why in absent.items() if why != "overdue"}
         since = {h: None if h in at_work else now - self._debtors.silent_s(h) for h in absent}
         covered = self._grace.covers(since)
@@ -307,7 +311,7 @@ class CellPass:
         return self._patiences(host, is_bidding, is_bidding or owes_a_row, host in self.behind)
 
     def _patience(self, host: int, is_bidding: bool, is_sending: bool, is_behind: bool) -> Patience:
-        """A host has time for work only while it bids or is examined. A look gives a home none."""
+        """A host has time for work only while it bids or is examined. A look halves a home's patience."""
         setting, probes = self.setting, self.book.context.probes
         role = setting.plan.roles.get(host)
         if self._fleet.host_sizes.item(host) > 1:
@@ -319,7 +323,9 @@ class CellPass:
         usual = setting.pace.patience(
             self._fleet, host, weight, setting.allowed_trips_s[host], probes, rows * is_sending
         )
-        if is_bidding and not is_behind and not (setting.is_a_look and weight == USUAL):
+        if setting.is_a_look and weight == USUAL:
+            return Patience(usual.silence_s / 2, usual.silence_s / 2, usual.trip_s)
+        if is_bidding and not is_behind:
             return usual._replace(work_s=usual.work_s + 2 * timeouts.A_HOMES_WORK_S * self._is_saving(host))
         work_s = min(usual.work_s, setting.pace.spare_s) if self._examination else 0.0
         return usual._replace(work_s=max(usual.silence_s, work_s))
@@ -490,6 +496,9 @@ class CellPass:
             (each for each in every if each[1].number in self.book.inputs), key=lambda each: each[1].number
         )
 
+    def _participants(self) -> bytes:
+        return self.book.participants(member for _, member in (*self._homes(), *self._generators()))
+
     def _total(self) -> m.CellTotal:
         book = self.book
         homes, generators = ([member for _, member in each] for each in (self._homes(), self._generators()))
@@ -497,7 +506,7 @@ class CellPass:
         inputs = [Commitment.sum([book.inputs[each.number] for each in homes])]
         inputs += [book.inputs[each.number] for each in generators]
         return m.CellTotal(
-            participants=book.participants([*homes, *generators]),
+            participants=self._participants(),
             rows=[row.data for row in rows],
             inputs=[each.data for each in inputs],
             was_examined=self._examination is not None,

@@ -198,6 +198,8 @@ class CellSumming:
                 self._best and self._best[1].agents > self._result.agents
             ):
                 self._best = played, self._result
+            if setting.is_a_look:  # it has one plan, and costs no host its place or patience in the pass
+                return
             self.planner.faltered |= played.lost
             for role in (setting.plan.roles[host] for host in played.bare):
                 self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True

@@ -57,12 +57,15 @@ class Draft:
         return self._plan(self.present, self._flags(()))
 
     def of_a_look(self, were_left_out: Collection[int]) -> Plan:
-        """It lacks the single homes that may be slow. So may one that has restarted, if those are few."""
+        """It lacks the single homes that may be slow. So may one that has restarted, if those are few.
+
+        It has no trees, since a lost branch would cost it two more round trips.
+        """
         ready, is_prompt = self.terms.ready, self._is_prompt()
         untried = [host for host, each in ready.items() if each.saving_s is None]
         is_sure = is_prompt & ~self._flags(untried if len(untried) < _FEW_UNTRIED * len(ready) else ())
         is_in = (is_sure | (self._fleet.host_sizes > 1)) & ~self._flags(were_left_out)
-        return self._plan(self.present & is_in, is_prompt)
+        return self._plan(self.present & is_in, self._flags(()))
 
     def _plan(self, present: Flags, is_prompt: Flags) -> Plan:
         return make_plan(self._edges, present & ~self.is_bare, self._homes, is_prompt, cover_in(self._fleet))

@@ -64,6 +64,7 @@ class ProofBook:
         self._asks = self._first_ask = 0
         self._resend = Resend()
         self._sent_again_after: dict[Peer, int] = {}
+        self._wanted: tuple[bytes, bool] | None = None
         self._seals: SealsOfASet | None = None
         self._unanswered_since = math.inf
 
@@ -127,18 +128,29 @@ class ProofBook:
         agents[np.searchsorted(self._fleet.agent_numbers, numbers)] = True
         return to_bitmap(agents)
 
+    def expect(self, participants: bytes, one_by_one: bool = False) -> None:
+        """Asks for the seals of a set that may yet change, so that they are here by the time its keys are."""
+        if self._wanted != (participants, one_by_one):
+            self._wanted = participants, one_by_one
+            self._seals, self._first_ask, self._resend = None, self._asks + 1, Resend()
+            self._ask_for_seals()
+
     def seals(self, participants: bytes, one_by_one: bool = False) -> Work[SealsOfASet]:
         """Returns the auditor's commitments to their seals, once a replica has all their proofs."""
-        self._seals, self._first_ask, self._resend = None, self._asks + 1, Resend()
+        self.expect(participants, one_by_one)
         while self._seals is None:
             if self._context.now() >= self._resend.due_at:
-                self._resend.sent(self._context.now())
-                self._asks += 1
-                self._unanswered_since = min(self._unanswered_since, self._context.now())
-                ask = m.AskSeals(*self._about, self._asks, participants, one_by_one)
-                self._context.send(self._replicas, ask)
+                self._ask_for_seals()
             yield
+        self._wanted = None  # a replica may have lost the proofs by the next time
         return self._seals
+
+    def _ask_for_seals(self) -> None:
+        assert self._wanted
+        self._resend.sent(self._context.now())
+        self._asks += 1
+        self._unanswered_since = min(self._unanswered_since, self._context.now())
+        self._context.send(self._replicas, m.AskSeals(*self._about, self._asks, *self._wanted))
 
     def hear(self, replica: Peer, seals: m.Seals) -> None:
         self._unanswered_since = math.inf

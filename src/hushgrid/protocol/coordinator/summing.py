@@ -7,6 +7,7 @@ A late cell is left out, unless the fleet needs its homes or it has a generator:
 
 import logging
 import math
+from collections.abc import Collection
 from typing import Literal
 
 import numpy as np
@@ -91,6 +92,7 @@ class Summing:
         yield from self._await_cells(began_at)
         while not self._is_given_up():
             self._mind_an_outage(began_at)
+            settled: Collection[int] = ()
             if not (self._shortfall() or self._awaits_the_rest()):
                 self._resources.stopwatch.begin("checking")
                 proved = yield from self._borne_out(announce)
@@ -99,6 +101,7 @@ class Summing:
                     were_all_proved = False
                     self._lateness.start_again()
                 self.totals = {cell: total for cell, (total, _) in proved.items()}
+                settled = () if is_whole or self._shortfall() else proved
                 is_good = not self._shortfall() and (
                     is_whole or self._context.now() >= self._lateness.late_at()
                 )
@@ -117,7 +120,7 @@ class Summing:
             self._note(self._shortfall())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
-                self._ask(announce)
+                self._ask(announce, settled)
             yield from self._await_cells(began_at)
         return None
 
@@ -186,8 +189,8 @@ class Summing:
             self.announce, self.passes = exact, exact.number
         return self.announce
 
-    def _ask(self, announce: m.Announce) -> None:
-        """It asks each cell that has an agent left to take part."""
+    def _ask(self, announce: m.Announce, settled: Collection[int] = ()) -> None:
+        """It asks each cell that has an agent left to take part. That may make it run a new plan."""
         whole, fewest_homes, requests = self._fleet, self._fewest_homes(), {}
         now, hurry_s = self._context.now(), self._hurry_s()
         late_at = self._lateness.late_at()
@@ -210,7 +213,7 @@ class Summing:
                     due_after_s=max(0.0, min(due_in_s, most_s) - hurry_s),
                     generators_missed=missed,
                 )
-        self._cells.ask(requests)
+        self._cells.ask(requests, settled)
 
     def _hurry_s(self) -> float:
         """Returns how long a cell may now spend on waiting for hosts that are not there."""
@@ -270,8 +273,15 @@ class Summing:
     # Judging the answers.
 
     def _borne_out(self, announce: m.Announce) -> Work[dict[int, tuple[m.CellTotal, m.CellSum]]]:
-        """Returns the totals that commit to what the auditor has from the proofs and its own seals."""
+        """Returns the totals that commit to what the auditor has from the proofs and its own seals.
+
+        A cell goes on once any replica has checked its proofs, so this one gets a moment to catch up.
+        """
+        over_at = self._context.now() + timeouts.AUDITOR_ANSWERS_WITHIN_S
         sums = yield from self._ask_the_auditor(announce)
+        while self.totals.keys() - sums.keys() and self._context.now() < over_at:
+            yield from sleep(self._context, timeouts.LEADER_TICK_S)
+            sums = yield from self._ask_the_auditor(announce)
         cells = {cell: (total, sums[cell]) for cell, total in self.totals.items() if cell in sums}
         if len(cells) < len(self.totals):
             self._auditor.prefer_another()

@@ -8,14 +8,15 @@ interval stale.
 import logging
 import zlib
 from collections import deque
+from functools import cached_property
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import with_a_coarse_residual
-from hushgrid.market.crossing import Imbalance
+from hushgrid.market.crossing import Crossing, Imbalance
 from hushgrid.market.events import event_at
 from hushgrid.market.search import Search
 from hushgrid.market.units import balance_tolerance_kw
@@ -42,31 +43,30 @@ class Unsealing:
         self._participants = agent_runs.unpack(sealed.participants, fleet)
         self._search = search
         search.begin(sealed.window, sealed.announce.ladder, sealed.bound_kw, sealed.operator.bid)
-        self._crossing = search.crossing()
         self._used = {*standing.openings}
         self._fixed_search_from = standing.fixed_search_from
         self._repeats = deque(
-            each
-            for each in standing.openings
-            if each.pass_number == sealed.announce.number
-            and each.price in (self._crossing.probes if each.exact else sealed.announce.probes)
+            each for each in standing.openings if each.pass_number == sealed.announce.number
         )
         """What an earlier leader had opened. Asking again is free."""
+        self._is_exact = False
+
+    @cached_property
+    def _crossing(self) -> Crossing:
+        """It is made once the blurred totals are in."""
+        return self._search.crossing()
 
     def next_request(self, nonce: int) -> m.AskOpening | None:
         """It stops if a row has changed in memory, since the auditor lets no misled search go back."""
         if [*map(zlib.crc32, self.sealed.rows)] != self._checksums:
             log.error("the sealed totals have changed in memory; test this machine")
             return None
-        is_a_repeat = bool(self._repeats)
-        opening = self._repeats.popleft() if is_a_repeat else self._new_opening()
-        if opening is None:
+        if not (prices := self._repeated() or self._new_prices()):
             return None
         announce, inputs = self.sealed.announce, digest_of_inputs(self.sealed.inputs)
-        other_end = None if is_a_repeat or opening.exact else self._search.other_end(self._left(exact=False))
-        also = None if other_end is None else announce.probes.index(other_end)
+        first, *others = map(announce.probes.index, prices)
         about = nonce, announce.interval, announce, self.sealed.participants
-        return m.AskOpening(*about, announce.probes.index(opening.price), opening.exact, inputs, also)
+        return m.AskOpening(*about, first, self._is_exact, inputs, others)
 
     def enter(self, asked: m.AskOpening, opening: m.Opening) -> None:
         opened = self._crossing.opened if asked.exact else self._search.opened_blurred
@@ -76,7 +76,7 @@ class Unsealing:
             opened(price, to_kw(self.sealed.total(column) - seals))
 
     def finding(self) -> Bracket | Imbalance | None:
-        return self._crossing.finding()
+        return self._crossing.finding() if self._is_exact else None
 
     @property
     def columns(self) -> Columns:
@@ -142,13 +142,20 @@ class Unsealing:
         is_of_an_event = controls and event_at(controls.events, self.sealed.announce.interval - 1)
         return self._fleet.home_count >= PRIVATE_HOMES and not is_of_an_event
 
-    def _new_opening(self) -> m.OpenedPrice | None:
-        exact = bool(self._crossing.totals_kw) or self._search.is_proven  # a successor's blur may differ
-        if exact:
-            price = self._crossing.next_price(self._left(exact), self._fixed_search_from)
-        else:
-            price = self._search.next_blurred(self._left(exact))
-        return None if price is None else m.OpenedPrice(self.sealed.announce.number, price, exact)
+    def _repeated(self) -> list[float]:
+        while self._repeats:
+            _, price, self._is_exact = astuple(self._repeats.popleft())
+            if price in (self._crossing.probes if self._is_exact else self.sealed.announce.probes):
+                return [price]
+        return []
+
+    def _new_prices(self) -> list[float]:
+        """After an exact opening it needs no proof, since a successor's blur may differ."""
+        self._is_exact |= self._search.is_proven
+        if not self._is_exact:
+            return self._search.next_blurred(self._left(exact=False))
+        price = self._crossing.next_price(self._left(exact=True), self._fixed_search_from)
+        return [] if price is None else [price]
 
     def _left(self, exact: bool) -> int:
         return rules.openings_left([each.exact for each in self._used], self._fleet.limits, exact)

@@ -123,25 +123,24 @@ class AskOpening(ToAuditor, frozen=True, tag="AskOpening"):
     """Or else blurred."""
     inputs: Short = b""
     """The digest of the set's commitments. A set is fixed only if the auditor's own give the same."""
-    also: Count | None = None
-    """A second column, which is opened as if it had been asked for next. All is granted, or nothing."""
+    also: Annotated[list[Count], msgspec.Meta(max_length=64)] = []
+    """More columns, which are opened as if they had been asked for next. All are granted, or none."""
 
     @property
     def columns(self) -> list[int]:
-        return [self.column] if self.also is None else [self.column, self.also]
+        return [self.column, *self.also]
 
 
 class Opening(BaseMessage, frozen=True, tag="Opening"):
     nonce: int
     total: Short
     """Of the participants' seals on that column, with any blur. It is signed and little-endian."""
-    also: Short | None = None
-    """Likewise for the second column. An auditor of an earlier release gives none."""
+    also: Annotated[list[Short], msgspec.Meta(max_length=64)] = []
+    """Likewise for the other columns. An auditor of an earlier release gives none."""
 
     @property
     def totals(self) -> list[int]:
-        given = [self.total] if self.also is None else [self.total, self.also]
-        return [int.from_bytes(total, "little", signed=True) for total in given]
+        return [int.from_bytes(total, "little", signed=True) for total in (self.total, *self.also)]
 
 
 class AskSealsShown(ToAuditor, frozen=True, tag="AskSealsShown"):
