@@ -95,6 +95,9 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [The broker: homes that only dial out](broker.md) | NATS, with sessions encrypted from end to end | in part, by [revoking-at-brokers.md](revoking-at-brokers.md) |
 | [Useless brokers, and idle traffic](useless-brokers.md) | Beacons in place of pings | |
 | [What a home costs its brokers and its concentrator](cost-of-a-home.md) | Sparse beacons, the guard's lists, threads, and the way of a message | |
+| [Overload costs time, and does not feed itself](overload.md) | Reading before asking again, a queue for hellos, and cells by their hosts | |
+| [A lost broker](a-lost-broker.md) | How long its cells wait for its homes | |
+| [No look-up of a name is on a clearing's path](names.md) | A dead name server | |
 | [Revoking tokens at running brokers](revoking-at-brokers.md) | Revocation with no restart | |
 | [How a follower learns that a host has died](dead-hosts-on-a-follower.md) | The guard reports who leaves, since idle homes may say little | |
 | [Floods: a budget for each host](floods.md) | Budgets, and a guard beside each broker | |

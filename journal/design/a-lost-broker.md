@@ -1,0 +1,39 @@
+# A lost broker
+
+## The problem
+
+An interval in which a broker died took 37 s, though its homes were at the other within 12 s. Some homes crash in every pass. Their cell could not tell
+them from homes that were still moving, and gave each the 30 s that a cut-off broker needs. Those began anew when the concentrator itself had moved,
+since its probes had been lost meanwhile. Homes that were back also went unasked for seconds, because asks had slowed down in the outage.
+
+    python -m benchmarks.field --swarm --homes 50000 --intervals 5 --idle-s 0 --kill frozen-broker     # or --kill broker
+
+## What was built
+
+| | was | is |
+|---|---|---|
+| a home leaves a frozen broker, after it last heard it | 10.5 s | 9.5 s: it has been quiet for 6 s, so it is pinged at once |
+| a cell's homes spread their dials over | up to 5 s | up to 2.5 s. A pair has as many homes whatever the size of its cells |
+| a broker that can't be reached is written off after | 30 s | 15 s: those two, and 3 s to log in. Each host that arrives puts that off to a second later, up to 30 s |
+| a broker that answers, but returns no probe | 30 s | the same |
+| a broker that is back is doubted for | 30 s | 10.5 s: until its next beacon, and a dial. After an outage of both it is still 30 s |
+| a home that is back is asked | when its turn came | at once. It sends an empty frame when it connects, which the cell now hears as an echo |
+
+Homes needed no new message, so those of 0.3.1 gain too. They leave a second later, which the allowance for a login covers.
+
+FIGURES
+
+## What it costs
+
+A concentrator can't tell a dead broker from one that only it is cut off from. That one's homes still get answers to their pings, and need up to 25 s to leave.
+If they are over an eighth of their cell, it waits for them as a crowd, and a generator has its own 30 s. Fewer may now miss one interval.
+
+## Options that lost
+
+| | why not |
+|---|---|
+| Writing off a broker that has reset its connections after 5.5 s | A reset is not sent again, so a home that loses it needs the full 15 s. A frozen broker sets the target anyway |
+| Ending the wait once most homes have come over | A cell whose homes were on the other broker sees nobody come, though a few of them may be astray |
+| A beacon each second near a gate | It would save 4 s, and add five messages a home to every clearing |
+| A shorter wait for the answer to a ping | A broker that is merely busy would lose all its homes to the other |
+| Sending a returning host its last frames again, in the transport | Echoes crowd out the one that matters, and only the cell knows what is still owed |

@@ -1,0 +1,44 @@
+# Overload costs time, and does not feed itself
+
+## The problem
+
+One concentrator with 19,000 homes wrote no record. We ran that again, and it had none after 330 s. Its log showed a cause that we had not
+guessed: the leader had moved its eight cells 32 times.
+
+    python -m benchmarks.field --swarm --homes 19000 --concentrators 1 --intervals 3 --period-s 30 --idle-s 0 --emulators 2 --seed 5
+
+| the loop | why it fed itself |
+|---|---|
+| Taking on eight cells was one step of 6 s, and a concentrator is given up after 4 | It lost its cells, and so all its sessions. Once it spoke it got them back, and took the same step again |
+| Planning eight cells at the gate was one step too | The same, in mid-pass |
+| Each hello was answered as it was read, at about 0.5 ms | The answers of hosts that were in waited behind the callers, and were asked for again |
+| A host that had not answered for 6 s was knocked at each second | Each knock drew an answer, into the same queue |
+| Timers went by the clock, whatever was unread | Every retry lengthened the queue that had caused it |
+
+## What was built
+
+- **A server that is behind reads first.** While messages wait, polls get an eighth of its time, and at least one a second. An answer costs
+  several times as much as its question, so the queue shrinks whatever the polls send. No timer of the protocol had to change.
+- **Hellos wait in a queue,** one for each caller, and get 3 ms of each turn of the loop, where reading gets 10. Nobody in that queue is knocked at.
+- **Cells take turns.** A tick that has lasted 50 ms leaves the other cells to the next, so reports and `Begin`s go out in between.
+- **A cell's graph takes 0.03 s to draw, and took 0.30.** It is the same graph. A look-up in a small table has replaced `np.isin`.
+- **Repeats grow apart.** Hellos and knocks are repeated after four times the last wait, and not twice. A doubt draws about eight knocks, and not one a second.
+- **A concentrator is full by its hosts,** at 17,500 or twice an even share. Twelve cells could be 48,000.
+
+| | first record | cells moved |
+|---|---|---|
+| before, on shared cores at a load of 30 to 40 | none in 330 s | 32 times |
+| all but the turns of cells, at a load of 45 to 55 | none in 230 s | 8 times, at a pass |
+| all, on 14 cores of its own | fresh, in 21 s. The next two took 5.2 and 11.9 s | never |
+
+These are single runs, on unlike cores, so they show only that the loop is gone. The first gate came while homes were still being greeted, and that
+record lacked 3,172 of them. The next two lacked no more than usual. We did not time each change by itself.
+
+## What we did not build
+
+| | why not |
+|---|---|
+| No polls at all while anything is unread | A flood would stop the heartbeats, and the leader would take the cells |
+| Timing a reply by its arrival | The kernel dates only the bytes in its own buffer, and a long queue is at the broker. Bounding the queue makes the difference small |
+| A clock of "read up to here" for every retry | It needs a change in each of the protocol's timers, and the share of polls does the same in one place |
+| Keeping the sessions of a cell that has left | A host would have two live concentrators. Making them again should cost about 1.3 s a cell, once nothing loops |
