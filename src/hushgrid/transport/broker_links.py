@@ -61,7 +61,6 @@ _SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
 _FEW_HOSTS = 100  # about as many as one home may have for neighbours
 _NAMES_SENDERS_FOR_S = 3600.0  # after a message whose sender it could not tell
 _WITH_REPLY_SUBJECTS = -1  # in place of a host's number: such messages share one limit on bytes
-_GATHERS_FOR_S = 0.002  # between two reads of a node that runs cells
 _READING_S = 2e-6  # what a message has cost before its sender is known
 _READING_S_A_BYTE = 2e-9
 
@@ -158,7 +157,6 @@ class BrokerLinks:
             self._cells = [membership.fleet.cell_number]
         self._client = new_client(loop, *self._brokers(), partial(credentials, config.keys), self)
         self._client.on_reply_subject = self._hear_reply_subject
-        self._client.gathers_for_s = _GATHERS_FOR_S * self.me.runs_cells
         self.now = self._client.clock.now
         self.outbox = Outbox(self._client)
         self.trial = BrokerTrial(self._client, may_rest=self.me.role == "host")

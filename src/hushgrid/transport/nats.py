@@ -162,8 +162,6 @@ class NatsClient:
     ) -> None:
         self.redial_within_s = 0.0
         """Clients that lose their server together must not all dial the next at once."""
-        self.gathers_for_s = 0.0
-        """After a read it waits so long before the next, since a message costs far less in a batch."""
         self.on_reply_subject: Callable[[bytes | None, int], None] = lambda subject, size: None
         """Told of each message that has one, and its size. Its own subject is None if it can't be known."""
         self._loop = loop
@@ -296,7 +294,7 @@ class NatsClient:
         self._connected_at = time.monotonic()
         self.clock.run_for(TICK_S)
         self._heard()
-        self._listen(connection)
+        self._loop.add_reader(connection.tcp.fileno(), self._readable, connection)
         self._send(b"".join(b"SUB %b %d\r\n" % each for each in self._subscriptions.items()))
         self._owner.broker_up(self._server)
 
@@ -315,27 +313,20 @@ class NatsClient:
 
     def _readable(self, connection: _Connection) -> None:
         """Reads to the end, in turns. The selector reports a socket that has failed only once."""
-        turn_ends_at, has_read = time.monotonic() + _TURN_S, False
+        turn_ends_at = time.monotonic() + _TURN_S
         try:
             while self._connection is connection and not connection.turn_booked:
                 if not connection.has_backlog:
                     connection.read()
-                has_read = True
                 self._heard()
                 self._deliver(connection, turn_ends_at)
                 if time.monotonic() > turn_ends_at:
                     connection.turn_booked = True
                     self._loop.call_soon(self._next_turn, connection)
         except BlockingIOError:
-            if has_read and self.gathers_for_s:
-                self._loop.remove_reader(connection.tcp.fileno())
-                self._loop.call_later(self.gathers_for_s, self._listen, connection)
+            pass
         except OSError as error:
             self._lose(connection, str(error))
-
-    def _listen(self, connection: _Connection) -> None:
-        if self._connection is connection:
-            self._loop.add_reader(connection.tcp.fileno(), self._readable, connection)
 
     def _next_turn(self, connection: _Connection) -> None:
         connection.turn_booked = False
