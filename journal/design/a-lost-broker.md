@@ -6,7 +6,7 @@ An interval in which a broker died took 37 s, though its homes were at the other
 them from homes that were still moving, and gave each the 30 s that a cut-off broker needs. Those began anew when the concentrator itself had moved,
 since its probes had been lost meanwhile. Homes that were back also went unasked for seconds, because asks had slowed down in the outage.
 
-    python -m benchmarks.field --swarm --homes 50000 --intervals 5 --idle-s 0 --kill frozen-broker     # or --kill broker
+    python -m benchmarks.field --swarm --homes 10000 --emulators 2 --intervals 7 --idle-s 0 --seed 7 --kill broker frozen-broker
 
 ## What was built
 
@@ -21,7 +21,18 @@ since its probes had been lost meanwhile. Homes that were back also went unasked
 
 Homes needed no new message, so those of 0.3.1 gain too. They leave a second later, which the allowance for a login covers.
 
-FIGURES
+## Figures
+
+These are single runs on 14 cores of a busy machine, with the fault about 2 s after the gate. Times run from the gate.
+
+| homes | fault | fresh in | usually | healthy homes left out |
+|---|---|---|---|---|
+| 10,000, with four threads a broker | killed, in an interval of one pass | 19.4 s | 4.5 s | none |
+| the same | frozen, in one of two passes | 18.9 s | 6.4 s | none |
+| 20,000, at a load of 60 | killed, in one of two passes | 23 s to the record | 7 to 8 s | not checked |
+
+**So the target of 20 s is met only narrowly, and not on starved cores.** We did not run 50,000. After a kill the healthy are back in 3 to 7 s, and the rest is the wait for homes that had crashed.
+With 1,040 homes and no crash, the record came 0.7 to 1.4 s after the last home had moved, in three freezes of three. It had been about 10 s.
 
 ## What it costs
 

@@ -90,6 +90,20 @@ costs such a home one more round trip. The list names the post-quantum exchange,
 | `GOGC=400` | A tenth less CPU, for 150 kB more a home |
 | The proofs' way to the auditor | It is 1% of a concentrator, so I left it |
 
+More were tried side by side in one run of 10,000 homes, each on one of several like processes, so that the machine's load fell on all alike.
+The figures are CPU seconds in eight intervals, or in the last four for huge pages. No gain was over 7%, so none was kept.
+
+| | with | without |
+|---|---|---|
+| Waiting 2 ms between reads, for larger batches | 19.6 | 19.5 |
+| A flat loop that opens 128 packets, then decodes them, then hands them on, with no budgets at all | 18.5 | 19.6 |
+| Huge pages for a concentrator | 8.7 | 9.2 |
+| Huge pages for one of two brokers | 14.5 | 15.6 |
+
+So the way in is not slow for its calls. The likely cause is that each home's objects are cold, which a native loop would not change.
+Four threads for a broker showed no gain over two either, in one run each. The load generator was the limit there, so that question is open.
+In a broker's profile, matching subjects is 4.5%, checking rights 2.5% and write deadlines 2.8%. Writing to homes is 40%.
+
 ## The distance from the roofline
 
 The rooflines are estimates: a message's share of the system calls and TLS, its seal, and its codec.

@@ -34,6 +34,9 @@ guessed: the leader had moved its eight cells 32 times.
 These are single runs, on unlike cores, so they show only that the loop is gone. The first gate came while homes were still being greeted, and that
 record lacked 3,172 of them. The next two lacked no more than usual. We did not time each change by itself.
 
+The slower repeats gain little at a start. With 1,200 emulated homes on busy cores, a home said 31 hellos and 23 knocks, against 36 and 29, where 7 handshakes
+would do. Neighbours start many seconds apart, and each hello or knock at one that is not yet up is wasted. A first repeat after 6 s would save more. We did not try it.
+
 ## What we did not build
 
 | | why not |
