@@ -24,6 +24,8 @@ from tests.deploy.support import ADD_ON, ROOT, build_image, check_dashboard, com
 from tests.support import eventually, free_broker, free_port
 from tests.upgrades.releases import web_server
 
+pytestmark = pytest.mark.processes
+
 HOSTS = 4
 REPLICAS = {"ledger": 3, "broker": 2, "auditor": 1, "coordinator": 2, "concentrator": 2, "enrolment": 1}
 
