@@ -160,7 +160,8 @@ class CellGossip:
                 if not self._hand_out_the_rest():
                     return False
                 self._tell({*self._extra})
-            yield from sleep(self._context, timeouts.TICK_S, self._have_all_answered)
+            step_in_s = self._debtors.next_step_at - self._context.now()
+            yield from sleep(self._context, step_in_s, self._have_all_answered)
         return bool(self._hosts)
 
     def _have_all_answered(self) -> bool:
