@@ -8,7 +8,7 @@ from hushgrid.fleet.wiring import host_edges
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import ProveBids
 from hushgrid_testbed.faults.injection import Faults
-from tests.protocol.street import GENERATORS, LEADER, Street
+from tests.protocol.street import GENERATORS, LEADER, Street, home_at
 
 HOMES = 70
 ALL_HOMES = range(GENERATORS, GENERATORS + HOMES)
@@ -157,3 +157,11 @@ def test_a_slow_disk_that_pays_late_gives_a_dead_home_no_more_time():
     street.alter(LEADER, m.Out, lambda said: out_at.append(street.cluster.network.now - GATE_S) or said)
     assert street.outcome(dead).left_out == {dead}
     assert out_at[0] < 0.5 + 0.7  # the crowd's bids, and then one patience
+
+
+def test_a_root_that_dies_while_its_child_is_at_work_is_timed_meanwhile():
+    street, root = Street(), home_at("root")
+    street.slow_job(root.children[0], ProveBids, 2.0)
+    street.silence(root.host, lambda _: street.cluster.network.now > 3.3)
+    assert street.outcome(root.host).left_out == {root.host}
+    assert street.clearing_s[0] < 2.5  # one after the other, they would take 3.5 s

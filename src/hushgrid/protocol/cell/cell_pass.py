@@ -227,6 +227,7 @@ class CellPass:
         """A root waits for its children until it is asked for its branch.
 
         It owes that only once they have bid or are absent, since a child sends its row just after its bid.
+        Until then it is doubted, so that a dead root is timed beside a slow child.
         """
         tally, examination = self.tally, self._examination
         owing = self.present - self.book.members.keys()
@@ -235,6 +236,7 @@ class CellPass:
             self._times.reach("most_bids_s")
             roles = self.setting.plan.roles
             due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)
+            self._debtors.doubt(tally.owing_branch - due - owing)
         owing.update(tally.owing_row, tally.owing_keys, tally.owing_cuts)
         self._debtors.expect(due - self._owing_branch - owing)
         self._owing_branch = due

@@ -118,4 +118,6 @@ def pause_s(asks: int, waited_s: float, patience: Patience) -> float:
     """Returns the time until a debtor's next ask, given how many it has left unanswered, and since when."""
     if 0 < asks < _PROMPT_ASKS:
         return TICK_S
-    return max(TICK_S, min(waited_s, patience.work_s) / 4, (patience.trip_s - waited_s) * bool(asks))
+    usual_s = max(TICK_S, min(waited_s, patience.work_s) / 4, (patience.trip_s - waited_s) * bool(asks))
+    last_chance_s = patience.silence_s - patience.trip_s - _PROMPT_ASKS * TICK_S - waited_s
+    return min(usual_s, last_chance_s) if asks and last_chance_s > TICK_S else usual_s

@@ -71,11 +71,10 @@ class Debtors:
 
     def expect(self, hosts: Iterable[int]) -> None:
         """They owe something that they will give unasked if they can, so they are left for a moment."""
-        debt = self._new_debt()
         for host in hosts:
+            debt = self._new_debt(self._doubts.pop(host, None))
             silence_s, _, trip_s = self._patience(host)
             ask_at_s = self.clock.counted_s + min((silence_s - trip_s) / 4, timeouts.A_HOMES_SILENCE)
-            self._doubts.pop(host, None)
             self._debts[host] = debt._replace(ask_at_s=max(debt.ask_at_s, ask_at_s))
 
     def hear(self, host: int, has_paid: bool = False) -> None:
@@ -159,7 +158,7 @@ class Debtors:
         if passed_s > timeouts.LONGEST_TICK_S:  # nobody was waited for, or this process was paused
             passed_s, self._late_s = TICK_S, 0.0
         echoed, missing = self._echoes.take_news()
-        self._doubt(missing & present)
+        self.doubt(missing & present)
         return closing.after(self.clock, echoed, passed_s, self.spare_s)
 
     def _send_echoes(self, present: Set[int], controls: Collection[int]) -> None:
@@ -195,7 +194,7 @@ class Debtors:
         found = ((h, closing.verdict(self._debts[h], self._patience(h), counted_s, anew_at_s)) for h in hosts)
         return {host: why for host, why in found if why}
 
-    def _doubt(self, hosts: Set[int]) -> None:
+    def doubt(self, hosts: Set[int]) -> None:
         new = sorted(hosts - self._crowd - self._debts.keys() - self._doubts.keys())
         self._doubts |= dict.fromkeys(new, self._new_debt())
         self._echoes.sound_out(new)
@@ -210,4 +209,4 @@ class Debtors:
                 patience = self._patience(host)
                 if counted_s > debt.silent_since_s + patience.trip_s + 2.5 * TICK_S:
                     self._suspects.add(host)
-                    self._doubt(present & {*self._suspect(host)})
+                    self.doubt(present & {*self._suspect(host)})
