@@ -55,4 +55,4 @@ gains the time until the first `Begin`, which is 0.2 s here, and would be a whol
 
 - The one sync is still on the path, less whatever runs beside it. A bid is read at its gate, so no design starts it sooner.
 - A host of several agents saves its bids alone if no pass comes within 0.75 s, and then syncs again for the note.
-- A host learns that its disk is slow in its first interval, so that one starts at `Begin`.
+- A host that restarts learns that its disk is slow from the next record that it saves. Only if it has had none does its sync start at `Begin`.

@@ -105,6 +105,14 @@ def test_a_slow_disk_does_not_wait_for_the_pass(monkeypatch, period_s):
     assert 0 <= town.began_to_save_s("bids", LAST) < 0.1
 
 
+def test_nor_does_one_that_has_saved_only_a_record_since_it_restarted(monkeypatch):
+    town = Town(monkeypatch, begin_after_s=0.2)
+    town.cluster.network.after(39.0, lambda: town.cluster.kill(SLOW, 10.0))
+    town.cluster.run()
+    assert outcomes(town.cluster) == [ALL_IN[0], ("fresh", {SLOW.number}), ALL_IN[0]]
+    assert 0 <= town.began_to_save_s("bids", LAST) < 0.1
+
+
 def test_a_slow_disk_does_not_hold_up_the_act(monkeypatch):
     town = Town(monkeypatch)
     town.cluster.run()

@@ -73,7 +73,7 @@ static void report(home *h, const exchange *x) {
         }
     }
     write_double(&w, fmax(0, h->now + x->cells_clock_s));
-    if (h->memory.disk.bid_saved_before) write_double(&w, h->memory.disk.saving_s);
+    if (h->memory.disk.saving_s) write_double(&w, h->memory.disk.saving_s);
     else write_nil(&w);
     send_draft(h, x->server, w);
 }

@@ -23,6 +23,7 @@ from hushgrid.protocol.device.jobs import (
     CloseGate,
     ConfirmHead,
     EndFreshness,
+    FollowRecord,
     ForeseeSteps,
     GiveAccount,
     RecallCopy,
@@ -123,6 +124,9 @@ class Device:
                     self._give_steps(job, result)
                 elif isinstance(job, CloseGate) and job.has_a_slow_disk:
                     self._disk.note(job.interval, self._context.now() - job.asked_at, len(job.agents))
+                elif isinstance(job, FollowRecord) and job.is_for_devices:
+                    waited_s = self._context.now() - job.asked_at
+                    self._disk.note_a_record(job.record.interval, waited_s, len(job.agents))
                 elif isinstance(job, Retry) and result and self._last_commit:
                     self._acknowledge()
                 elif isinstance(job, ConfirmHead) and result:

@@ -154,6 +154,7 @@ class FollowRecord(Job[None]):
     agents: Index
     down: Index
     """Agents that have crashed, and can't act."""
+    asked_at: float
 
     @property
     def is_for_devices(self) -> bool:

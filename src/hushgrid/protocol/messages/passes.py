@@ -88,7 +88,7 @@ class Ready(InPass, frozen=True, tag="Ready"):
     asked_at: Seconds
     """That of the last `Prepare`, plus the time since it came. So the cell can tell the round trip."""
     saving_s: Seconds | None
-    """How long a single home's disk took in its last pass. None until it has saved a bid."""
+    """How long a single home's disk took in its last pass. None until it knows: see `DiskSpeed`."""
 
 
 class Echo(InPass, frozen=True, tag="Echo"):
