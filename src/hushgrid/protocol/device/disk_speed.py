@@ -6,7 +6,7 @@ from hushgrid.protocol import timeouts
 class DiskSpeed:
     def __init__(self) -> None:
         self.saving_s: float | None = None
-        """The longest wait of the newest interval. None until the host has saved a bid, or a record slowly."""
+        """The longest wait of the newest interval. None until it has saved a bid, or a record slowly."""
         self._interval = -1
 
     @property
