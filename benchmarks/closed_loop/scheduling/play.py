@@ -16,7 +16,7 @@ from hushgrid.market.connection import Terms
 from hushgrid.market.controls import AtGate, Posted, Reading, Span
 from hushgrid.market.dispatch import dispatch
 from hushgrid.market.event_rules import EventRules
-from hushgrid.market.events import Programme
+from hushgrid.market.events import HALF_HOUR, Event, Programme
 from hushgrid.market.outlook import DAY
 from hushgrid.market.rewriting import under_terms
 from hushgrid.market.shaping import USUAL_DEVIATION_PRICE, USUAL_RAMP_SHARE, Nomination, Ramp
@@ -26,7 +26,6 @@ LIMIT_KW = 1000 / MW_A_KW
 USUAL_RAMP = Ramp(USUAL_RAMP_SHARE * LIMIT_KW)
 COUNTED = slice(EARLIER_DAYS * DAY, (EARLIER_DAYS + COUNTED_DAYS) * DAY)
 WEAR_PRICE = 10.0
-HALF_HOUR = 6
 RULES = EventRules(Programme(premium=400.0, events_a_month=31))
 _SPREAD = 5.0
 _EVERYONE = np.arange(HOMES, dtype=np.int32)
@@ -102,6 +101,9 @@ class Market:
         left_out = _EVERYONE[self._draw.random(HOMES) < LEFT_OUT]
         schedule = clear(own, bids, left_out, self.gate.bid)
         self._last = last = dispatch(bids, schedule, left_out, self._last, LIMITS, EXPIRE_AFTER)
+        homes.events = self.gate.controls.events_at(at) if self.gate.controls else ()
+        homes.import_kw = self.gate.bid.import_kw(*schedule.prices, schedule.fill, LIMITS)
+        homes.events = tuple(_earlier(each, homes.first) for each in homes.events)
         homes.act(replace(last, interval=own % DAY))
         self._scheduled_kw = float(last.setpoint_kw[last.stale_for == 0].sum())
         self.run.price[at] = schedule.price
@@ -119,6 +121,11 @@ class Market:
             noon = (at + 1) // DAY
             run.stored_kwh[noon] = homes.stored_kwh().sum()
             run.batteries_kwh[noon], run.rooms_c[noon] = homes.batteries.stored_kwh, homes.houses.indoor_c
+
+
+def _earlier(event: Event, by: int) -> Event:
+    """The fleet counts its own intervals."""
+    return event._replace(first=event.first - by, end=event.end - by, called_in=event.called_in - by)
 
 
 def half_hours(values: Floats) -> Floats:

@@ -22,16 +22,18 @@ import msgspec
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, coarse_kw, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
-from hushgrid.market.events import Call, terms_under
+from hushgrid.market.events import Call, Event, Shed, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
 from hushgrid.market.outages import Outage
 from hushgrid.market.price_marks import PriceMark, PricePosts
 from hushgrid.market.requests import Followed, Listing
-from hushgrid.market.shaping import NO_RAMP, Nomination, Ramp, RampKeys, next_shape
+from hushgrid.market.shaping import NO_RAMP, Nomination, Planned, Ramp, RampKeys, Shape, next_shape
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import Limits
 
-Kind = Literal["prices", "controls", "reading", "nominations"]
+Kind = Literal["prices", "controls", "reading", "nominations", "plans"]
+
+Sheds = Annotated[tuple[Shed, ...], msgspec.Meta(max_length=MOST_LISTED)]
 
 MOST_CHANGES = 100
 """Between two gates."""
@@ -69,10 +71,20 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     ramp: RampKeys = {}
     """Those keys of the config's `Ramp` that the operator has replaced."""
     outages: tuple[Outage, ...] = ()
+    sheds: Sheds = ()
 
     @property
     def number(self) -> int:
         return self.changes[-1].number
+
+    def shed_of(self, event: Event) -> Shed | None:
+        return next((shed for shed in self.sheds if shed.is_of(event)), None)
+
+    def events_at(self, interval: int) -> Events:
+        """Returns the events, of which one that sheds has the cap of that interval."""
+        sheds = (self.shed_of(event) if interval in event.intervals else None for event in self.events)
+        pairs = zip(self.events, sheds, strict=True)
+        return tuple(event._replace(cap_kw=shed.cap_at(interval)) if shed else event for event, shed in pairs)
 
 
 class Order(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -88,6 +100,8 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     restores_terms: bool = False
     """To the config's."""
     call: Call | None = None
+    shed: Shed | None = None
+    """It goes with its own `call`."""
     cancel: int | None = None
     """The first interval of the event to cancel."""
     listing: Listing | None = None
@@ -118,6 +132,8 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             parts.append(f"event {self.cancel} cancelled")
         if self.call:
             parts.append(self.call.describe())
+        if self.shed:
+            parts.append(f"to shed {self.shed.shed_kw:.12g} kW against the plan")
         if self.listing:
             parts.append("a new list of events")
         return ", ".join(parts)
@@ -129,6 +145,7 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
         in_force = terms_in_force(configured, before) if configured else None
         step = old = _step_of(before)
         outages = before.outages if before else ()
+        sheds = before.sheds if before else ()
         try:
             if self.outage and self.outage.agent in out:
                 raise ValueError("it is out already")
@@ -142,8 +159,13 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
             others = (each for each in outages if each.agent not in self.agents)
             outages = tuple(sorted([*others, *filter(None, [self.outage])]))
+            sheds = self._sheds_after(sheds, step.events)
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
-        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages)
+        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages, sheds)
+
+    def _sheds_after(self, sheds: Sheds, events: Events) -> Sheds:
+        others = (each for each in sheds if self.call is None or each.first != self.call.first)
+        return tuple(each for each in (*others, self.shed) if each and any(map(each.is_of, events)))
 
     def _events_after(self, step: Step, in_force: Terms | None, gate: Gate) -> Step:
         if (self.call or self.listing) and (in_force is None or in_force.island):
@@ -247,6 +269,8 @@ class Posted(msgspec.Struct, frozen=True):
     nominations: tuple[Nomination, ...] = ()
     """In order. No two overlap."""
     nomination_posts: PricePosts = PricePosts((), 0)
+    plan: tuple[Planned, ...] = ()
+    """In order, by the half hour."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -369,10 +393,10 @@ class Posted(msgspec.Struct, frozen=True):
         controls = self.controls_after(last.controls, terms, interval, rules)
         if terms is None:
             return AtGate(None, controls)
-        price = self.wholesale_price(interval)
+        price, events = self.wholesale_price(interval), controls.events_at(interval) if controls else ()
         reading = self.reading if self.reading and self.reading.interval == interval - 1 else None
         bid = next_bid(
-            terms_under(terms_in_force(terms, controls), controls.events if controls else (), interval),
+            terms_under(terms_in_force(terms, controls), events, interval),
             tariff if price is None else price,
             last.bid.residual_kw if last.bid else 0.0,
             reading.import_kw if reading else None,
@@ -386,6 +410,8 @@ class Posted(msgspec.Struct, frozen=True):
             last_kw = shown(reading.import_kw - bid.residual_kw)
         ramp, before = ramp_in_force(ramp, controls), last.bid.shape if last.bid else None
         shape = next_shape(before, interval, ramp, self.nomination(interval), last_kw, shown(bid.residual_kw))
+        for planned in (each for each in self.plan if each.first <= interval < each.end):
+            shape = msgspec.structs.replace(shape or Shape(), planned_kw=planned.import_kw)
         bid = msgspec.structs.replace(bid, shape=shape)
         if self.price_posts is None:
             return AtGate(bid, controls)

@@ -3,7 +3,7 @@
 The console and the leader make each change with `called`, `reshaped` and `cancelled`. The auditor sees the
 two lists, and `allows` the second if those same functions give it.
 
-1. An event begins on the hour, lasts whole hours, and is an hour or more from any other.
+1. An event begins at any gate, lasts whole hours, and is an hour or more from any other.
 2. A month, in the board's zone, has only so many. One that is cancelled still counts if a forecast may
    have had it, or the operator could shape the forecast at will by calling and cancelling.
 3. Its cap and its guard can always change, since neither is in the forecast.
@@ -117,14 +117,6 @@ class EventRules(NamedTuple):
         if not self.allows(recorded, events, interval):
             raise ValueError("its hours have already changed at this gate, so this must wait for the next")
 
-    def may_run_in(self, events: Events, intervals: range) -> bool:
-        """Returns whether any programme lets an event run in these intervals, if the first has that list."""
-        ran = [event.intervals for event in events if event.intervals and event.first < intervals.stop]
-        if any(intervals.start < each.stop for each in ran):
-            return True
-        free_from = max([intervals.start + 1, *(each.stop + HOUR for each in ran)])
-        return any(map(self._is_on_the_hour, range(free_from, intervals.stop)))
-
     def _replayed(self, before: Events, after: Events, interval: int) -> Events:
         """Returns what the changes that the second list seems to show would make of the first."""
         known = set(map(_identity, before))
@@ -176,8 +168,8 @@ class EventRules(NamedTuple):
         """Rules 1 and 2."""
         programme = self._signed()
         hours, rest = divmod(event.end - event.first, HOUR)
-        if rest or not self._is_on_the_hour(event.first):
-            raise ValueError("an event must start and end on the hour")
+        if rest:
+            raise ValueError("an event must last whole hours")
         if not 1 <= hours <= programme.most_hours:
             raise ValueError(f"the programme allows from 1 to {programme.most_hours} hours, not {hours}")
         taken = (other.intervals for other in others if other.intervals)
@@ -191,12 +183,6 @@ class EventRules(NamedTuple):
         if self.programme is None:
             raise ValueError("the board has signed no programme of events")
         return self.programme
-
-    def _is_on_the_hour(self, interval: int) -> bool:
-        """Either the clock's hours or the forecast's will do. The forecast's count from the first gate."""
-        hour_s, offset_s = HOUR * self.period_s, self.calendar.offset_s(self.time_of(interval))
-        nearest = round((self.time_of(interval) + offset_s) / hour_s) * hour_s - offset_s
-        return interval % HOUR == 0 or interval == self.interval_from(nearest)
 
 
 NO_EVENTS = EventRules()

@@ -9,17 +9,20 @@ An hour is 12 intervals here, as in the outlook.
 
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 from hushgrid.market.connection import Terms
 from hushgrid.market.outlook import DAY, HOUR
-from hushgrid.market.units import MAX_PRICE
+from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
 
+HALF_HOUR = HOUR // 2
 MOST_HOURS = 4
 MOST_A_MONTH = 31
 _WATT_KW = 0.001
+_SHED_MARGIN = 0.02
+"""Of the plan. The residual is an interval old, so a load that rises passes a cap by up to this much."""
 _OUTLOOK_LAG = 2 * HOUR
 """An outlook applies at most this long after the start of the hour in which it is signed."""
 
@@ -94,6 +97,44 @@ class Event(NamedTuple):
         """Returns whether an outlook that is signed with that interval's record may have its premium."""
         hour_began = interval - interval % HOUR
         return self.called_in <= hour_began and self.first < hour_began + _OUTLOOK_LAG + DAY
+
+
+_WholeKw = Annotated[int, msgspec.Meta(ge=0, le=int(MAX_AGENT_KW))]
+
+
+class Shed(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Makes an event one of shedding so much against the plan. Its cap then changes with each half hour."""
+
+    first: int
+    end: int
+    """Both are the event's."""
+    shed_kw: Annotated[float, msgspec.Meta(gt=0, le=MAX_AGENT_KW)]
+    planned_from: int
+    planned_kw: Annotated[tuple[_WholeKw, ...], msgspec.Meta(min_length=1, max_length=2 * MOST_HOURS + 1)]
+    """The plan's half hours, from the one that starts with that interval."""
+
+    def __post_init__(self) -> None:
+        if (
+            not self.planned_from
+            <= self.first
+            < self.end
+            <= self.planned_from + HALF_HOUR * len(self.planned_kw)
+        ):
+            raise ValueError("the plan must cover the event")
+
+    def planned_at(self, interval: int) -> int:
+        return self.planned_kw[(interval - self.planned_from) // HALF_HOUR]
+
+    def cap_at(self, interval: int) -> float:
+        return max((1 - _SHED_MARGIN) * self.planned_at(interval) - self.shed_kw, 0.0)
+
+    def call(self, guard_kw: float) -> Call:
+        """The event's own cap is the highest of them."""
+        return Call(self.first, self.end, max(map(self.cap_at, range(self.first, self.end))), guard_kw)
+
+    def is_of(self, event: Event) -> bool:
+        """Returns False once the event has been given another cap, or other hours."""
+        return event[:2] == (self.first, self.end) and event[:4] == self.call(event.guard_kw)
 
 
 def event_at(events: Iterable[Event], interval: int) -> Event | None:

@@ -1,4 +1,4 @@
-"""One post of prices, nominations, an order or a meter's reading, and what a series of them comes to.
+"""One post of prices, nominations, a plan, an order or a reading, and what a series of them comes to.
 
 A post is never rewritten, so it keeps the signature of the coordinator that took it. What is in force follows
 from the series alone, so an old post that turns up again undoes no later one.
@@ -12,33 +12,34 @@ import msgspec
 import numpy as np
 
 from hushgrid.market.controls import MOST_CHANGES, Kind, Order, Posted, Reading, Span
-from hushgrid.market.shaping import Nomination
+from hushgrid.market.shaping import Nomination, Planned
 
-Period = TypeVar("Period", Span, Nomination)
+Period = TypeVar("Period", Span, Nomination, Planned)
 
 
 class Post(msgspec.Struct, frozen=True, omit_defaults=True):
-    """It has prices, nominations, an order or a reading."""
+    """It has prices, nominations, a plan, an order or a reading."""
 
     prices: tuple[Span, ...] = ()
     next_interval: int = 0
-    """When those were posted. Any price or nomination that had ended by then is forgotten."""
+    """When those were posted. Any period that had ended by then is forgotten."""
     order: Order | None = None
     last_interval: int | None = None
     """The last whose record may list that order."""
     reading: Reading | None = None
     nominations: tuple[Nomination, ...] = ()
+    plan: tuple[Planned, ...] = ()
 
     @property
     def kind(self) -> Kind:
-        if self.nominations:
-            return "nominations"
+        if self.nominations or self.plan:
+            return "plans" if self.plan else "nominations"
         return "prices" if self.prices else "controls" if self.order else "reading"
 
     def reaches(self, interval: int) -> bool:
-        """Whether it could set a price, a nomination or a control of that interval, or of a later one."""
+        """Whether it could set anything of that interval, or of a later one."""
         is_pending = self.order is not None and (self.last_interval is None or self.last_interval >= interval)
-        return is_pending or any(span.end > interval for span in self.prices + self.nominations)
+        return is_pending or any(span.end > interval for span in self.prices + self.nominations + self.plan)
 
 
 def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
@@ -46,6 +47,7 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
     next_interval = max((post.next_interval for post in posts), default=0)
     prices = list(_uncovered([post.prices for post in posts], next_interval))
     nominations = list(_uncovered([post.nominations for post in posts], next_interval))
+    plan = list(_uncovered([post.plan for post in posts], next_interval))
     by_time = {post.order.at: (place, post.order) for place, post in enumerate(posts) if post.order}
     orders = dict(by_time[at] for at in sorted(by_time)[-MOST_CHANGES:])
     ends = {order.at: posts[place].last_interval for place, order in orders.items()}
@@ -59,8 +61,9 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
         wholesale=tuple(span for _, span in prices),
         last_intervals={at: last for at, last in ends.items() if last is not None},
         nominations=tuple(each for _, each in nominations if each.import_kw is not None),
+        plan=tuple(each for _, each in plan),
     )
-    return posted, {*(place for place, _ in prices + nominations), *orders, *read}
+    return posted, {*(place for place, _ in prices + nominations + plan), *orders, *read}
 
 
 def posts_in(posted: Posted) -> list[Post]:

@@ -59,6 +59,14 @@ class Nomination(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     """What it costs to import more, and to import less."""
 
 
+class Planned(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The mean import that the fixed plan has for those intervals. It is a baseline, and steers nothing."""
+
+    first: int
+    end: int
+    import_kw: _Kw
+
+
 class Band(NamedTuple):
     low_kw: float
     high_kw: float
@@ -77,6 +85,7 @@ class Shape(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     """By how much the import has fallen short of that, summed over its period's earlier intervals."""
     aim_kw: _Kw = 0.0
     """The net power which, if it is kept for the rest of that period, gives the nominated mean."""
+    planned_kw: _Kw | None = None
 
     @property
     def bands(self) -> list[Band]:

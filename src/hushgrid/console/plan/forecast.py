@@ -1,0 +1,78 @@
+"""Foretells the import by the half hour, from past readings and prices alone. No I/O.
+
+A fleet draws what it usually does at that time of day, and more where the price is low against the hours
+around. How much more, at each time of day, is fitted by ridge regression. So the plan opens nothing that the
+ledger does not. journal/design/the-plan.md measures each constant, and the models that lost.
+"""
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from hushgrid.market.units import Floats
+
+SLOTS = 48
+"""Half hours in a day."""
+HISTORY_DAYS = 21
+_HALF_LIFE_DAYS = 14
+_NEIGHBOURS = (1, 3), (1, 7), (1, 17), (-2, 0), (-6, 0), (-16, 0)
+"""The half hours that a price is held against: from so many later, up to but not including so many."""
+_SOFTNESS = 0.1, 0.4  # of the spread of a day's prices
+_LEAST_SPREAD = 20.0
+_RIDGE = 3.0
+_MISS_THAT_LASTS = 0.5
+"""So much of the last day's mean miss is taken to go on, as weather does."""
+
+
+class Fit:
+    def __init__(self, import_kw: Floats, prices: Floats) -> None:
+        """Both are by half hour, past and to come, with NaN where unknown. Some of each must be known."""
+        self._slots = np.arange(len(prices)) % SLOTS
+        known = np.flatnonzero(~np.isnan(import_kw))
+        self._prices = np.where(np.isnan(prices), self._usual(prices, ~np.isnan(prices)), prices)
+        weights = np.zeros(len(prices))
+        weights[known] = 0.5 ** ((known[-1] - known) / SLOTS / _HALF_LIFE_DAYS)
+        features = _features(self._prices)
+        self._usual_kw = self._usual(import_kw, weights)
+        self._usual_features = np.column_stack([self._usual(each, weights) for each in features.T])
+        unusual, unusual_kw = (features - self._usual_features)[known], (import_kw - self._usual_kw)[known]
+        weighed = unusual.T * weights[known]
+        self._slopes = np.linalg.solve(
+            weighed @ unusual + _RIDGE * np.eye(len(weighed)), weighed @ unusual_kw
+        )
+        misses_kw = unusual_kw - unusual @ self._slopes
+        self._shift_kw = _MISS_THAT_LASTS * misses_kw[-SLOTS:].mean()
+        self._past_kw = import_kw
+
+    def import_kw(self, premium: Floats | float = 0.0) -> Floats:
+        """Returns it for every half hour, at prices that are higher by `premium`."""
+        unusual_kw = (_features(self._prices + premium) - self._usual_features) @ self._slopes
+        found: Floats = np.minimum(self._usual_kw + self._shift_kw + unusual_kw, np.nanmax(self._past_kw))
+        return found
+
+    def _usual(self, values: Floats, weights: np.ndarray) -> Floats:
+        """Returns the mean of each one's time of day, or the mean of all where that has no weight."""
+        totals = np.bincount(self._slots, np.where(weights > 0, values, 0.0) * weights, SLOTS)
+        counts = np.bincount(self._slots, weights, SLOTS)
+        overall = np.full(SLOTS, totals.sum() / counts.sum())
+        usual: Floats = np.divide(totals, counts, out=overall, where=counts > 0)[self._slots]
+        return usual
+
+
+def _features(prices: Floats) -> Floats:
+    """Each says how dear a half hour is against some neighbours. The first and last days are taken to repeat."""
+    padded = np.concatenate([np.resize(prices, SLOTS), prices, np.resize(prices[-SLOTS:], SLOTS)])
+
+    def around(start: int, stop: int) -> Floats:
+        return sliding_window_view(padded, stop - start)[SLOTS + start :][: len(prices)]
+
+    cheap, dear = np.quantile(around(-SLOTS // 2, SLOTS // 2), (0.1, 0.9), axis=1)
+    spread = np.maximum(dear - cheap, _LEAST_SPREAD)[:, None]
+    dearness = np.column_stack(
+        [
+            np.tanh((prices[:, None] - around(*neighbours)) / (softness * spread)).mean(axis=1)
+            for neighbours in _NEIGHBOURS
+            for softness in _SOFTNESS
+        ]
+    )
+    turn = np.arange(len(prices))[:, None] * 2 * np.pi / SLOTS
+    return np.hstack([dearness, dearness * np.sin(turn), dearness * np.cos(turn)])
