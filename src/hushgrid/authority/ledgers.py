@@ -16,11 +16,10 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.source import records_at
-from hushgrid.market.event_rules import EventRules
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import was_genuine
-from hushgrid.system.calendar import Calendar, Month
+from hushgrid.system.calendar import Month
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.membership import ListedKeys
 
@@ -81,16 +80,8 @@ class Ledgers:
             elif self._is_stated(number):
                 if ledger.last.interval < (last := self._ended[number].last_interval):
                     yield f"{ends}, but chain {number} went on to interval {last}. Ask for all of it"
-            elif self._may_lack_an_event(number):
+            elif self._gates_after(number):  # an event can start at any of them
                 yield f"{ends}, and may lack the end of chain {number}. {self._to_state(number)}"
-
-    def unconfirmed(self, month: Month) -> Iterator[str]:
-        """Says which of them is taken for a whole chain, though the board has not said where that ended."""
-        for number in self._chains_of(month):
-            is_open = number in self._given and number < self._current and not self._is_stated(number)
-            if is_open and (gates := len(self._gates_after(number))):
-                ends = f"{self._given[number].path} ends {gates} gates before chain {number} was given up"
-                yield f"{ends}. They had no event, but perhaps late receipts. {self._to_state(number)}"
 
     def _chains_of(self, month: Month) -> Iterator[int]:
         """Yields each chain that may have records of the month, beyond any that were read."""
@@ -124,16 +115,6 @@ class Ledgers:
             return range(last.interval + 1, ended.last_interval + 1)
         next_at = min(each.first_gate_at for later, each in self._timetables.items() if later > number)
         return range(last.interval + 1, (timetable.interval_at(next_at) or 0) + 1)
-
-    def _may_lack_an_event(self, number: int) -> bool:
-        """Servers stop before a chain is given up, so a whole ledger lacks some gates, as a cut one does.
-
-        The last record's own interval is in doubt too, since the next would say who acted in it.
-        """
-        (_, timetable, last), gates = self._given[number], self._gates_after(number)
-        calendar = Calendar(ended.zone) if (ended := self._ended.get(number)) else Calendar()
-        rules = EventRules(None, timetable, calendar)
-        return bool(gates) and rules.may_run_in(last.events, range(last.interval, gates.stop))
 
     def _is_of(self, chain: ChainListing, record: Record) -> bool:
         """The charter lists every key that ever signed, and a signature names its chain."""

@@ -30,8 +30,6 @@ class EndedChain(msgspec.Struct, frozen=True, array_like=True):
     last_interval: int
     is_stated: bool
     """Whether the board has said that this is its last record. If not, it is the last gate that it had."""
-    zone: str = "UTC"
-    """Its last events went by this zone's hours."""
 
 
 class AccountsChange(msgspec.Struct, frozen=True, array_like=True):

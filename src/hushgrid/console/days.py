@@ -80,7 +80,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         first_day: Annotated[Date | None, Query(description="Without it, today.")] = None,
         last_day: Annotated[Date | None, Query(description="Without it, the first.")] = None,
     ) -> Response:
-        """The metered, scheduled and nominated import of each interval, with its prices."""
+        """The metered, scheduled, nominated and planned import of each interval, with its prices."""
         first = first_day or today()
         if (last := last_day or first) < first:
             raise HTTPException(400, f"last_day: {last} is before the first, {first}.")
@@ -129,10 +129,10 @@ def _import_kw(row: Metered) -> float:
 
 
 def _as_csv(rows: Sequence[Metered], calendar: Calendar) -> str:
-    titles = "starts_at", "interval", "status", "metered_kw", "scheduled_kw", "nominated_kw"
+    titles = "starts_at", "interval", "status", "metered_kw", "scheduled_kw", "nominated_kw", "planned_kw"
     lines: list[tuple[object, ...]] = [(*titles, "wholesale_price (per MWh)", "price (per MWh)")]
     for row in rows:
-        powers_kw = row.metered_kw, row.scheduled_kw, row.nomination and row.nomination.import_kw
+        powers_kw = row.metered_kw, row.scheduled_kw, row.nomination and row.nomination.import_kw, row.planned_kw
         figures = (each and round(each, 3) for each in (*powers_kw, row.wholesale_price, row.price))
         starts_at = calendar.local(row.starts_at).isoformat(timespec="seconds")
         lines.append((starts_at, row.interval, "fresh" if row.is_fresh else "stale", *figures))

@@ -10,6 +10,7 @@ from itertools import zip_longest
 from typing import NamedTuple
 
 from hushgrid.console.records import Recent, Records
+from hushgrid.market.events import event_at
 from hushgrid.market.outlook import DAY
 from hushgrid.market.shaping import Nomination
 from hushgrid.protocol.record import Record
@@ -28,6 +29,8 @@ class Metered(NamedTuple):
     """The import. A stale interval repeats the last."""
     metered_kw: float | None
     nomination: Nomination | None
+    planned_kw: float | None
+    is_of_an_event: bool
 
 
 def metered(records: Sequence[Record]) -> list[Metered]:
@@ -43,10 +46,20 @@ def metered(records: Sequence[Record]) -> list[Metered]:
             record.import_kw or 0.0,
             _reading_kw(record, following),
             record.shape.nomination if record.shape else None,
+            _planned_kw(record),
+            record.event is not None,
         )
         for record, following in zip_longest(records, records[1:])
         if record.grid_terms
     ]
+
+
+def _planned_kw(record: Record) -> float | None:
+    """An event that sheds has its own copy of the plan, which outlasts the loss of every post."""
+    running = event_at(record.events, record.interval)
+    if running and record.controls and (shed := record.controls.shed_of(running)):
+        return float(shed.planned_at(record.interval))
+    return record.shape.planned_kw if record.shape else None
 
 
 def _reading_kw(record: Record, following: Record | None) -> float | None:

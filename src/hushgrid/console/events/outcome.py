@@ -35,6 +35,10 @@ class EventHour(View):
     """Whether the cap was kept. It is unknown unless every interval that has ended is metered."""
     ended_intervals: int
     metered_intervals: int
+    planned_kw: float | None
+    """The fixed plan's import. None unless it covers all of these intervals."""
+    delivered_kw: float | None
+    """The plan less the metered import. None if there is no plan, or if the verdict is unknown."""
     day_before_kw: float | None
     """The metered import a day earlier."""
     homes: int | None
@@ -47,6 +51,10 @@ class EventOutcome(View):
     stopped_at: float | None
     """When a cancellation ended it. None unless it was cancelled while it ran."""
     hours: list[EventHour]
+    shed_kw: float | None
+    """What it was last called to shed, if it was."""
+    delivered_kw: float | None
+    """The plan less the metered import, so far. None if an interval that has ended lacks either."""
     guard_kw: float
     peak_before_kw: float | None
     peak_after_kw: float | None
@@ -63,11 +71,13 @@ class _Peak(NamedTuple):
 
 def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int], float]) -> EventOutcome:
     """`records` are consecutive, and cover what there is from a day before the event to a day after."""
-    metered_kw = {each.interval: each.metered_kw for each in metered(records) if each.metered_kw is not None}
+    rows = metered(records)
+    metered_kw = {row.interval: row.metered_kw for row in rows if row.metered_kw is not None}
+    planned_kw = {row.interval: row.planned_kw for row in rows if row.planned_kw is not None}
     hours = []
     for first in event.intervals[::HOUR]:
         if own := [each for each in records if each.event and each.interval in event.left_at(first)[:HOUR]]:
-            hours.append(_hour(own, metered_kw, records[-1].interval))
+            hours.append(_hour(own, metered_kw, planned_kw, records[-1].interval))
     guards_kw = {
         record.interval: each.guard_kw
         for record in records
@@ -76,12 +86,16 @@ def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int],
     }
     before = _peak(range(event.guarded.start, event.first)[::-1], metered_kw, guards_kw)
     after = _peak(range(event.intervals.stop, event.guarded.stop), metered_kw, guards_kw)
+    ended = (at for at in event.intervals if records and at < records[-1].interval)
+    sheds = (record.controls.shed_of(event) for record in records if record.controls)
     return EventOutcome(
         id=event.first,
         stopped_at=time_of(event.cancelled_in)
         if event.cancelled_in is not None and event.intervals
         else None,
         hours=hours,
+        shed_kw=next((shed.shed_kw for shed in [*sheds][::-1] if shed), None),
+        delivered_kw=_delivered_kw([*ended], metered_kw, planned_kw),
         guard_kw=event.guard_kw,
         peak_before_kw=before.import_kw,
         peak_after_kw=after.import_kw,
@@ -90,11 +104,12 @@ def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int],
     )
 
 
-def _hour(records: list[Record], metered_kw: dict[int, float], newest: int) -> EventHour:
+def _hour(records: list[Record], metered_kw: dict[int, float], planned_kw: dict[int, float], newest: int) -> EventHour:
     fresh = [record for record in records if record.status == "fresh"]
     caps_kw = [record.event.cap_kw for record in records if record.event]
     cap_kw = fmean(caps_kw)
-    readings_kw = [metered_kw.get(record.interval) for record in records if record.interval < newest]
+    ended = [record.interval for record in records if record.interval < newest]
+    readings_kw, plans_kw = [*map(metered_kw.get, ended)], [planned_kw.get(each.interval) for each in records]
     return EventHour(
         starts_at=records[0].gate_closed_at,
         intervals=len(records),
@@ -105,10 +120,17 @@ def _hour(records: list[Record], metered_kw: dict[int, float], newest: int) -> E
         verdict=_verdict(readings_kw, cap_kw),
         ended_intervals=len(readings_kw),
         metered_intervals=len(readings_kw) - readings_kw.count(None),
+        planned_kw=None if None in plans_kw else _mean(plans_kw),
+        delivered_kw=_delivered_kw(ended, metered_kw, planned_kw),
         day_before_kw=_mean(metered_kw.get(record.interval - DAY) for record in records),
         homes=round(fmean(record.homes for record in fresh)) if fresh else None,
         stale_intervals=len(records) - len(fresh),
     )
+
+
+def _delivered_kw(ended: list[int], metered_kw: dict[int, float], planned_kw: dict[int, float]) -> float | None:
+    is_known = all(at in metered_kw and at in planned_kw for at in ended)
+    return _mean(planned_kw[at] - metered_kw[at] for at in ended) if is_known else None
 
 
 def _verdict(readings_kw: list[float | None], cap_kw: float) -> Verdict:

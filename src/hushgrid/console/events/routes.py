@@ -1,26 +1,23 @@
 """The routes under /api/events. Calling and cancelling are controls, so only a record confirms them."""
 
-import math
 from typing import Annotated, Literal
 
 from fastapi import APIRouter, HTTPException, Path, Query, Request
+from msgspec.structs import replace
 from pydantic import AwareDatetime, Field
 
 from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
-from hushgrid.console.controls import UNDATED, Body, Number, Writer, connection, controls_to_come
+from hushgrid.console.controls import UNDATED, Body, Number, Writer, connection, controls_to_come, current_posts
 from hushgrid.console.events.outcome import EventOutcome, outcome_of
+from hushgrid.console.plan.planner import shed_of
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
 from hushgrid.market.controls import Order, Posted
-from hushgrid.market.event_rules import EventRules, Events
-from hushgrid.market.events import MOST_HOURS, Call, Event, to_come
+from hushgrid.market.event_rules import Events
+from hushgrid.market.events import MOST_HOURS, Call, Event, Shed, to_come
 from hushgrid.market.outlook import DAY, HOUR
-from hushgrid.market.timetable import NOMINAL_PERIOD_S
 from hushgrid.market.units import MAX_AGENT_KW
-
-_HOUR_S = 3600
-_LATEST_AT = 1e11  # any zone can give its date
 
 Kilowatts = Annotated[Number, Field(ge=0, le=MAX_AGENT_KW)]
 EventId = Annotated[int, Path(ge=0, le=2**40)]
@@ -31,9 +28,11 @@ State = Literal["to_come", "running", "over", "cancelled"]
 class NewEvent(Body):
     starts_at: AwareDatetime
     ends_at: AwareDatetime
-    """Both on the hour: ISO 8601 with a time zone, or Unix seconds."""
-    cap_kw: Kilowatts
+    """Whole hours apart: ISO 8601 with a time zone, or Unix seconds. Each stands for the next gate."""
+    cap_kw: Kilowatts | None = None
     """The most import in the event."""
+    shed_kw: Annotated[Number, Field(gt=0, le=MAX_AGENT_KW)] | None = None
+    """In place of a cap: by how much the import is to stay under the fixed plan."""
     guard_kw: Kilowatts
     """The most import in the day before it, and in the day after."""
 
@@ -51,6 +50,8 @@ class PeakEvent(View):
     cap_kw: float
     guard_kw: float
     """Both are the newest. /api/events/{id} has those that held at the time."""
+    shed_kw: float | None
+    """What it sheds against the plan, if it does. Its cap is then that of its highest half hour."""
     premium: float
     state: State
     has_run: bool
@@ -103,15 +104,19 @@ def routes(board: Board, archive: Archive) -> APIRouter:
 
     @router.post("", status_code=202, responses=refusals(409, 424, 429))
     async def call_event(body: NewEvent, request: Request) -> PeakEvent:
-        """Calls an event. For the hours of one that has been called, this sets its cap and its guard."""
+        """Calls an event. For the hours of one that has been called, this sets its limits anew."""
         connection(board)
         first, end = (
             board.event_rules.interval_from(at.timestamp()) for at in (body.starts_at, body.ends_at)
         )
-        if not any(event.first == first for event in to_come(_listed(board), 0)):
-            _check_start(body.starts_at.timestamp(), board.event_rules)
-        call = Call(first, end, body.cap_kw, body.guard_kw)
-        order = Order(request.state.token.name, UNDATED, call=call)
+        order = Order(request.state.token.name, UNDATED)
+        if body.shed_kw is not None and body.cap_kw is None:
+            shed = _shed(board, await current_posts(board), first, end, body.shed_kw)
+            order = replace(order, call=shed.call(body.guard_kw), shed=shed)
+        elif body.cap_kw is not None and body.shed_kw is None:
+            order = replace(order, call=Call(first, end, body.cap_kw, body.guard_kw))
+        else:
+            raise HTTPException(400, "Give either cap_kw or shed_kw.")
         return _view(board, _named(_listed(board, await writer.order(request, order)), first))
 
     @router.delete("/{id}", status_code=202, responses=refusals(404, 424, 429))
@@ -133,12 +138,18 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     return router
 
 
-def _check_start(at: float, rules: EventRules) -> None:
-    """Where gates close on the clock's hours, any other time is a slip, and is not moved to a gate."""
-    if rules.period_s != NOMINAL_PERIOD_S or rules.time_of(0) % NOMINAL_PERIOD_S:
-        return
-    if math.remainder(at + rules.calendar.offset_s(min(max(0.0, at), _LATEST_AT)), _HOUR_S):
-        raise HTTPException(400, f"starts_at: an event must start on the hour in {rules.calendar.zone}.")
+def _shed(board: Board, posted: Posted, first: int, end: int, shed_kw: float) -> Shed:
+    """An event that already sheds keeps its copy of the plan, whose past half hours are no longer posted."""
+    controls = controls_to_come(board, posted, board.records.recent.head)
+    for earlier in controls.sheds if controls else ():
+        if (earlier.first, earlier.end) == (first, end) and shed_kw <= min(earlier.planned_kw):
+            return replace(earlier, shed_kw=float(shed_kw))
+    if not 0 < end - first <= MOST_HOURS * HOUR:
+        raise HTTPException(400, f"ends_at: an event lasts from 1 to {MOST_HOURS} hours.")
+    try:
+        return shed_of(posted, first, end, float(shed_kw))
+    except ValueError as error:
+        raise HTTPException(400, f"shed_kw: {error}.") from error
 
 
 def _listed(board: Board, posted: Posted | None = None) -> Events:
@@ -178,6 +189,8 @@ def _view(board: Board, event: Event) -> PeakEvent:
     newest = head.interval if head else -1
     state: State = "to_come" if newest < event.first else "running" if newest < event.end else "over"
     intervals_run = len(event.intervals) - len(event.left_at(newest + 1))
+    controls = controls_to_come(board, board.posted, head)
+    shed = controls.shed_of(event) if controls else None
     return PeakEvent(
         id=event.first,
         starts_at=rules.time_of(event.first),
@@ -186,6 +199,7 @@ def _view(board: Board, event: Event) -> PeakEvent:
         intervals_run=intervals_run,
         cap_kw=event.cap_kw,
         guard_kw=event.guard_kw,
+        shed_kw=shed.shed_kw if shed else None,
         premium=event.premium,
         state=state if event.cancelled_in is None else "cancelled",
         has_run=intervals_run > 0,

@@ -267,6 +267,21 @@ export function drawForecast(hours) {
   draw("forecast-chart", [bars], { xaxis: timeAxis(), yaxis: axis({ range }), showlegend: false });
 }
 
+export function drawPlan(periods) {
+  if (!window.Plotly || !periods.length) return;
+  const unit = powerUnit(largest(periods.map((period) => period.import_kw)));
+  const bars = {
+    type: "bar",
+    x: periods.map((period) => localTime(period.starts_at, offsetS(periods[0].starts_at))),
+    y: periods.map((period) => period.import_kw / unit.kw),
+    width: periods.map((period) => 900 * (period.ends_at - period.starts_at)),
+    offset: 0,
+    marker: { color: colour("navy") },
+    hovertemplate: `%{y:,.2f} ${unit.name}<extra></extra>`,
+  };
+  draw("plan-chart", [bars], { xaxis: timeAxis(), yaxis: axis({ ticksuffix: ` ${unit.name}`, rangemode: "tozero" }), showlegend: false });
+}
+
 // Plotly reads a few tags in a label.
 const plain = (text) => text.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
 

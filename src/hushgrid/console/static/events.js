@@ -27,9 +27,10 @@ async function order(change, note, path, body, method) {
 function putInForm(event) {
   form.starts_at.value = localTime(event.starts_at).slice(0, 19);
   form.hours.value = hoursOf(event);
-  form.cap_kw.value = event.cap_kw;
+  form.cap_kw.value = event.shed_kw ? "" : event.cap_kw;
+  form.shed_kw.value = event.shed_kw ?? "";
   form.guard_kw.value = event.guard_kw;
-  form.cap_kw.focus();
+  form[event.shed_kw ? "shed_kw" : "cap_kw"].focus();
 }
 
 function stateOf({ state, has_run, intervals_run, called_until }) {
@@ -46,7 +47,8 @@ function eventRow(event) {
     actions.append(button("Cancel", () => order(`Cancel the event of ${when(event)}`, note, `events/${event.id}`, {}, "DELETE")));
   }
   const state = stateOf(event) + (event.recorded ? "" : ", pending");
-  const made = row(when(event), `${event.has_run ? "last " : ""}cap ${kw(event.cap_kw)} kW, guard ${kw(event.guard_kw)} kW`, state, actions);
+  const aim = event.shed_kw ? `shed ${kw(event.shed_kw)}` : `cap ${kw(event.cap_kw)}`;
+  const made = row(when(event), `${event.has_run ? "last " : ""}${aim} kW, guard ${kw(event.guard_kw)} kW`, state, actions);
   made.className = { running: "good", to_come: "" }[event.state] ?? "quiet";
   return made;
 }
@@ -64,6 +66,7 @@ function hourRow(hour, isRunning) {
     `cap ${hour.caps_kw.map(kw).join(", then ")} kW`,
     importIn(hour),
     verdicts[hour.verdict] + (isRunning ? " so far" : part),
+    hour.delivered_kw === null ? "" : `${kw(hour.delivered_kw)} kW shed, against a plan of ${kw(hour.planned_kw)}`,
     hour.day_before_kw === null ? "" : `${kw(hour.day_before_kw)} kW the day before`,
     hour.homes === null ? "" : `${number(hour.homes)} homes`,
     hour.stale_intervals ? `${hour.stale_intervals} stale` : "",
@@ -79,13 +82,14 @@ async function showOutcome() {
   box.hidden = !event;
   const key = `${event?.id} ${newest?.interval}`;
   if (!event || outcomeOf === key) return;
-  const { hours, stopped_at, peak_before_kw, peak_after_kw, guard_before_kw, guard_after_kw } = await get(`events/${event.id}`);
+  const { hours, shed_kw, delivered_kw, stopped_at, peak_before_kw, peak_after_kw, guard_before_kw, guard_after_kw } = await get(`events/${event.id}`);
   const peak = (peak_kw, guard_kw) => `${kw(peak_kw)} kW${guard_kw === null ? "" : `, with a guard of ${kw(guard_kw)} kW`}`;
   outcomeOf = key;
   box.querySelector("b").textContent = `How it went: ${when(event)}${stopped_at === null ? "" : ", when it was cancelled"}`;
   box.querySelector("tbody").replaceChildren(...hours.map((hour) => hourRow(hour, event.state === "running" && hour === hours.at(-1))));
+  const shed = delivered_kw === null ? "" : `It has shed ${kw(delivered_kw)} kW against the plan${shed_kw ? `, of ${kw(shed_kw)} called` : ""}. `;
   box.querySelector("small").textContent =
-    `Highest metered quarter hour before it: ${peak(peak_before_kw, guard_before_kw)}. After it: ${peak(peak_after_kw, guard_after_kw)}.`;
+    `${shed}Highest metered quarter hour before it: ${peak(peak_before_kw, guard_before_kw)}. After it: ${peak(peak_after_kw, guard_after_kw)}.`;
 }
 
 function showNext(events) {
@@ -110,14 +114,27 @@ export async function showEvents(health) {
   await showOutcome();
 }
 
-form.addEventListener("submit", (submit) => {
-  submit.preventDefault();
+function hoursInForm() {
   const starts_at = new Date(form.starts_at.value) / 1000;
   const hours = form.hours.valueAsNumber;
   const isMeant = (each) => isAhead(each) && Math.abs(each.starts_at - starts_at) < 1 && hoursOf(each) === hours;
   const ends_at = listed.events.find(isMeant)?.ends_at ?? starts_at + hours * listed.hour_s; // a supplier's may end in mid-hour
-  const event = { starts_at, ends_at, cap_kw: form.cap_kw.valueAsNumber, guard_kw: form.guard_kw.valueAsNumber };
-  const isSoon = starts_at - Date.now() / 1000 < 6 * listed.hour_s;
+  return { starts_at, ends_at };
+}
+
+byId("offer").addEventListener("click", async () => {
+  if (!form.starts_at.reportValidity() || !form.hours.reportValidity()) return;
+  const offer = await get(`plan/offer?${new URLSearchParams(hoursInForm())}`, 30_000).catch((error) => ({ error }));
+  const draft = offer.fixed ? "" : " Fix that plan before you call it.";
+  byId("offered").textContent = offer.error?.message ?? `It could shed ${kw(offer.shed_kw)} kW, against a plan of ${kw(offer.planned_kw)} kW.${draft}`;
+});
+
+form.addEventListener("submit", (submit) => {
+  submit.preventDefault();
+  const limits = ["cap_kw", "shed_kw", "guard_kw"].filter((name) => form[name].value).map((name) => [name, form[name].valueAsNumber]);
+  const event = { ...hoursInForm(), ...Object.fromEntries(limits) };
+  const aim = event.shed_kw ? `, to shed ${kw(event.shed_kw)} kW` : "cap_kw" in event ? `, with a cap of ${kw(event.cap_kw)} kW` : "";
+  const isSoon = event.starts_at - Date.now() / 1000 < 6 * listed.hour_s;
   const note = isSoon ? "With under six hours' notice, homes may not have stored enough to keep to the cap." : "The next record confirms it.";
-  order(`Call an event for ${when(event)}, with a cap of ${kw(event.cap_kw)} kW`, note, "events", event);
+  order(`Call an event for ${when(event)}${aim}`, note, "events", event);
 });

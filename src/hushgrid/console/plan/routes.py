@@ -1,0 +1,185 @@
+"""The routes under /api/plan. A plan that has been fixed is posted as nominations are, and never changes."""
+
+import io
+import math
+from datetime import date, timedelta
+from statistics import fmean
+from typing import Annotated, Literal
+
+from fastapi import APIRouter, HTTPException, Request, Response
+from msgspec.structs import replace
+from pydantic import AwareDatetime, Field
+
+from hushgrid.console.api import Archive
+from hushgrid.console.board import Board
+from hushgrid.console.controls import Body, Writer, connection, current_posts
+from hushgrid.console.days import Date
+from hushgrid.console.nominations.routes import Premium, post_of
+from hushgrid.console.plan.planner import Draft, draft, fixed_between
+from hushgrid.console.replies import bodies, refusals
+from hushgrid.console.views import View
+from hushgrid.market.controls import Posted
+from hushgrid.market.events import HALF_HOUR, MOST_HOURS
+from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.market.posts import Post
+from hushgrid.market.shaping import USUAL_DEVIATION_PRICE, Nomination
+from hushgrid.protocol.record import Record
+from hushgrid.system.csv_output import write_rows
+
+_MOST_DAYS_AHEAD = 7
+_LONGEST_DAY = DAY + HOUR
+
+DayName = Date | Literal["today", "tomorrow"]
+
+
+class NewPlan(Body):
+    day: DayName = "tomorrow"
+    nominate: Annotated[bool, Field(strict=True)] = False
+    """Also posts it as the schedule, so that the fleet keeps to it."""
+    up_price: Premium = USUAL_DEVIATION_PRICE
+    down_price: Premium = USUAL_DEVIATION_PRICE
+
+
+class PlannedPeriod(View):
+    first_interval: int
+    starts_at: float
+    ends_at: float
+    import_kw: float
+
+
+class Plan(View):
+    date: date
+    """In the board's zone."""
+    periods: list[PlannedPeriod]
+    """Its half hours that have yet to start."""
+    fixed: bool
+    """Until then it is a draft, which changes with the ledger and the prices."""
+    pending: bool
+    """The auditor lacks a fixed plan, which the loss of one disk could take."""
+    history_days: float
+    """How much the ledger has to go by. It takes two weeks to learn how the fleet answers prices."""
+    unpriced_periods: int
+    """No wholesale price has been posted for these, so a draft takes the usual one for their time of day."""
+
+
+class Offer(View):
+    shed_kw: float
+    """By how much the import could be held under the plan throughout, given four hours' notice."""
+    planned_kw: float
+    """The plan's mean in those hours."""
+    fixed: bool
+    """An event can shed only against a plan that is."""
+
+
+def routes(board: Board, archive: Archive) -> APIRouter:
+    router = APIRouter(prefix="/api/plan")
+    writer = Writer(board)
+
+    async def drafted(first: int, end: int) -> tuple[Draft, Posted]:
+        posted, recent = await current_posts(board), board.current()
+        return await archive.read(lambda: draft(board, recent, posted, first, end)), posted
+
+    async def plan_of(name: DayName) -> Plan:
+        day = _date_of(board, name)
+        return _view(board, day, *await drafted(*_yet_to_start(board, day)))
+
+    @router.get("", responses=refusals(409, 424, 429))
+    async def plan(day: DayName = "tomorrow") -> Plan:
+        """The import for each half hour of a day."""
+        return await plan_of(day)
+
+    @router.get("/csv", response_class=Response, responses=bodies("text/csv") | refusals(409, 424, 429))
+    async def plan_as_a_file(day: DayName = "tomorrow") -> Response:
+        """The same, in the form that /api/nominations/csv takes."""
+        found, local = await plan_of(day), board.event_rules.calendar.local
+        rows = (
+            (local(each.starts_at).isoformat(), local(each.ends_at).isoformat(), each.import_kw)
+            for each in found.periods
+        )
+        write_rows(text := io.StringIO(), [("starts_at", "ends_at", "import_kw"), *rows])
+        name = {"Content-Disposition": f'attachment; filename="plan-{found.date}.csv"'}
+        return Response(text.getvalue(), headers=name, media_type="text/csv")
+
+    @router.post("", responses=refusals(409, 424, 429) | {202: {"model": Plan, "description": "It is pending"}})
+    async def fix_plan(body: NewPlan, request: Request, response: Response) -> Plan:
+        """Fixes a day's plan as the baseline of events. Half hours that have been fixed stay as they are."""
+        day = _date_of(board, body.day)
+        made, _ = await drafted(*_yet_to_start(board, day))
+
+        def edit(posted: Posted, head: Record | None) -> Post | None:
+            fixed, first = {each.first: each for each in posted.plan}, board.next_gate(head)
+            periods = [fixed.get(each.first, each) for each in made.periods if each.first >= first]
+            post = Post(next_interval=head.interval + 1 if head else 0)
+            if body.nominate:
+                prices = body.up_price, body.down_price
+                nominations = [Nomination(each.first, each.end, each.import_kw, *prices) for each in periods]
+                post = post_of(board, nominations, posted, head) or post
+            post = replace(post, plan=tuple(each for each in periods if each.first not in fixed))
+            return post if post.plan or post.nominations else None
+
+        posted, _, is_at_auditor = await writer.post(request, edit)
+        response.status_code = 200 if is_at_auditor else 202
+        periods = fixed_between(posted, made.periods[0].first, made.periods[-1].end)
+        return _view(board, day, made._replace(periods=periods), posted)
+
+    @router.get("/offer", responses=refusals(409, 424, 429))
+    async def offer(starts_at: AwareDatetime, ends_at: AwareDatetime) -> Offer:
+        """What an event could shed in those hours."""
+        today, rules = _date_of(board, "today"), board.event_rules
+        first, end = (rules.interval_from(at.timestamp()) for at in (starts_at, ends_at))
+        latest = rules.interval_from(rules.calendar.start_of(today + timedelta(_MOST_DAYS_AHEAD + 1)))
+        if not board.next_gate(board.records.recent.head) <= first < latest:
+            raise HTTPException(400, f"starts_at: give a gate to come, within {_MOST_DAYS_AHEAD} days.")
+        if not 0 < end - first <= MOST_HOURS * HOUR:
+            raise HTTPException(400, f"ends_at: give a time up to {MOST_HOURS} hours after the start.")
+        midnight = rules.interval_from(rules.calendar.start_of(rules.calendar.day_of(rules.time_of(first))))
+        made, posted = await drafted(first - (first - midnight) % HALF_HOUR, end)
+        planned_kw = [each.import_kw for each in made.periods]
+        return Offer(
+            shed_kw=math.floor(made.fit.could_shed_kw(planned_kw)),
+            planned_kw=fmean(planned_kw),
+            fixed=set(made.periods) <= set(posted.plan),
+        )
+
+    return router
+
+
+def _date_of(board: Board, name: DayName) -> date:
+    connection(board)
+    if board.timetable.period_s is None:
+        raise HTTPException(409, "These gates have no period, so this market has no days.")
+    today = board.event_rules.calendar.day_of(board.records.clock.now())
+    day = today + timedelta(name == "tomorrow") if isinstance(name, str) else name
+    if not today <= day <= today + timedelta(_MOST_DAYS_AHEAD):
+        raise HTTPException(400, f"day: give one from today, {today}, up to {_MOST_DAYS_AHEAD} days ahead.")
+    return day
+
+
+def _yet_to_start(board: Board, day: date) -> tuple[int, int]:
+    """Returns the first interval of the day's next half hour, and the first after its last."""
+    rules = board.event_rules
+    first, end = (rules.interval_from(rules.calendar.start_of(each)) for each in (day, day + timedelta(1)))
+    first += HALF_HOUR * max(0, math.ceil((board.next_gate(board.records.recent.head) - first) / HALF_HOUR))
+    if first >= end:
+        raise HTTPException(409, f"The last half hour of {day} has begun.")
+    return first, min(end, first + _LONGEST_DAY)
+
+
+def _view(board: Board, day: date, made: Draft, posted: Posted) -> Plan:
+    time_of = board.event_rules.time_of
+    return Plan(
+        date=day,
+        periods=[
+            PlannedPeriod(
+                first_interval=each.first,
+                starts_at=time_of(each.first),
+                ends_at=time_of(each.end),
+                import_kw=each.import_kw,
+            )
+            for each in made.periods
+        ],
+        fixed=set(made.periods) <= set(posted.plan),
+        pending=any(post.plan for post in board.posts.pending()),
+        history_days=round(made.history_days, 2),
+        unpriced_periods=made.unpriced_periods,
+    )

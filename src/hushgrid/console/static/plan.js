@@ -1,0 +1,54 @@
+// Tomorrow's plan, and the form that fixes it. A viewer can change nothing.
+
+import { get, send } from "./api.js";
+import { drawPlan } from "./charts.js";
+import { byId, number, showFailure } from "./text.js";
+
+const DAYS_TO_LEARN = 14;
+let plan, shownFor;
+
+function doubts({ history_days, unpriced_periods }) {
+  const young = history_days < DAYS_TO_LEARN ? `It goes by only ${number(history_days, 1)} days of readings. ` : "";
+  return young + (unpriced_periods ? `${unpriced_periods} of its half hours have no posted wholesale price yet.` : "");
+}
+
+function show() {
+  const state = plan.fixed ? `fixed${plan.pending ? "; pending, until the auditor has a copy" : ""}` : "a draft";
+  byId("plan-note").textContent = `${plan.date}: ${state}`;
+  byId("plan-doubts").textContent = plan.fixed ? "" : doubts(plan);
+  byId("fix-plan").hidden = plan.fixed;
+  byId("plan-file").href = `api/plan/csv?day=${plan.date}`;
+  drawPlan(plan.periods);
+}
+
+// A draft takes weeks of records to work out, so it is fetched once an interval.
+export async function showPlan({ newest }) {
+  byId("plan").hidden = byId("nominations").hidden;
+  const day = byId("plan-day").value;
+  const key = `${day} ${newest?.interval} ${Boolean(window.Plotly)}`;
+  if (byId("plan").hidden || shownFor === key) return;
+  shownFor = key;
+  try {
+    plan = await get(`plan?day=${day}`, 30_000);
+    byId("plan-body").hidden = false;
+    show();
+  } catch (error) {
+    byId("plan-body").hidden = true;
+    byId("plan-note").textContent = error.message;
+  }
+}
+
+async function fix(nominate) {
+  const what = `${nominate ? "Fix and nominate" : "Fix"} the plan of ${plan.date}`;
+  if (!confirm(`${what}?\n\nA fixed plan can't be changed. ${plan.fixed ? "" : doubts(plan)}`)) return;
+  try {
+    plan = await send("plan", { day: plan.date, nominate });
+    byId("outcome").replaceChildren();
+    show();
+  } catch (error) {
+    showFailure(`Not confirmed: ${what}.`, error);
+  }
+}
+
+byId("fix-plan").addEventListener("click", () => fix(false));
+byId("nominate-plan").addEventListener("click", () => fix(true));
