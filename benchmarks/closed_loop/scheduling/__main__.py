@@ -11,10 +11,11 @@ from itertools import product
 from multiprocessing import Pool
 from pathlib import Path
 
+from benchmarks.closed_loop.scheduling.planning import planning
 from benchmarks.closed_loop.scheduling.season import Season
 from benchmarks.closed_loop.scheduling.smoothing import smoothing
 
-_STUDIES = {"smoothing": smoothing}
+_STUDIES = {"smoothing": smoothing, "planning": planning}
 
 
 def _study(arguments: argparse.Namespace, week: date, seed: int) -> None:

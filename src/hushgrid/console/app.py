@@ -21,6 +21,7 @@ from hushgrid.console.board import Board
 from hushgrid.console.events.routes import routes as event_routes
 from hushgrid.console.metrics import ClusterMetrics
 from hushgrid.console.nominations.routes import routes as nomination_routes
+from hushgrid.console.plan.routes import routes as plan_routes
 from hushgrid.console.replies import bodies, refusal
 from hushgrid.console.settings import HttpConfig
 from hushgrid.protocol.ledger import Unavailable
@@ -46,6 +47,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app.include_router(api.routes(board, archive))
     app.include_router(controls.routes(board))
     app.include_router(nomination_routes(board))
+    app.include_router(plan_routes(board, archive))
     app.include_router(days.routes(board, archive))
     app.include_router(generators.routes(board))
     app.include_router(alarm_routes.routes(board))

@@ -463,7 +463,7 @@ def controls_state(board: Board, posted: Posted) -> ControlsState:
         next_interval=next_gate,
         terms=GridTerms(**msgspec.structs.asdict(terms), **ramp) if terms else None,
         terms_changed=bool(terms and controls and (controls.terms or controls.ramp)),
-        event_target=event_target(terms, controls.events, next_gate, board.event_rules)
+        event_target=event_target(terms, controls, next_gate, board.event_rules)
         if terms and controls
         else None,
         wholesale_price=grid.wholesale_price if grid and terms and price is None else price,

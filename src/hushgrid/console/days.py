@@ -132,7 +132,12 @@ def _as_csv(rows: Sequence[Metered], calendar: Calendar) -> str:
     titles = "starts_at", "interval", "status", "metered_kw", "scheduled_kw", "nominated_kw", "planned_kw"
     lines: list[tuple[object, ...]] = [(*titles, "wholesale_price (per MWh)", "price (per MWh)")]
     for row in rows:
-        powers_kw = row.metered_kw, row.scheduled_kw, row.nomination and row.nomination.import_kw, row.planned_kw
+        powers_kw = (
+            row.metered_kw,
+            row.scheduled_kw,
+            row.nomination and row.nomination.import_kw,
+            row.planned_kw,
+        )
         figures = (each and round(each, 3) for each in (*powers_kw, row.wholesale_price, row.price))
         starts_at = calendar.local(row.starts_at).isoformat(timespec="seconds")
         lines.append((starts_at, row.interval, "fresh" if row.is_fresh else "stale", *figures))

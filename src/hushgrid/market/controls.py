@@ -161,7 +161,9 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             outages = tuple(sorted([*others, *filter(None, [self.outage])]))
             sheds = self._sheds_after(sheds, step.events)
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
-        return Controls((change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages, sheds)
+        return Controls(
+            (change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages, sheds
+        )
 
     def _sheds_after(self, sheds: Sheds, events: Events) -> Sheds:
         others = (each for each in sheds if self.call is None or each.first != self.call.first)

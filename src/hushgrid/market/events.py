@@ -21,7 +21,7 @@ HALF_HOUR = HOUR // 2
 MOST_HOURS = 4
 MOST_A_MONTH = 31
 _WATT_KW = 0.001
-_SHED_MARGIN = 0.02
+SHED_MARGIN = 0.02
 """Of the plan. The residual is an interval old, so a load that rises passes a cap by up to this much."""
 _OUTLOOK_LAG = 2 * HOUR
 """An outlook applies at most this long after the start of the hour in which it is signed."""
@@ -126,7 +126,7 @@ class Shed(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=T
         return self.planned_kw[(interval - self.planned_from) // HALF_HOUR]
 
     def cap_at(self, interval: int) -> float:
-        return max((1 - _SHED_MARGIN) * self.planned_at(interval) - self.shed_kw, 0.0)
+        return max((1 - SHED_MARGIN) * self.planned_at(interval) - self.shed_kw, 0.0)
 
     def call(self, guard_kw: float) -> Call:
         """The event's own cap is the highest of them."""

@@ -18,6 +18,8 @@ USUAL_RAMP_SHARE = 0.07
 USUAL_RAMP_PRICE = 200.0
 USUAL_DEVIATION_PRICE = 100.0
 """It is under the ramp's, so that a step of the schedule does not break the ramp limit."""
+USUAL_PLAN_PRICE = 10.0
+"""For a plan that is nominated. It halves the miss, and costs little. See journal/design/the-plan.md."""
 
 _Kw = Annotated[float, msgspec.Meta(ge=-1e15, le=1e15)]
 _Size = Annotated[float, msgspec.Meta(ge=0, le=MAX_AGENT_KW)]

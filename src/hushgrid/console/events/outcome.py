@@ -104,7 +104,9 @@ def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int],
     )
 
 
-def _hour(records: list[Record], metered_kw: dict[int, float], planned_kw: dict[int, float], newest: int) -> EventHour:
+def _hour(
+    records: list[Record], metered_kw: dict[int, float], planned_kw: dict[int, float], newest: int
+) -> EventHour:
     fresh = [record for record in records if record.status == "fresh"]
     caps_kw = [record.event.cap_kw for record in records if record.event]
     cap_kw = fmean(caps_kw)
@@ -128,7 +130,9 @@ def _hour(records: list[Record], metered_kw: dict[int, float], planned_kw: dict[
     )
 
 
-def _delivered_kw(ended: list[int], metered_kw: dict[int, float], planned_kw: dict[int, float]) -> float | None:
+def _delivered_kw(
+    ended: list[int], metered_kw: dict[int, float], planned_kw: dict[int, float]
+) -> float | None:
     is_known = all(at in metered_kw and at in planned_kw for at in ended)
     return _mean(planned_kw[at] - metered_kw[at] for at in ended) if is_known else None
 

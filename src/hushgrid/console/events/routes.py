@@ -8,7 +8,15 @@ from pydantic import AwareDatetime, Field
 
 from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
-from hushgrid.console.controls import UNDATED, Body, Number, Writer, connection, controls_to_come, current_posts
+from hushgrid.console.controls import (
+    UNDATED,
+    Body,
+    Number,
+    Writer,
+    connection,
+    controls_to_come,
+    current_posts,
+)
 from hushgrid.console.events.outcome import EventOutcome, outcome_of
 from hushgrid.console.plan.planner import shed_of
 from hushgrid.console.replies import refusals

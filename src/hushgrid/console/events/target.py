@@ -17,7 +17,9 @@ def event_target(terms: Terms, controls: Controls, interval: int, rules: EventRu
         return None
     running = event_at(controls.events_at(interval), interval)
     spans = (span for event in controls.events for span in (event.intervals, event.guarded))
-    edges = {edge for span in spans for edge in (span.start, span.stop)}.union(running.intervals if running else ())
+    edges = {edge for span in spans for edge in (span.start, span.stop)}.union(
+        running.intervals if running else ()
+    )
     end = next(edge for edge in sorted(edges) if edge > interval and target_at(edge) != target_kw)
     is_cap = running is not None and running.cap_kw == target_kw
     return EventTarget(kind="cap" if is_cap else "guard", target_kw=target_kw, until=rules.time_of(end))

@@ -5,9 +5,12 @@ around. How much more, at each time of day, is fitted by ridge regression. So th
 ledger does not. journal/design/the-plan.md measures each constant, and the models that lost.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from hushgrid.market.events import SHED_MARGIN
 from hushgrid.market.units import Floats
 
 SLOTS = 48
@@ -49,6 +52,16 @@ class Fit:
         found: Floats = np.minimum(self._usual_kw + self._shift_kw + unusual_kw, np.nanmax(self._past_kw))
         return found
 
+    def could_shed_kw(self, planned_kw: Sequence[float] | Floats, premium: float) -> float:
+        """Returns what an event could take off the plan of the last few half hours, in each of them.
+
+        The import is taken to fall as far as it has where prices were that much higher than those around.
+        A fleet that has notice does better, which leaves a margin for the weather.
+        """
+        is_in_the_event = np.arange(len(self._prices)) >= len(self._prices) - len(planned_kw)
+        least_kw = np.maximum(self.import_kw(np.where(is_in_the_event, premium, 0.0))[is_in_the_event], 0.0)
+        return max(float(np.min((1 - SHED_MARGIN) * np.array(planned_kw) - least_kw)), 0.0)
+
     def _usual(self, values: Floats, weights: np.ndarray) -> Floats:
         """Returns the mean of each one's time of day, or the mean of all where that has no weight."""
         totals = np.bincount(self._slots, np.where(weights > 0, values, 0.0) * weights, SLOTS)
@@ -59,7 +72,7 @@ class Fit:
 
 
 def _features(prices: Floats) -> Floats:
-    """Each says how dear a half hour is against some neighbours. The first and last days are taken to repeat."""
+    """Each says how dear a half hour is against some neighbours. The first and last days repeat."""
     padded = np.concatenate([np.resize(prices, SLOTS), prices, np.resize(prices[-SLOTS:], SLOTS)])
 
     def around(start: int, stop: int) -> Floats:

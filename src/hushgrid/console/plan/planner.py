@@ -39,13 +39,17 @@ def draft(board: Board, recent: Recent, posted: Posted, first: int, end: int) ->
     start = first - HALF_HOUR * math.ceil((first - (rows[0].interval if rows else first)) / HALF_HOUR)
     import_kw, prices = _by_half_hour(rows, posted, range(start, first + count * HALF_HOUR))
     if not (known := int((~np.isnan(import_kw)).sum())):
-        raise HTTPException(409, "A plan needs the meter's readings, and the ledger has no half hour of them.")
+        raise HTTPException(
+            409, "A plan needs the meter's readings, and the ledger has no half hour of them."
+        )
     fit = Fit(import_kw, prices)
     terms = terms_in_force(connection(board).terms, controls_to_come(board, posted, recent.head))
     foretold_kw = fit.import_kw()[-count:].clip(-terms.export_limit_kw, terms.target_kw).round().tolist()
     fixed = {each.first: each for each in posted.plan}
     starts = range(first, end, HALF_HOUR)
-    periods = [fixed.get(at) or Planned(at, at + HALF_HOUR, kw) for at, kw in zip(starts, foretold_kw, strict=True)]
+    periods = [
+        fixed.get(at) or Planned(at, at + HALF_HOUR, kw) for at, kw in zip(starts, foretold_kw, strict=True)
+    ]
     return Draft(periods, known * HALF_HOUR / DAY, int(np.isnan(prices[-count:]).sum()), fit)
 
 
@@ -54,7 +58,9 @@ def shed_of(posted: Posted, first: int, end: int, shed_kw: float) -> Shed:
     fixed = fixed_between(posted, first, end)
     starts = [each.first for each in fixed]
     if not fixed or starts != [*range(starts[0], end, HALF_HOUR)] or starts[0] > first:
-        raise ValueError("no fixed plan covers those hours, so there is nothing to shed against. Fix it first")
+        raise ValueError(
+            "no fixed plan covers those hours, so there is nothing to shed against. Fix it first"
+        )
     if (least_kw := min(each.import_kw for each in fixed)) < shed_kw:
         raise ValueError(f"the plan imports only {least_kw:,.0f} kW in one of those half hours")
     return Shed(first, end, shed_kw, starts[0], tuple(round(each.import_kw) for each in fixed))

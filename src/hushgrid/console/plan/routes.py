@@ -22,7 +22,7 @@ from hushgrid.market.controls import Posted
 from hushgrid.market.events import HALF_HOUR, MOST_HOURS
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.posts import Post
-from hushgrid.market.shaping import USUAL_DEVIATION_PRICE, Nomination
+from hushgrid.market.shaping import USUAL_PLAN_PRICE, Nomination
 from hushgrid.protocol.record import Record
 from hushgrid.system.csv_output import write_rows
 
@@ -36,8 +36,8 @@ class NewPlan(Body):
     day: DayName = "tomorrow"
     nominate: Annotated[bool, Field(strict=True)] = False
     """Also posts it as the schedule, so that the fleet keeps to it."""
-    up_price: Premium = USUAL_DEVIATION_PRICE
-    down_price: Premium = USUAL_DEVIATION_PRICE
+    up_price: Premium = USUAL_PLAN_PRICE
+    down_price: Premium = USUAL_PLAN_PRICE
 
 
 class PlannedPeriod(View):
@@ -100,7 +100,9 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         name = {"Content-Disposition": f'attachment; filename="plan-{found.date}.csv"'}
         return Response(text.getvalue(), headers=name, media_type="text/csv")
 
-    @router.post("", responses=refusals(409, 424, 429) | {202: {"model": Plan, "description": "It is pending"}})
+    @router.post(
+        "", responses=refusals(409, 424, 429) | {202: {"model": Plan, "description": "It is pending"}}
+    )
     async def fix_plan(body: NewPlan, request: Request, response: Response) -> Plan:
         """Fixes a day's plan as the baseline of events. Half hours that have been fixed stay as they are."""
         day = _date_of(board, body.day)
@@ -127,6 +129,8 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         """What an event could shed in those hours."""
         today, rules = _date_of(board, "today"), board.event_rules
         first, end = (rules.interval_from(at.timestamp()) for at in (starts_at, ends_at))
+        if rules.programme is None:
+            raise HTTPException(409, "The board has signed no programme of events.")
         latest = rules.interval_from(rules.calendar.start_of(today + timedelta(_MOST_DAYS_AHEAD + 1)))
         if not board.next_gate(board.records.recent.head) <= first < latest:
             raise HTTPException(400, f"starts_at: give a gate to come, within {_MOST_DAYS_AHEAD} days.")
@@ -136,7 +140,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         made, posted = await drafted(first - (first - midnight) % HALF_HOUR, end)
         planned_kw = [each.import_kw for each in made.periods]
         return Offer(
-            shed_kw=math.floor(made.fit.could_shed_kw(planned_kw)),
+            shed_kw=math.floor(made.fit.could_shed_kw(planned_kw, rules.programme.premium)),
             planned_kw=fmean(planned_kw),
             fixed=set(made.periods) <= set(posted.plan),
         )
