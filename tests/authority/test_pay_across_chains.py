@@ -36,8 +36,10 @@ def test_an_earlier_chain_is_refused_wherever_a_cut_would_change_the_pay(board, 
     old, new = two_chains(board, given_up_in=41)
     credits, printed = settled(board.grid, MONTH, [cut(old, records), new])
     assert credits is None and "may lack the end of chain 0" in printed
+    assert settled(board.grid, MONTH, [new, old])[0] is None  # an event can start at either of the two gates
+    board.enroll("chain-end 39")
     credits, printed = settled(board.grid, MONTH, [new, old])
-    assert credits == {"A": 50} and "12 event intervals" in printed and "2 gates before" in printed
+    assert credits == {"A": 50} and "12 event intervals" in printed
 
 
 def test_a_cut_in_a_chains_last_hour_is_noticed_though_the_board_has_not_said_where_it_ended(board):

@@ -55,7 +55,8 @@ def test_every_route_serves_its_roles_and_no_others(event_site: Site) -> None:
     assert set(described) - {*ALLOWED, *CHANGES} == {
         "/healthz",
         "/api/events/{id}",  # test_events tries its roles, with an event to name
-        "/api/nominations/csv",  # and test_nominations this one's
+        *("/api/plan", "/api/plan/csv", "/api/plan/offer"),  # test_plan has a ledger for these
+        "/api/nominations/csv",  # test_nominations tries its roles
         "/openadr3/auth/server",
         "/openadr3/auth/token",
     }

@@ -39,7 +39,7 @@ def test_a_days_figures_are_as_worked_by_hand(client):
         "import_kwh": pytest.approx(2990),
         "export_kwh": pytest.approx(1000),
         "cost": pytest.approx(cost),
-        "saving": pytest.approx(1.990 * 100 - cost),
+        "saving": None,
         "peak_kw": 3000,
         "peak_at": MIDNIGHT + 22 * 3600,
         "largest_step_kw": 4000,

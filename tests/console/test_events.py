@@ -1,22 +1,20 @@
 """Calling and cancelling peak events over HTTP, and reading how they went."""
 
 import time
-from datetime import UTC, datetime, timedelta
-from zoneinfo import ZoneInfo
+from datetime import UTC, datetime
 
 import pyarrow.parquet as pq
 import pytest
 
-from hushgrid.fleet.directory.charter import Charter
 from hushgrid.ledger.export import from_jsonl, jsonl_lines, write_parquet
 from hushgrid.market.controls import Change, Controls
-from hushgrid.market.events import Event, Programme
+from hushgrid.market.events import Event
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.calendar import Calendar
 from tests.console.past_events import commit_an_event_that_is_changed_and_cancelled
 from tests.console.posting import alarms, gate
-from tests.console.support import Site, give_directory, importing
+from tests.console.support import Site, importing
 
 
 def body(site: Site, first: int = 2 * HOUR, end: int = 4 * HOUR, **more: object) -> dict:
@@ -61,7 +59,7 @@ def test_an_event_is_called_changed_and_cancelled_and_only_a_record_confirms_eac
     [
         ({"end": 6 * HOUR}, "from 1 to 3 hours, not 4"),
         ({"first": 0, "end": HOUR}, "a gate to come"),
-        ({"end": 4 * HOUR + 6}, "on the hour"),
+        ({"end": 4 * HOUR + 6}, "whole hours"),
         ({"cap_kw": 5001}, "from 0 to the guard"),
         ({"cap_kw": -1}, "cap_kw"),
         ({"premium": 900}, "premium"),
@@ -75,19 +73,12 @@ def test_a_wrong_event_is_refused_with_its_reason(event_site: Site, wrong: dict,
     assert not event_site.posted().orders
 
 
-@pytest.mark.parametrize("zone", ["Australia/Adelaide", "America/Los_Angeles", "Europe/Berlin"])
-def test_an_event_starts_on_the_hour_of_the_boards_zone_and_at_no_other_time(
-    tmp_path, monkeypatch, zone: str
-) -> None:
-    site = Site(tmp_path, Timetable(first_gate_at=time.time() // 3600 * 3600 - 35 * 60))
-    give_directory(tmp_path, programme=Programme(400.0, events_a_month=3))
-    monkeypatch.setattr(Charter, "calendar", Calendar(zone))
-    client = site.client(site.board())
-    evening = (datetime.now(ZoneInfo(zone)) + timedelta(days=2)).replace(hour=17, minute=0, second=0)
-    for minutes, status in (-3, 400), (25, 400), (30, 400), (55, 400), (0, 202):
-        starts_at = int(evening.timestamp()) + 60 * minutes
-        reply = client.post("/api/events", json=body(site, starts_at=starts_at, ends_at=starts_at + 3600))
-        assert reply.status_code == status and (reply.is_success or zone in reply.text)
+def test_an_event_starts_at_the_first_gate_from_its_time_on(event_site: Site) -> None:
+    starts_at = event_site.timetable.gate_at(1) - 100
+    event = body(event_site, starts_at=starts_at, ends_at=starts_at + 3600)
+    called = event_site.client(event_site.board()).post("/api/events", json=event).json()
+    assert (called["starts_at"], called["ends_at"]) == (starts_at + 100, starts_at + 3700)
+    assert event_site.at_gate().bid.terms.target_kw == 3000
 
 
 def test_without_a_programme_no_event_is_called(site: Site) -> None:
@@ -134,9 +125,10 @@ def test_how_an_event_went_is_read_from_the_records_even_once_the_newest_has_dro
     hour = {"starts_at": listed["starts_at"], "cap_kw": 3000, "scheduled_kw": 3000, "metered_kw": 3020}
     hour |= {"day_before_kw": 4000, "homes": 4900, "stale_intervals": 1}
     hour |= {"verdict": "unknown", "ended_intervals": 12, "metered_intervals": 11}
-    hour |= {"intervals": 12, "caps_kw": [3000]}
+    hour |= {"intervals": 12, "caps_kw": [3000], "planned_kw": None, "delivered_kw": None}
     peaks = {"guard_kw": 5000, "peak_before_kw": 4200, "peak_after_kw": 4300}
     peaks |= {"guard_before_kw": 5000, "guard_after_kw": 5000, "stopped_at": None}
+    peaks |= {"shed_kw": None, "delivered_kw": None}
     assert client.get(f"/api/events/{DAY}").json() == {"id": DAY, "hours": [hour]} | peaks
 
     records = site.ledger.read(DAY - 7, 2)

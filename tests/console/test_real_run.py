@@ -19,13 +19,25 @@ from tests.testbed.check.correct_run import write_market
 
 pytestmark = pytest.mark.processes
 
-OF_A_CONNECTION = {"/api/prices", "/api/nominations", "/api/days/today", "/api/metered"}
+OF_A_CONNECTION = {
+    "/api/prices",
+    "/api/nominations",
+    "/api/days/today",
+    "/api/metered",
+    "/api/plan",
+    "/api/plan/csv",
+}
 
 
 def everything_served(client: httpx.Client) -> str:
     paths = {"/", "/openapi.json", "/api/export?format=csv"}
     for template, operations in client.get("/openapi.json").json()["paths"].items():
-        if "get" in operations and template not in ("/api/stream", "/api/events/{id}", "/api/days/{day}"):
+        if "get" in operations and template not in (
+            "/api/stream",
+            "/api/events/{id}",
+            "/api/days/{day}",
+            "/api/plan/offer",
+        ):
             for n in range(INTERVALS):
                 paths.add(
                     template.format(interval=n, cell=0, event_id=f"interval-{n}", program_id="clearing-price")

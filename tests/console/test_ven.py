@@ -109,7 +109,7 @@ def test_an_event_that_cannot_be_called_raises_an_alarm_and_the_others_go_ahead(
     good, in_mw = rig.event(2, 3000), [{"payloadType": "IMPORT_CAPACITY_LIMIT", "units": "MW"}]
     for wrong, said in (
         (rig.event(6, *[3000] * 5), "from 1 to 3 hours, not 5"),
-        (rig.event(6, 3000, step_s=1800), "on the hour"),
+        (rig.event(6, 3000, step_s=1800), "whole hours"),
         (rig.event(6, -5), "from 0 to the guard"),
         (rig.event(6, 1, kind="SIMPLE"), "needs `cap_kw`"),
         (rig.event(6, 1, kind="DISPATCH_SETPOINT"), "asks for DISPATCH_SETPOINT"),

@@ -30,8 +30,8 @@ def call(hour: float, hours: float, cap_kw: float = 50.0) -> Call:
         (call(8, 4), "from 1 to 3 hours, not 4"),
         (call(8, 0), "not 0"),
         (call(8, -1), "not -1"),
-        (call(8, 1.5), "on the hour"),
-        (call(8.5, 1), "on the hour"),
+        (call(8, 1.5), "whole hours"),
+        (call(15.25, 1), "an hour between"),
         (call(1, 2), "a gate to come"),
         (call(24 * 29, 1), "within 28 days"),
         (call(17, 2), "cancel it"),
@@ -45,7 +45,7 @@ def test_neither_the_leader_nor_the_auditor_takes_an_event_outside_the_programme
     with pytest.raises(ValueError, match=reason):
         RULES.called((EVENING,), wrong, 20)
     assert not RULES.allows((EVENING,), (EVENING, Event(*wrong, 400.0, 20)), 20)
-    assert RULES.allows((EVENING,), (EVENING, Event(*call(8, 1), 400.0, 20)), 20)
+    assert RULES.allows((EVENING,), (EVENING, Event(*call(8.25, 1), 400.0, 20)), 20)
 
 
 @pytest.mark.parametrize(

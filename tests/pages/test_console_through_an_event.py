@@ -35,7 +35,7 @@ def test_the_page_is_true_to_an_event_that_meets_stale_intervals_and_is_cancelle
         operator.reads_how_it_went()
 
 
-def test_an_event_starts_on_the_hour_of_a_zone_that_is_half_an_hour_off(tmp_path):
+def test_an_event_starts_at_its_time_in_a_zone_that_is_half_an_hour_off(tmp_path):
     zone = "Australia/Adelaide"
     day = datetime.now(ZoneInfo(zone)) + timedelta(days=2)
     with Enrolled(tmp_path, 1, "--limit-kw", 100, island=False) as market, open_browser() as browser:
@@ -45,17 +45,13 @@ def test_an_event_starts_on_the_hour_of_a_zone_that_is_half_an_hour_off(tmp_path
         browser.refresh()
 
         def call_at(time_of_day: str) -> None:
-            page.run(
-                "document.getElementsByName('starts_at')[0].value = arguments[0]", f"{day:%F}T{time_of_day}"
-            )
+            page.run("document.forms['call-event'].starts_at.value = arguments[0]", f"{day:%F}T{time_of_day}")
             page.press("Call event")
             page.browser.switch_to.alert.accept()
 
         page.shows("#events-note", "9 of 9 left")
         for name, keys in ("hours", "1"), ("cap_kw", "50"), ("guard_kw", "90"):
             page.type(name, keys)
-        call_at("17:30")
-        page.shows("#outcome", "Not confirmed", zone)
         call_at("17:00")
         page.shows("#next-event", "to come", "17:00", "18:00")
 

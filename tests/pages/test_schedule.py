@@ -34,6 +34,7 @@ def test_the_import_ramps_to_a_schedule_which_outlasts_the_leader_and_its_disk(t
         operator.sees_the_import_ramp_to_it()
         operator.loses_the_leader_and_restores_the_ledger()
         operator.nominates_by_hand_and_withdraws()
+        operator.sheds_against_a_fixed_plan()
         operator.reads_the_day()
 
 
@@ -91,10 +92,7 @@ class Operator:
         eventually(lambda: self._has_imported(9.5, later))
 
     def nominates_by_hand_and_withdraws(self) -> None:
-        starts_at = datetime.fromtimestamp(self.timetable.gate_at(self._interval()))
-        self.page.run(
-            "document.querySelector('#nominate [name=starts_at]').value = arguments[0]", f"{starts_at:%FT%T}"
-        )
+        self._set_start("nominate", self._interval())
         for name, keys in ("half_hours", "100"), ("import_kw", "12"):
             self.page.type(name, keys)
         self._confirm("Nominate")
@@ -103,12 +101,34 @@ class Operator:
         self.page.shows("#nominations-note", "0 periods")
         self.page.shows("#import", "20.0 kW")
 
+    def sheds_against_a_fixed_plan(self) -> None:
+        eventually(lambda: self.api.get("/plan").is_success)
+        eventually(lambda: time.time() % 86_400 < 86_400 - 30 * PERIOD_S)  # today must have room for it
+        self.page.run("document.getElementById('plan-day').value = 'today'")
+        self.page.shows("#plan-note", f"{datetime.now(UTC):%F}: a draft")
+        self._confirm("Only fix")
+        self.page.shows("#plan-note", "fixed")
+        first = self.api.get("/plan?day=today").json()["periods"][0]["first_interval"]
+        self._set_start("call-event", max(first, self._interval() + 4))
+        for name, keys in ("hours", "1"), ("shed_kw", "5"), ("guard_kw", "50"):
+            self.page.type(name, keys)
+        self.page.press("What could it shed?")
+        self.page.shows("#offered", "It could shed", "against a plan of")
+        self._confirm("Call event")
+        self.page.shows("#event-list", "shed 5 kW")
+        self.page.shows("#event-outcome", "kW against the plan, of 5 called")
+        self.page.look("plan")
+
     def reads_the_day(self) -> None:
         day = datetime.fromtimestamp(self.timetable.gate_at(self._interval() - 3), UTC)
         self.page.run("document.getElementById('day-of').value = arguments[0]", f"{day:%F}")
         self.page.shows("#day-panel", f"{day:%F}", "Cost at wholesale prices", "Saving", "Peak quarter hour")
         link = self.page.run("return document.getElementById('metered').href")
         assert any(row["metered_kw"] for row in csv.DictReader(self.api.get(link).text.splitlines()))
+
+    def _set_start(self, form: str, interval: int) -> None:
+        starts_at = f"{datetime.fromtimestamp(self.timetable.gate_at(interval)):%FT%T}"
+        self.page.run(f"document.querySelector('#{form} [name=starts_at]').value = '{starts_at}'")
 
     def _metered_kw(self) -> float:
         return 20 + float(self.market.generator().get("setpoint_kw") or 0)

@@ -52,10 +52,12 @@ def _week(case: str, market: Market, price: float | None, has_events: bool) -> d
             sheds.append(_shed(market, midnight + start, planned_kw))
     run = market.play_until()
     misses_kw = [half_hours(run.import_kw[at : at + DAY]) - plan for at, plan in plans.items()]
+    savings = [_fit(market, at + DAY // 2 + DAY).saving_an_hour(SLOTS) for at in _MIDNIGHTS]
     line = {
         "case": case,
         "miss_mw": round(np.abs(misses_kw).mean() * MW_A_KW, 1),
         "mean_import_mw": round(run.import_kw[_MIDNIGHTS[0] :][: COUNTED_DAYS * DAY].mean() * MW_A_KW),
+        "estimated_saving": round(np.mean(savings) * 24 * MW_A_KW, 1),
         "cost": round(run.cost(market.season), 1),
     }
     return line | ({"offered_delivered_least_mw": sheds} if sheds else {})

@@ -90,7 +90,9 @@ def begin(deployment: Deployment, wanted: Wanted) -> Path:
     is_running = bool(deployment.check_against_nodes())
     last_gate = before.interval_at(timetable.first_gate_at if is_running else now)
     if last_gate is not None:
-        _note_end(register, EndedChain(number - 1, before, last_gate, is_stated=False))
+        _note_end(
+            register, EndedChain(number - 1, before, last_gate, is_stated=False, had_events_at_any_gate=True)
+        )
     register.servers.end_chain()
     finish_switches(deployment)
     carry_over(register, before, timetable)

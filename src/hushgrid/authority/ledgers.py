@@ -16,10 +16,12 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.fleet.chain_listing import ChainListing, LedgerPlace
 from hushgrid.ledger.chain import BrokenChain
 from hushgrid.ledger.source import records_at
+from hushgrid.market.event_rules import EventRules, Events
+from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.signing import was_genuine
-from hushgrid.system.calendar import Month
+from hushgrid.system.calendar import Calendar, Month
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.membership import ListedKeys
 
@@ -80,8 +82,16 @@ class Ledgers:
             elif self._is_stated(number):
                 if ledger.last.interval < (last := self._ended[number].last_interval):
                     yield f"{ends}, but chain {number} went on to interval {last}. Ask for all of it"
-            elif self._gates_after(number):  # an event can start at any of them
+            elif self._may_lack_an_event(number):
                 yield f"{ends}, and may lack the end of chain {number}. {self._to_state(number)}"
+
+    def unconfirmed(self, month: Month) -> Iterator[str]:
+        """Says which of them is taken for a whole chain, though the board has not said where that ended."""
+        for number in self._chains_of(month):
+            is_open = number in self._given and number < self._current and not self._is_stated(number)
+            if is_open and (gates := len(self._gates_after(number))):
+                ends = f"{self._given[number].path} ends {gates} gates before chain {number} was given up"
+                yield f"{ends}. They had no event, but perhaps late receipts. {self._to_state(number)}"
 
     def _chains_of(self, month: Month) -> Iterator[int]:
         """Yields each chain that may have records of the month, beyond any that were read."""
@@ -116,6 +126,18 @@ class Ledgers:
         next_at = min(each.first_gate_at for later, each in self._timetables.items() if later > number)
         return range(last.interval + 1, (timetable.interval_at(next_at) or 0) + 1)
 
+    def _may_lack_an_event(self, number: int) -> bool:
+        """Servers stop before a chain is given up, so a whole ledger lacks some gates, as a cut one does.
+
+        The last record's own interval is in doubt too, since the next would say who acted in it.
+        """
+        (_, timetable, last), gates = self._given[number], self._gates_after(number)
+        ended = self._ended.get(number)
+        if not gates or (ended and ended.had_events_at_any_gate):
+            return bool(gates)
+        rules = EventRules(None, timetable, Calendar(ended.zone) if ended else Calendar())
+        return _may_run_on_the_hour(rules, last.events, range(last.interval, gates.stop))
+
     def _is_of(self, chain: ChainListing, record: Record) -> bool:
         """The charter lists every key that ever signed, and a signature names its chain."""
         charter = replace(self._directory.charter, chain=chain)
@@ -127,6 +149,21 @@ class Ledgers:
             f"If the auditor's old log has a record after interval {last}, ask for the rest. If not, run: "
             f"hushgrid enroll {self._folder} chain-end {last} --chain {number}"
         )
+
+
+def _may_run_on_the_hour(rules: EventRules, events: Events, intervals: range) -> bool:
+    """Returns whether an event of 0.3.1 could run in these intervals, if the first has that list."""
+
+    def is_on_the_hour(interval: int) -> bool:
+        hour_s, offset_s = HOUR * rules.period_s, rules.calendar.offset_s(rules.time_of(interval))
+        nearest = round((rules.time_of(interval) + offset_s) / hour_s) * hour_s - offset_s
+        return interval % HOUR == 0 or interval == rules.interval_from(nearest)
+
+    ran = [event.intervals for event in events if event.intervals and event.first < intervals.stop]
+    if any(intervals.start < each.stop for each in ran):
+        return True
+    free_from = max([intervals.start + 1, *(each.stop + HOUR for each in ran)])
+    return any(map(is_on_the_hour, range(free_from, intervals.stop)))
 
 
 def _timetable_of(first: Record, last: Record) -> Timetable:

@@ -30,6 +30,10 @@ class EndedChain(msgspec.Struct, frozen=True, array_like=True):
     last_interval: int
     is_stated: bool
     """Whether the board has said that this is its last record. If not, it is the last gate that it had."""
+    zone: str = "UTC"
+    """Its last events went by this zone's hours."""
+    had_events_at_any_gate: bool = False
+    """If 0.3.1 ended it, its events all started on the hour."""
 
 
 class AccountsChange(msgspec.Struct, frozen=True, array_like=True):

@@ -93,7 +93,7 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
         f"{len(members):,} accounts are owed {total:,} in all, for the {counted.event_intervals:,} event "
         f"intervals of {arguments.month} in {calendar.zone}{' so far' * bool(gaps)}.{stale}"
     )
-    notes = [*gaps]
+    notes = gaps or [*ledgers.unconfirmed(month)]
     if not arguments.so_far:  # a look binds no month
         with opened(arguments.dir) as deployment:
             note_settled(deployment, arguments.month, month)

@@ -1,6 +1,7 @@
 """A day at the grid connection: its cost, its saving and its peak, and the metered import as a file."""
 
 import io
+import math
 from collections.abc import Sequence
 from datetime import date, timedelta
 from itertools import groupby, pairwise
@@ -14,9 +15,12 @@ from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
 from hushgrid.console.controls import connection
 from hushgrid.console.metered import Metered
+from hushgrid.console.plan.forecast import HISTORY_DAYS, Fit
+from hushgrid.console.plan.planner import by_half_hour
 from hushgrid.console.replies import bodies, refusals
 from hushgrid.console.views import View
-from hushgrid.market.outlook import HOUR
+from hushgrid.market.events import HALF_HOUR
+from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.system.calendar import Calendar
 from hushgrid.system.csv_output import write_rows
 
@@ -38,8 +42,8 @@ class Day(View):
     export_kwh: float
     cost: float
     """At the wholesale prices, less what export earned. It has no peak price, and no price for deviating."""
-    saving: float
-    """What the same net energy would have cost if bought evenly through those intervals, less `cost`."""
+    saving: float | None
+    """A low estimate of what following the prices has saved. Null until there are two days of readings."""
     peak_kw: float | None
     peak_at: float | None
     """The highest mean of three intervals that make a quarter of an hour, and its start."""
@@ -73,7 +77,14 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     async def day_at_the_connection(day: Date | Literal["today"]) -> Day:
         """Its cost, saving and peak."""
         own = today() if day == "today" else day
-        return day_of(own, await rows_of(own, own), board.event_rules.period_s / 3600)
+        rows, recent = await rows_of(own, own), board.records.recent
+
+        def worked_out() -> Day:
+            first = rows[0].interval if rows else 0
+            earlier = board.meter_book.between(recent, first - HISTORY_DAYS * DAY, first)
+            return day_of(own, rows, earlier, board.event_rules.period_s / 3600)
+
+        return await archive.read(worked_out)
 
     @router.get("/metered", response_class=Response, responses=bodies("text/csv") | refusals(409, 424, 429))
     async def metered_import(
@@ -91,11 +102,10 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     return router
 
 
-def day_of(day: date, rows: Sequence[Metered], interval_h: float) -> Day:
+def day_of(day: date, rows: Sequence[Metered], earlier: Sequence[Metered], interval_h: float) -> Day:
     energies_kwh = [_import_kw(row) * interval_h for row in rows]
     prices = (row.wholesale_price - row.export_spread * (_import_kw(row) < 0) for row in rows)
     cost = sum(kwh * price for kwh, price in zip(energies_kwh, prices, strict=True)) / 1000
-    even_cost = sum(energies_kwh) * fmean(row.wholesale_price for row in rows) / 1000 if rows else 0.0
     quarters = (rows[at : at + _QUARTER] for at in range(0, len(rows), _QUARTER))
     peaks = [
         (fmean(map(_import_kw, each)), each[0].starts_at)
@@ -113,7 +123,7 @@ def day_of(day: date, rows: Sequence[Metered], interval_h: float) -> Day:
         import_kwh=sum(kwh for kwh in energies_kwh if kwh > 0),
         export_kwh=sum(-kwh for kwh in energies_kwh if kwh < 0),
         cost=cost,
-        saving=even_cost - cost,
+        saving=_saving(rows, earlier, interval_h),
         peak_kw=peak_kw,
         peak_at=peak_at,
         largest_step_kw=max(
@@ -122,6 +132,14 @@ def day_of(day: date, rows: Sequence[Metered], interval_h: float) -> Day:
         nominated_periods=len(deviations_kw),
         deviation_kwh=sum(map(abs, deviations_kw)) * interval_h,
     )
+
+
+def _saving(rows: Sequence[Metered], earlier: Sequence[Metered], interval_h: float) -> float | None:
+    every = [*earlier, *rows]
+    if not rows or sum(row.metered_kw is not None and not row.is_of_an_event for row in every) < 2 * DAY:
+        return None
+    fit = Fit(*by_half_hour(every, (), rows[-1].interval + 1))
+    return fit.saving_an_hour(math.ceil(len(rows) / HALF_HOUR)) * len(rows) * interval_h
 
 
 def _import_kw(row: Metered) -> float:

@@ -411,7 +411,9 @@ class Posted(msgspec.Struct, frozen=True):
         if last.bid and scheduled_kw is None and reading and not bid.meter_stale:
             last_kw = shown(reading.import_kw - bid.residual_kw)
         ramp, before = ramp_in_force(ramp, controls), last.bid.shape if last.bid else None
-        shape = next_shape(before, interval, ramp, self.nomination(interval), last_kw, shown(bid.residual_kw))
+        nomination = self.nomination(interval)
+        following = nomination and self.nomination(nomination.end)
+        shape = next_shape(before, interval, ramp, nomination, last_kw, shown(bid.residual_kw), following)
         for planned in (each for each in self.plan if each.first <= interval < each.end):
             shape = msgspec.structs.replace(shape or Shape(), planned_kw=planned.import_kw)
         bid = msgspec.structs.replace(bid, shape=shape)

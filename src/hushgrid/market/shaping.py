@@ -7,6 +7,7 @@ Bands are given as the fleet's net power, which is the import less the residual.
 residual that its record rounds. journal/design/ramp-and-schedule.md measures each rule.
 """
 
+import math
 from typing import Annotated, NamedTuple, TypedDict
 
 import msgspec
@@ -86,7 +87,7 @@ class Shape(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     owed_kw: _Kw = 0.0
     """By how much the import has fallen short of that, summed over its period's earlier intervals."""
     aim_kw: _Kw = 0.0
-    """The net power which, if it is kept for the rest of that period, gives the nominated mean."""
+    """The net power that starts a straight line, on which that period gets its nominated mean."""
     planned_kw: _Kw | None = None
 
     @property
@@ -107,11 +108,14 @@ def next_shape(
     nomination: Nomination | None,
     last_kw: float | None,
     residual_kw: float,
+    following: Nomination | None = None,
 ) -> Shape | None:
     """Returns None if there is neither a ramp limit nor a nomination.
 
     `last_kw` is the fleet's net power in the interval before, if that is known. With `residual_kw` it gives
     that interval's import. Both must be figures that a record may show.
+
+    If the `following` period is further off than one step of the ramp, the line rises or falls towards it.
     """
     shape = Shape(ramp, last_kw) if ramp.ramp_kw else None
     if nomination is None or (nominated_kw := nomination.import_kw) is None:
@@ -119,5 +123,9 @@ def next_shape(
     owed_kw = 0.0
     if last and last.nomination and interval > nomination.first == last.nomination.first:
         owed_kw = last.owed_kw + (0.0 if last_kw is None else nominated_kw - last_kw - residual_kw)
-    aim_kw = nominated_kw + owed_kw / (nomination.end - interval) - residual_kw
+    left, lean_kw = nomination.end - interval, 0.0
+    if ramp.ramp_kw and following and following.import_kw is not None:
+        step_kw = following.import_kw - nominated_kw
+        lean_kw = math.copysign(max(abs(step_kw) - ramp.ramp_kw, 0.0) / 2, step_kw)
+    aim_kw = nominated_kw + (owed_kw - lean_kw * (left - 1)) / left - residual_kw
     return msgspec.structs.replace(shape or Shape(), nomination=nomination, owed_kw=owed_kw, aim_kw=aim_kw)

@@ -75,7 +75,12 @@ def wrong_bands(
                 short_kw = left_kw - last_kw[1] - rounding_kw, left_kw - last_kw[0] + rounding_kw
         if not _is_within(owed_kw - before_kw, short_kw):
             yield f"the nomination's shortfall grew by {owed_kw - before_kw:.10g} kW, and not by {short_kw}"
-        aim_kw = nomination.import_kw + owed_kw / (nomination.end - entry.interval) - residual_kw
+        left = nomination.end - entry.interval
+        aim_kw = nomination.import_kw + owed_kw / left - residual_kw
+        for each in true.nominations:
+            if due and each.first == nomination.end and each.import_kw is not None:
+                step_kw = each.import_kw - nomination.import_kw
+                aim_kw -= (step_kw - min(max(step_kw, -due["ramp_kw"]), due["ramp_kw"])) / 2 * (1 - 1 / left)
         if not math.isclose(shape.get("aim_kw", 0.0), aim_kw, abs_tol=slack_kw):
             yield f"the nomination aims at {shape.get('aim_kw')} kW of net power, and should at {aim_kw:.10g}"
 

@@ -137,11 +137,11 @@ class Meter:
         self.interval = record.interval + 1
 
     def post(self, data: bytes) -> bytes:
-        """Adds its reading, and the next interval's price and nomination, to what has been posted."""
+        """Adds its reading, and the next interval's price and nominations, to what has been posted."""
         interval = self.interval
         price = Span(interval, interval + 1, float(self._grid.wholesale_price[interval]))
         posted = Posted.from_bytes(data).with_prices([price], interval)
-        due = tuple(each for each in self._grid.shaping.nominations if each.first <= interval < each.end)
+        due = tuple(each for each in self._grid.shaping.nominations if interval < each.end)[:2]
         posted = msgspec.structs.replace(posted, nominations=due or posted.nominations)
         if not math.isnan(self._reading_kw):
             posted = posted.with_reading(Reading(interval - 1, self._reading_kw))

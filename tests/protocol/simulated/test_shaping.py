@@ -65,6 +65,12 @@ def test_what_the_meter_shows_over_a_nomination_is_made_up_within_its_period():
     assert imports_kw(cluster) == [70, 70, 64, 64, 70]  # the meter read 82 in the second
 
 
+def test_the_import_leans_towards_a_period_that_is_several_steps_off():
+    nominations = Nomination(0, 3, 55.0, 100.0, 100.0), Nomination(3, 6, 80.0, 100.0, 100.0)
+    cluster = shaped(Shaping(10.0, nominations=nominations), [30] * 6)
+    assert imports_kw(cluster) == [50, 53.75, 61.25, 71.25, 81.25, 85]
+
+
 def test_a_large_fleets_bands_show_no_more_of_the_meter_than_its_rounded_residual():
     bands = Shaping(500.0, nominations=(Nomination(1, 3, 7000.0, 100.0, 100.0),))
     cluster = shaped(bands, [60, 30, 30, 0], [1012.3, 1123.4, 934.5, 1000], Terms(2e4, 2e4), homes=3000)
@@ -80,7 +86,7 @@ def test_a_large_fleets_bands_show_no_more_of_the_meter_than_its_rounded_residua
     ("lie", "found"),
     [
         (lambda last, at, ramp, *rest: (last, at, shaping.NO_RAMP, *rest), "the ramp limit is None"),
-        (lambda *given: (*given[:4], 30.0, given[5]), "the ramp limit starts from 30.0"),
+        (lambda *given: (*given[:4], 30.0, *given[5:]), "the ramp limit starts from 30.0"),
         (lambda *given: (*given[:3], None, *given[4:]), "the nomination is None"),
         (lambda _, *rest: (None, *rest), "the nomination's shortfall grew by 0"),
         (lambda *given: (*given[:5], given[5] + 1), "the nomination aims at"),

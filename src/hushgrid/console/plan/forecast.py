@@ -62,6 +62,14 @@ class Fit:
         least_kw = np.maximum(self.import_kw(np.where(is_in_the_event, premium, 0.0))[is_in_the_event], 0.0)
         return max(float(np.min((1 - SHED_MARGIN) * np.array(planned_kw) - least_kw)), 0.0)
 
+    def saving_an_hour(self, count: int) -> float:
+        """Returns what following the prices has saved in an hour, on average over the last half hours.
+
+        Only differences between days show that. What the fleet does every day is missed, so this is too low.
+        """
+        prices, moved_kw = self._prices[-count:], (_features(self._prices) @ self._slopes)[-count:]
+        return float(np.mean((prices.mean() - prices) * moved_kw)) / 1000
+
     def _usual(self, values: Floats, weights: np.ndarray) -> Floats:
         """Returns the mean of each one's time of day, or the mean of all where that has no weight."""
         totals = np.bincount(self._slots, np.where(weights > 0, values, 0.0) * weights, SLOTS)

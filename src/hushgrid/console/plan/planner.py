@@ -12,7 +12,7 @@ from hushgrid.console.controls import connection, controls_to_come
 from hushgrid.console.metered import Metered
 from hushgrid.console.plan.forecast import HISTORY_DAYS, Fit
 from hushgrid.console.records import Recent
-from hushgrid.market.controls import Posted, terms_in_force
+from hushgrid.market.controls import Posted, Span, terms_in_force
 from hushgrid.market.events import HALF_HOUR, Shed
 from hushgrid.market.outlook import DAY
 from hushgrid.market.shaping import Planned
@@ -36,8 +36,7 @@ def draft(board: Board, recent: Recent, posted: Posted, first: int, end: int) ->
     """Returns the half hours from interval `first` until they cover `end`. It blocks."""
     count = math.ceil((end - first) / HALF_HOUR)
     rows = board.meter_book.between(recent, recent.end - HISTORY_DAYS * DAY, recent.end)
-    start = first - HALF_HOUR * math.ceil((first - (rows[0].interval if rows else first)) / HALF_HOUR)
-    import_kw, prices = _by_half_hour(rows, posted, range(start, first + count * HALF_HOUR))
+    import_kw, prices = by_half_hour(rows, posted.wholesale, first + count * HALF_HOUR)
     if not (known := int((~np.isnan(import_kw)).sum())):
         raise HTTPException(
             409, "A plan needs the meter's readings, and the ledger has no half hour of them."
@@ -66,14 +65,19 @@ def shed_of(posted: Posted, first: int, end: int, shed_kw: float) -> Shed:
     return Shed(first, end, shed_kw, starts[0], tuple(round(each.import_kw) for each in fixed))
 
 
-def _by_half_hour(rows: Sequence[Metered], posted: Posted, intervals: range) -> tuple[Floats, Floats]:
-    """Returns the means of the readings and the prices that are known. An event's readings are left out."""
+def by_half_hour(rows: Sequence[Metered], posted: Sequence[Span], end: int) -> tuple[Floats, Floats]:
+    """Returns the means of the known readings and prices, up to that interval. An event's are left out."""
+    intervals = range(end - HALF_HOUR * math.ceil((end - rows[0].interval) / HALF_HOUR) if rows else end, end)
     known = np.full((2, len(intervals)), np.nan)
-    for span in posted.wholesale:
+    for span in posted:
         known[1, max(span.first - intervals.start, 0) : max(span.end - intervals.start, 0)] = span.price
     for row in rows:
         if row.interval in intervals:
             import_kw = np.nan if row.metered_kw is None or row.is_of_an_event else row.metered_kw
             known[:, row.interval - intervals.start] = import_kw, row.wholesale_price
-    import_kw, prices = np.ma.masked_invalid(known.reshape(2, -1, HALF_HOUR)).mean(axis=2).filled(np.nan)
+    import_kw, prices = (
+        np.ma.masked_invalid(known.reshape(2, len(intervals) // HALF_HOUR, HALF_HOUR))
+        .mean(axis=2)
+        .filled(np.nan)
+    )
     return import_kw, prices

@@ -12,7 +12,8 @@ function doubts({ history_days, unpriced_periods }) {
   return young + (unpriced_periods ? `${unpriced_periods} of its half hours have no posted wholesale price yet.` : "");
 }
 
-function show() {
+function show(newest) {
+  plan = newest;
   const state = plan.fixed ? `fixed${plan.pending ? "; pending, until the auditor has a copy" : ""}` : "a draft";
   byId("plan-note").textContent = `${plan.date}: ${state}`;
   byId("plan-doubts").textContent = plan.fixed ? "" : doubts(plan);
@@ -21,30 +22,30 @@ function show() {
   drawPlan(plan.periods);
 }
 
-// A draft takes weeks of records to work out, so it is fetched once an interval.
-export async function showPlan({ newest }) {
+async function load(day) {
+  const found = await get(`plan?day=${day}`, 60_000).catch((error) => ({ error }));
+  if (day !== byId("plan-day").value) return;
+  byId("plan-body").hidden = Boolean(found.error);
+  if (found.error) byId("plan-note").textContent = found.error.message;
+  else show(found);
+}
+
+// A draft takes weeks of records to work out, so it is fetched once an interval, and the page does not wait.
+export function showPlan({ newest }) {
   byId("plan").hidden = byId("nominations").hidden;
   const day = byId("plan-day").value;
   const key = `${day} ${newest?.interval} ${Boolean(window.Plotly)}`;
   if (byId("plan").hidden || shownFor === key) return;
   shownFor = key;
-  try {
-    plan = await get(`plan?day=${day}`, 30_000);
-    byId("plan-body").hidden = false;
-    show();
-  } catch (error) {
-    byId("plan-body").hidden = true;
-    byId("plan-note").textContent = error.message;
-  }
+  load(day);
 }
 
 async function fix(nominate) {
   const what = `${nominate ? "Fix and nominate" : "Fix"} the plan of ${plan.date}`;
-  if (!confirm(`${what}?\n\nA fixed plan can't be changed. ${plan.fixed ? "" : doubts(plan)}`)) return;
+  if (!confirm(`${what}?\n\nA fixed plan can't be changed. ${nominate ? "It replaces that day's schedule. " : ""}${plan.fixed ? "" : doubts(plan)}`)) return;
   try {
-    plan = await send("plan", { day: plan.date, nominate });
+    show(await send("plan", { day: plan.date, nominate }));
     byId("outcome").replaceChildren();
-    show();
   } catch (error) {
     showFailure(`Not confirmed: ${what}.`, error);
   }

@@ -30,17 +30,18 @@ function showPeriods({ periods, pending }) {
   fill(byId("nomination-list"), periods, () => periods.map(periodRow));
 }
 
-// A day takes its records to work out, so it is fetched once an interval.
+// A day takes weeks of records to work out, so it is fetched once an interval, and the page does not wait.
 async function showDay({ newest, currency }) {
   const asked = byId("day-of").value || "today";
   const key = `${asked} ${newest.interval}`;
   if (dayShown === key || !/^(today|2\d{3}-)/.test(asked)) return;
-  const day = await get(`days/${asked}`);
   dayShown = key;
+  const day = await get(`days/${asked}`, 60_000);
+  if (dayShown !== key) return;
   const money = (amount) => `${number(amount, Math.abs(amount) < 1000 ? 2 : 0)} ${currency ?? ""}`;
   const lines = [
     ["Cost at wholesale prices", money(day.cost)],
-    ["Saving, against buying evenly", money(day.saving)],
+    ["Saving, a low estimate", day.saving === null ? "needs two days of readings" : money(day.saving)],
     ["Peak quarter hour", day.peak_kw === null ? "–" : `${power(day.peak_kw)}, from ${clock(day.peak_at)}`],
     ["Largest step", day.largest_step_kw === null ? "–" : power(day.largest_step_kw)],
     ["Imported, exported", `${energy(day.import_kwh)}, ${energy(day.export_kwh)}`],
@@ -58,7 +59,10 @@ export async function showSchedule(health) {
   if (!isConnected) return;
   hourS = 12 * period_s;
   showPeriods(await get("nominations"));
-  await showDay(health);
+  showDay(health).catch((error) => {
+    byId("day-figures").replaceChildren();
+    byId("day-note").textContent = error.message;
+  });
 }
 
 form.addEventListener("submit", (submit) => {

@@ -1,0 +1,155 @@
+"""Tomorrow's plan and events that shed against it, on the ledger of a made-up fleet."""
+
+from datetime import datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.console.plan.forecast import SLOTS, Fit
+from hushgrid.ledger.export import from_jsonl, jsonl_lines
+from hushgrid.market.connection import GridBid
+from hushgrid.market.events import Programme
+from hushgrid.market.outlook import DAY
+from hushgrid.market.timetable import Timetable
+from tests.console.posting import back_up, restore
+from tests.console.support import GRID, Site, give_directory
+from tests.zones import clock_at
+
+MIDNIGHT = datetime.fromisoformat("2026-03-02T00:00Z").timestamp()
+TOMORROW = 3 * DAY
+NOW = TOMORROW - 8
+
+
+def made_up(days: int) -> tuple[np.ndarray, np.ndarray]:
+    """Returns the import and the prices of a fleet that draws less where the next hours will be cheaper."""
+    prices = np.random.default_rng(1).uniform(50, 150, days * SLOTS + 6)
+    ahead = np.lib.stride_tricks.sliding_window_view(prices[1:], 6).mean(1)
+    usual_kw = 4000 + 500 * np.sin(np.arange(days * SLOTS) * 2 * np.pi / SLOTS)
+    return usual_kw - 15 * (prices[:-6] - ahead), prices[:-6]
+
+
+def test_the_forecast_learns_how_the_fleet_answers_prices_through_gaps_in_the_readings():
+    import_kw, prices = made_up(15)
+    known_kw = np.where(np.arange(len(prices)) % 11 > 0, import_kw, np.nan)
+    known_kw[-SLOTS - 20 :] = np.nan
+    fit = Fit(known_kw, prices)
+    usual_miss_kw = np.abs(import_kw.reshape(-1, SLOTS)[:-1].mean(0) - import_kw[-SLOTS:]).mean()
+    assert np.abs(fit.import_kw() - import_kw)[-SLOTS:].mean() < 0.3 * usual_miss_kw
+    assert 500 < fit.could_shed_kw([4000.0] * 2, 400.0) < 2000
+    true_saving = np.mean((prices[-SLOTS:].mean() - prices[-SLOTS:]) * import_kw[-SLOTS:]) / 1000
+    assert fit.saving_an_hour(SLOTS) == pytest.approx(true_saving, rel=0.3)
+
+
+def test_a_fleet_that_has_never_answered_a_price_offers_nothing():
+    assert Fit(np.full(96, 4000.0), made_up(2)[1]).could_shed_kw([4000.0] * 4, 400.0) == 0
+
+
+class Market:
+    """It has imported 4,000 kW in even half hours and 5,000 in odd ones, and it is 23:20 on its third day."""
+
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        for at in range(NOW):
+            self._commit(4000.0 + 1000 * (at // 6 % 2), GridBid(GRID.terms, 60.0).figures(None, (0, 0), 0.0))
+
+    def call(self, method: str, path: str, body: dict | None = None, role: str = "operator"):
+        with clock_at(self.site.timetable.gate_at(self.site.ledger.head().interval) + 10):
+            return self.site.client(self.site.board(), role).request(method, f"/api/{path}", json=body)
+
+    def clear(self, gates: int) -> list[float]:
+        """The import is at its target, or at 4,500 kW. Returns those targets."""
+        targets_kw = []
+        for _ in range(gates):
+            at_gate = self.site.at_gate()
+            targets_kw.append(at_gate.bid.terms.target_kw)
+            figures = replace(at_gate, bid=replace(at_gate.bid, meter_stale=False)).figures(None, (0, 0), 0.0)
+            self._commit(min(targets_kw[-1], 4500.0), figures)
+        return targets_kw
+
+    def hours(self, first: int, count: int = 1) -> dict[str, float]:
+        gate_at = self.site.timetable.gate_at
+        return {"starts_at": gate_at(first), "ends_at": gate_at(first + 12 * count)}
+
+    def _commit(self, import_kw: float, figures: dict) -> None:
+        self.site.commit(**figures, total_lo_kw=import_kw, total_hi_kw=import_kw, fill=0.0, generators={})
+
+
+@pytest.fixture
+def market(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=MIDNIGHT))
+    give_directory(tmp_path, programme=Programme(400.0, events_a_month=3))
+    yield Market(site)
+    site.ledger.close()
+
+
+def test_a_plan_is_a_draft_until_it_is_fixed_and_then_outlasts_new_readings_and_a_restore(market):
+    draft = market.call("GET", "plan", role="viewer").json()
+    assert (draft["date"], draft["fixed"], draft["unpriced_periods"]) == ("2026-03-05", False, 48)
+    assert [each["import_kw"] for each in draft["periods"]] == [4000, 5000] * 24
+    assert market.call("POST", "plan", {}, role="viewer").status_code == 403
+    fixed = market.call("POST", "plan", {}).json()
+    assert (fixed["fixed"], fixed["periods"]) == (True, draft["periods"])
+    assert market.call("GET", "nominations").json()["periods"] == []
+    market.clear(5)
+    backup = back_up(market.site)
+    market.site.lose_posts()
+    assert market.call("GET", "plan").json()["periods"] != draft["periods"]
+    restore(backup, market.site)
+    assert market.call("POST", "plan", {"nominate": True}).json()["periods"] == draft["periods"]
+    nominated = market.call("GET", "nominations").json()["periods"]
+    assert [(each["import_kw"], each["up_price"]) for each in nominated] == [(4000, 10), (5000, 10)] * 24
+    assert market.call("GET", "plan/csv").text.splitlines()[1] == (
+        '"2026-03-05T00:00:00+00:00","2026-03-05T00:30:00+00:00",4000.0'
+    )
+    assert market.call("GET", "days/today").json()["saving"] is not None
+
+
+def test_an_event_at_any_gate_sheds_against_each_half_hour_even_once_the_posts_are_lost(market):
+    event = market.hours(TOMORROW + 2) | {"shed_kw": 1000, "guard_kw": 6000}
+    assert "no fixed plan covers" in market.call("POST", "events", event).text
+    market.call("POST", "plan", {})
+    for wrong, said in (
+        ({"shed_kw": 4001}, "only 4,000 kW"),
+        ({"cap_kw": 1}, "either cap_kw or shed_kw"),
+        ({"shed_kw": 0}, "greater than 0"),
+        ({"guard_kw": 3000}, "from 0 to the guard"),
+        (market.hours(TOMORROW - 1), "no fixed plan covers"),
+        (market.hours(TOMORROW, 5), "from 1 to 4 hours"),
+    ):
+        reply = market.call("POST", "events", event | wrong)
+        assert reply.status_code == 400 and said in reply.text
+    assert market.call("POST", "events", event).json()["shed_kw"] == 1000
+    market.clear(10)
+    market.site.lose_posts()
+    assert market.clear(13) == pytest.approx([2920] * 4 + [3900] * 6 + [2920] * 2 + [6000])
+    outcome = market.call("GET", f"events/{TOMORROW + 2}").json()
+    (hour,) = outcome["hours"]
+    assert (outcome["shed_kw"], outcome["delivered_kw"]) == (1000, pytest.approx(1090))
+    assert (hour["planned_kw"], hour["verdict"]) == (4500, "kept")
+    records = market.site.ledger.read(TOMORROW, 20)
+    assert [*from_jsonl(jsonl_lines(records))] == records
+
+
+def test_an_event_that_shed_takes_a_plain_cap_and_is_still_reported_against_the_plan(market):
+    market.call("POST", "plan", {})
+    event = market.hours(TOMORROW) | {"guard_kw": 6000}
+    market.call("POST", "events", event | {"shed_kw": 1000})
+    assert market.call("POST", "events", event | {"cap_kw": 3900}).is_success
+    assert market.clear(21)[8:20] == [3900] * 12
+    outcome = market.call("GET", f"events/{TOMORROW}").json()
+    assert (outcome["shed_kw"], outcome["delivered_kw"]) == (None, pytest.approx(600))
+
+
+@pytest.mark.parametrize(
+    ("path", "status", "said"),
+    [
+        ("plan", 409, "needs the meter's readings"),
+        ("plan?day=2001-01-01", 400, "from today"),
+        ("plan/offer?starts_at=1000000000&ends_at=1000003600", 400, "a gate to come"),
+        ("plan/offer?starts_at=2027-01-01T17:00&ends_at=1", 400, "timezone"),
+    ],
+)
+def test_what_cannot_be_planned_is_refused_with_the_cause(event_site, path, status, said):
+    reply = event_site.client(event_site.board()).get(f"/api/{path}")
+    assert reply.status_code == status and said in reply.text
