@@ -160,6 +160,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 |---|---|---|
 | [Getting readings and controls to the leader](grid.md) | Posts beside the ledger | in part, by [signed-posts.md](signed-posts.md) |
 | [A ramp limit and a schedule](ramp-and-schedule.md) | Bands in the public bid that smooth the import, and hold it to a nomination | |
+| [Tomorrow's plan](the-plan.md) | A forecast from the ledger, a gentle price that holds it, and events that shed against it | |
 | [Plans, envelopes and the fee](planning.md) | What a home works out at the gate | |
 | [The first runs of the closed loop](closed-loop.md) | A town's day, and a winter week on three grids | in part, by [the manual's figures](../../docs/closed-loop.md) |
 | [Herding: what makes a fleet of like devices misbehave](herding.md) | Which defences against oscillation are needed | |

@@ -31,10 +31,15 @@ The schedule here is the half hours of another run of the same week, with a ramp
 | 200 | no | 97.9% | 89.0% | 3.9%, 2.8% |
 | 200 | yes | 100% | 98.8% | 4.0%, 2.7% |
 | 30 | yes | 94.0% | 92.3% | 0.25%, 0 |
+| 100 | yes | 95.5% | 97.6% | 0, 0.05% |
+| **100, leaning towards the next period** | yes | 98.5% | 99.1% | 0, 0 |
 
 The residual is an interval old, so a load that rises steadily is always over. Imbalance is settled on each period's energy, so the aim makes that up in the
 period's remaining intervals. At 200 the schedule's own steps tie with the ramp's price, and break its limit. So the default is 100.
+The ramp limit then makes a period start late after a large step, so the aim leans towards the next period. That rule came after a first run of the manual's weeks,
+which kept 94.6 to 96.4%. It was tried only on these weeks, with one setting.
 The linear program's own half hours were kept in only 88% and 68%: devices do not prepare for a schedule that their forecast does not show.
+Nor were the unsteered fleet's, in 60 to 89%, partly because they pass the target.
 
 ## Options that lost
 
