@@ -29,6 +29,7 @@ from hushgrid.fleet.directory.roll import open_roll
 from hushgrid.fleet.directory.splitting import publish
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.connection import Terms
+from hushgrid.market.events import Shed
 from hushgrid.protocol import messages
 from hushgrid.protocol.record import FIELDS, BadRecord, LateAct, Record, pack_agents, parse_record
 from hushgrid.system.errors import Rejected
@@ -66,6 +67,8 @@ def example(kind, rng):
             return Record(**fields | no_lists | whole | {"later_fields": ()})
         case inspect.StructType() if kind.cls is LateAct:
             return LateAct("ab", tuple(sorted(rng.sample(range(60), 4))))
+        case inspect.StructType() if kind.cls is Shed:
+            return Shed(2, 14, 1 + rng.random(), 0, tuple(rng.sample(range(60), 3)))
         case inspect.StructType() if kind.cls is Terms:
             rising_numbers = sorted(rng.random() for _ in range(6))
             return rng.choice([Terms(*rising_numbers), Terms(island=True)])
@@ -79,6 +82,8 @@ def example(kind, rng):
             return [example(kind.item_type, rng) for _ in range(rng.randint(1, 4))]
         case inspect.TupleType():
             return tuple(example(item, rng) for item in kind.item_types)
+        case inspect.TypedDictType():
+            return {field.name: example(field.type, rng) for field in kind.fields}
         case inspect.DictType():
             return {example(kind.key_type, rng): example(kind.value_type, rng)}
         case inspect.BytesType() | inspect.MemoryViewType():

@@ -92,7 +92,7 @@ class Operator:
         eventually(lambda: self._has_imported(9.5, later))
 
     def nominates_by_hand_and_withdraws(self) -> None:
-        self._set_start("nominate", self._interval())
+        self._set_start("nominated_from", self._interval())
         for name, keys in ("half_hours", "100"), ("import_kw", "12"):
             self.page.type(name, keys)
         self._confirm("Nominate")
@@ -109,7 +109,7 @@ class Operator:
         self._confirm("Only fix")
         self.page.shows("#plan-note", "fixed")
         first = self.api.get("/plan?day=today").json()["periods"][0]["first_interval"]
-        self._set_start("call-event", max(first, self._interval() + 4))
+        self._set_start("starts_at", max(first, self._interval() + 4))
         for name, keys in ("hours", "1"), ("shed_kw", "5"), ("guard_kw", "50"):
             self.page.type(name, keys)
         self.page.press("What could it shed?")
@@ -126,9 +126,9 @@ class Operator:
         link = self.page.run("return document.getElementById('metered').href")
         assert any(row["metered_kw"] for row in csv.DictReader(self.api.get(link).text.splitlines()))
 
-    def _set_start(self, form: str, interval: int) -> None:
+    def _set_start(self, name: str, interval: int) -> None:
         starts_at = f"{datetime.fromtimestamp(self.timetable.gate_at(interval)):%FT%T}"
-        self.page.run(f"document.querySelector('#{form} [name=starts_at]').value = '{starts_at}'")
+        self.page.run(f"document.querySelector('[name={name}]').value = '{starts_at}'")
 
     def _metered_kw(self) -> float:
         return 20 + float(self.market.generator().get("setpoint_kw") or 0)

@@ -97,7 +97,7 @@ BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
     "no-grace": lambda: patch.object(timeouts, "GRACE_SHARE", 0.0),
     "nobody-is-paid": lambda: edited(verdict._not_acted, "agent_runs.without(scheduled, acted)", "scheduled"),
     "orders-are-dropped": lambda: edited(
-        controls.Posted.controls_after, "_applied(due, recorded, configured, rules)[0]", "recorded"
+        controls.Posted.controls_after, "if first == interval]", "if False]"
     ),
     "cap-a-fifth-high": lambda: edited(following._call, "cap_kw = min(", "cap_kw = 1.2 * min("),
     "cap-halved": lambda: edited(following._call, "cap_kw = min(", "cap_kw = 0.5 * min("),

@@ -67,7 +67,7 @@ export async function showSchedule(health) {
 
 form.addEventListener("submit", (submit) => {
   submit.preventDefault();
-  const starts_at = new Date(form.starts_at.value) / 1000;
+  const starts_at = new Date(form.nominated_from.value) / 1000;
   const import_kw = Array(form.half_hours.valueAsNumber).fill(form.import_kw.valueAsNumber);
   const what = `Nominate ${number(import_kw[0])} kW for ${span(starts_at, starts_at + (import_kw.length * hourS) / 2)}`;
   change(what, () => send("nominations", { starts_at, step_s: hourS / 2, import_kw, ...prices() }));
