@@ -144,7 +144,8 @@ def test_an_event_that_shed_takes_a_plain_cap_and_is_still_reported_against_the_
 @pytest.mark.parametrize(
     ("path", "status", "said"),
     [
-        ("plan", 409, "needs the meter's readings"),
+        ("plan/csv", 409, "needs the meter's readings"),
+        ("plan", 200, '"periods":[]'),
         ("plan?day=2001-01-01", 400, "from today"),
         ("plan/offer?starts_at=1000000000&ends_at=1000003600", 400, "a gate to come"),
         ("plan/offer?starts_at=2027-01-01T17:00&ends_at=1", 400, "timezone"),

@@ -102,7 +102,7 @@ class Operator:
         self.page.shows("#import", "20.0 kW")
 
     def sheds_against_a_fixed_plan(self) -> None:
-        eventually(lambda: self.api.get("/plan").is_success)
+        eventually(lambda: self.api.get("/plan/csv").is_success)
         eventually(lambda: time.time() % 86_400 < 86_400 - 30 * PERIOD_S)  # today must have room for it
         self.page.run("document.getElementById('plan-day').value = 'today'")
         self.page.shows("#plan-note", f"{datetime.now(UTC):%F}: a draft")

@@ -19,6 +19,11 @@ from hushgrid.market.shaping import Planned
 from hushgrid.market.units import Floats
 
 
+class NoReadings(HTTPException):
+    def __init__(self) -> None:
+        super().__init__(409, "A plan needs the meter's readings, and the ledger has none yet.")
+
+
 class Draft(NamedTuple):
     periods: list[Planned]
     """Each is as it was fixed, or else as it is now foretold."""
@@ -38,9 +43,7 @@ def draft(board: Board, recent: Recent, posted: Posted, first: int, end: int) ->
     rows = board.meter_book.between(recent, recent.end - HISTORY_DAYS * DAY, recent.end)
     import_kw, prices = by_half_hour(rows, posted.wholesale, first + count * HALF_HOUR)
     if not (known := int((~np.isnan(import_kw)).sum())):
-        raise HTTPException(
-            409, "A plan needs the meter's readings, and the ledger has no half hour of them."
-        )
+        raise NoReadings
     fit = Fit(import_kw, prices)
     terms = terms_in_force(connection(board).terms, controls_to_come(board, posted, recent.head))
     foretold_kw = fit.import_kw()[-count:].clip(-terms.export_limit_kw, terms.target_kw).round().tolist()

@@ -15,7 +15,7 @@ from hushgrid.console.board import Board
 from hushgrid.console.controls import Body, Writer, connection, current_posts
 from hushgrid.console.days import Date
 from hushgrid.console.nominations.routes import Premium, post_of
-from hushgrid.console.plan.planner import Draft, draft, fixed_between
+from hushgrid.console.plan.planner import Draft, NoReadings, draft, fixed_between
 from hushgrid.console.replies import bodies, refusals
 from hushgrid.console.views import View
 from hushgrid.market.controls import Posted
@@ -85,8 +85,12 @@ def routes(board: Board, archive: Archive) -> APIRouter:
 
     @router.get("", responses=refusals(409, 424, 429))
     async def plan(day: DayName = "tomorrow") -> Plan:
-        """The import for each half hour of a day."""
-        return await plan_of(day)
+        """The import for each half hour of a day. It has none until the ledger has a meter's reading."""
+        try:
+            return await plan_of(day)
+        except NoReadings:
+            nothing = {"fixed": False, "pending": False, "history_days": 0, "unpriced_periods": 0}
+            return Plan.model_validate({"date": _date_of(board, day), "periods": []} | nothing)
 
     @router.get("/csv", response_class=Response, responses=bodies("text/csv") | refusals(409, 424, 429))
     async def plan_as_a_file(day: DayName = "tomorrow") -> Response:

@@ -25,8 +25,8 @@ function show(newest) {
 async function load(day) {
   const found = await get(`plan?day=${day}`, 60_000).catch((error) => ({ error }));
   if (day !== byId("plan-day").value) return;
-  byId("plan-body").hidden = Boolean(found.error);
-  if (found.error) byId("plan-note").textContent = found.error.message;
+  byId("plan-body").hidden = !found.periods?.length;
+  if (!found.periods?.length) byId("plan-note").textContent = found.error?.message ?? "none yet, since it needs the meter's readings";
   else show(found);
 }
 
