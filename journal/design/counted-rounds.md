@@ -78,7 +78,7 @@ What is left is one patience, and then a far neighbour's key, which takes 0.6 s.
   0.6 s, so far homes looked near, and 5.3% of them were left out. The least reading is now kept, and a long one is taken again.
 - **Starting a patience anew only after time that stood for want of echoes.** The clock also stands while the bids come in, so each slow
   disk that pays afterwards starts every patience anew, and a dead home cost 3.1 s at 10,000 homes. But without that, trees lost
-  their children in a queue, and one run at 50,000 homes left out 3.7% of the far homes, against 1.0%. It is taken back, and still open.
+  their children in a queue, and one run at 50,000 homes left out 3.7% of the far homes, against 1.0%. It was taken back. The second version, below, mends both.
 - **Asking a far neighbour for a suspect's keys in advance** would hide its 0.6 s. It was not built, since it shows the key of an edge
   between two live homes.
 
@@ -86,3 +86,42 @@ What is left is one patience, and then a far neighbour's key, which takes 0.6 s.
 
 A home that stalls for 1 to 3 s again and again used to be waited for, and is now left out. [The tests](../tests-replaced/counted-rounds.md)
 that pinned that are expected failures.
+
+## The second version
+
+The first version ran at 400,000 homes, where the median cell had its bids after 0.8 s, and then waited 1.25 s for the dead.
+`python -m benchmarks.stand_ins.closing` was written to see why. It plays the real `CellPass` against stand-in hosts in virtual time,
+with the field's faults, 120 prices, and a queue at the cell. A trace of each slow cell gave the next change. The rows are cumulative.
+Each is 120 to 480 cells, so the last column is good to about 0.15 s.
+
+| | half of the cells | 90% | 99% |
+|---|---|---|---|
+| the first version | 1.58 s | 1.89 | 2.54 |
+| Only the crowd's debts wait for the crowd, and not the clock. Far hosts are timed from the start, and send each thing twice | 1.49 | 1.89 | 2.19 |
+| A suspect's far neighbours are asked for their keys at once | 1.27 | | 2.08 |
+| A debt that began behind a queue counts sooner once that has gone. Rounds that come back together count in two steps | 1.23 | 1.59 | 1.78 |
+| A root that waits for a child is doubted | 1.11 | 1.51 | 1.88 |
+
+With the cell's process stopped for a third of the time, as on a crowded host, the fourth row takes the median from 1.85 s to 1.41.
+
+**Why far homes were left out.** A doubt's silence carried over into the debt, and only an answer to an ask could end it. A far
+neighbour's echo came back just after it had been asked for a key, and counted for nothing. So its key was due one patience after the
+*echo* was sent, and came about then. Any lag lost it. In the model that cost 1.35% of far homes when a quarter of the cell paused,
+and now costs none. I had put it down to queues in the load generator, and had lengthened the patience, which only hid it.
+
+**Why a dead home cost 3 s.** The clock stood while the bids came in, so every slow disk that paid later had "come back". Now only a
+host that was silent, or one that was already absent, starts the patiences anew.
+
+**Early keys** were rejected above, since they show an edge between two homes that may both be alive. They are now limited to far
+neighbours, and to ends that keep six others. The cell treats that edge as spent when it works out cover and islands.
+
+| what failed | |
+|---|---|
+| Counting rounds in hand towards a new debt's start | Each wait grew by 0.15 s, since a steady clock never spends them |
+| A root's last call after its own children, with nothing else | A dead root was then timed after its slow child, which cost 0.6 s on real machines, and a short deadline in one story |
+| Steps on a fixed beat, under callers that slept for a tick | Gossip and the preparation then stepped every 75 ms. They now wake when the clock is due |
+| Going by the send time of the newest round that is back, with no counting | Not built. One lucky round would end the wait for a quarter of the hosts: 7% of rounds are lucky |
+| Sounding a suspect's neighbours in every tick | Not built. By the traces it would gain 0.2 s in the slowest cell, for 0.2 more echoes a home |
+
+What is left is a chain. Homes die at 0.5% a second during a clearing, so about one in twenty dead homes has a neighbour that dies
+before it has shown its key. Each such link costs 0.2 to 0.5 s, and the slowest of 160 cells has two or three.
