@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import json
 import shutil
+import time
 from itertools import pairwise
 
 import httpx
@@ -26,6 +27,7 @@ ENGINE = {
     "max_kw": 90,
     "min_kw": 40,
     "ramp_kw_per_min": RAMP_KW_PER_MIN,
+    "ramp_down_kw_per_min": RAMP_KW_PER_MIN / 2,
     "cost": {"a": 0, "b": 120},
     "start_cost": 0.01,
     "start_min": 0.05,
@@ -42,7 +44,9 @@ class Station:
     def __init__(self, folder, stack: contextlib.ExitStack) -> None:
         options = f"--period-s {PERIOD_S} --limit-kw 900 --wholesale-price 355".split()
         self.market = market = stack.enter_context(Enrolled(folder, 2, *options, broker=True, island=False))
-        self.plant = stack.enter_context(Controller(Machine(4 * RAMP_KW_PER_MIN, 4 * RAMP_KW_PER_MIN, 0.03)))
+        self.plant = stack.enter_context(
+            Controller(Machine(4 * RAMP_KW_PER_MIN, 4 * RAMP_KW_PER_MIN, 0.03), watchdog_s=600)
+        )
         stack.enter_context(mosquitto(folder, port := free_port()))
         self._mqtt = stack.enter_context(MqttPeer(port))
         self._mqtt.readings[f"{_TOPIC}/power_kw"] = self._diesel_kw
@@ -54,8 +58,21 @@ class Station:
         self.api = stack.enter_context(httpx.Client(base_url=self.url, headers=bearer(self.token)))
 
     def get(self, path: str):
-        eventually(lambda: answers(self.url) and self.api.get(f"/api/{path}").is_success)
-        return self.api.get(f"/api/{path}").json()
+        replies = []
+
+        def is_answered() -> bool:
+            with contextlib.suppress(httpx.TransportError):
+                replies.append(self.api.get(f"/api/{path}"))
+            return bool(replies) and replies[-1].is_success
+
+        eventually(is_answered)
+        return replies[-1].json()
+
+    def generator(self) -> dict:
+        return next((each for each in self.get("generators") if each["agent"] == GAS), {"units": []})
+
+    def outage(self) -> dict:
+        return self.generator()["outage"]
 
     def restart(self, host: str) -> None:
         self.market.stop(host)
@@ -86,6 +103,15 @@ def order(page, label: str) -> None:
     page.browser.switch_to.alert.accept()
 
 
+def plan_an_outage(page, in_s: int) -> int:
+    """Returns its time."""
+    starts_at = int(time.time()) + in_s
+    local = datetime.datetime.fromtimestamp(starts_at).isoformat()
+    page.run("document.forms['plan-outage'].out_at.value = arguments[0]", local)
+    order(page, "Ramp down and take out")
+    return starts_at
+
+
 @pytest.mark.processes
 def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_path):
     with contextlib.ExitStack() as stack:
@@ -102,20 +128,21 @@ def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_p
         before = kept()
         station.restart("host-2")
         Select(page.browser.find_element("name", "agent")).select_by_visible_text("Mill Lane")
-        page.run("document.querySelector('[name=out_at]').value = '2020-01-01T00:00'")
-        order(page, "Ramp down and take out")
+        plan_an_outage(page, -3600)
         page.shows("#outcome", "that time has passed")
-        starts_at = datetime.datetime.now() + datetime.timedelta(seconds=10 * PERIOD_S)
-        page.run(
-            "document.querySelector('[name=out_at]').value = arguments[0]", f"{starts_at:%Y-%m-%dT%H:%M:%S}"
-        )
-        order(page, "Ramp down and take out")
+        starts_at = plan_an_outage(page, 3600)
         page.shows("#outages", "Mill Lane ramps down from")
         page.drops("#outages", "pending")
         page.look("engines")
-        outage = next(each["outage"] for each in station.get("generators") if each["agent"] == GAS)
-        assert -1 < outage["starts_at"] - starts_at.timestamp() < PERIOD_S and kept() == before
+        later = station.outage()
+        assert -0.01 <= later["starts_at"] - starts_at < PERIOD_S and kept() == before
         station.restore_the_coordinator(tmp_path / "backup.db")
+        assert station.outage() == later
+        page.shows("#state", "Fresh")
+        eventually(lambda: station.generator()["units"])
+        plan_an_outage(page, 3 * PERIOD_S)
+        eventually(lambda: station.outage() != later)
+        outage = station.outage()
 
         page.shows("#generators tr:nth-child(2)", "Mill Lane", "out", "Bring back")
         page.shows("#units tbody tr:nth-child(1)", "gas", "off", "0.0 kW")
@@ -129,7 +156,7 @@ def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_p
             (first - 1, -90),
             *((n, kw) for n, kw in lines.items() if first <= n < end and kw is not None),
         ]
-        assert all(0 <= kw - before <= 20.01 * (n - at) for (at, before), (n, kw) in pairwise(ramp))
+        assert all(0 <= kw - before <= 10.01 * (n - at) for (at, before), (n, kw) in pairwise(ramp))
         assert any(-90 < kw < 0 for _, kw in ramp)
         assert (len(machine.started_at), len(machine.stopped_at)) == (1, 1)
 

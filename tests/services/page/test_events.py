@@ -21,7 +21,7 @@ from tests.support import eventually, free_port
 HOME = "host-2"
 FILL_IN = """
 document.getElementById("outcome").replaceChildren();
-for (const [name, value] of Object.entries(arguments[0])) document.getElementsByName(name)[0].value = value;
+for (const [name, value] of Object.entries(arguments[0])) document.forms["call-event"][name].value = value;
 """
 CONFIG = """
 host = "node.toml"
