@@ -14,8 +14,6 @@ since its probes had been lost meanwhile. Homes that were back also went unasked
 |---|---|---|
 | a home leaves a frozen broker, after it last heard it | 10.5 s | 9.5 s: it has been quiet for 6 s, so it is pinged at once |
 | a cell's homes spread their dials over | up to 5 s | up to 2.5 s. A pair has as many homes whatever the size of its cells |
-| a broker that can't be reached is written off after | 30 s | 15 s: those two, and 3 s to log in. Each host that arrives puts that off to a second later, up to 30 s |
-| a broker that answers, but returns no probe | 30 s | the same |
 | a broker that is back is doubted for | 30 s | 10.5 s: until its next beacon, and a dial. After an outage of both it is still 30 s |
 | a home that is back is asked | when its turn came | at once. It sends an empty frame when it connects, which the cell now hears as an echo |
 
@@ -23,7 +21,7 @@ Homes needed no new message, so those of 0.3.1 gain too. They leave a second lat
 
 ## Figures
 
-These are single runs on 14 cores of a busy machine, with the fault about 2 s after the gate. Times run from the gate.
+These were taken with [the early write-off](#the-early-write-off), which is not in the product. They are single runs on 14 cores of a busy machine, with the fault about 2 s after the gate. Times run from the gate.
 
 | homes | fault | fresh in | usually | healthy homes left out |
 |---|---|---|---|---|
@@ -31,13 +29,18 @@ These are single runs on 14 cores of a busy machine, with the fault about 2 s af
 | the same | frozen, in one of two passes | 18.9 s | 6.4 s | none |
 | 20,000, at a load of 60 | killed, in one of two passes | 23 s to the record | 7 to 8 s | not checked |
 
-**So the target of 20 s is met only narrowly, and not on starved cores.** We did not run 50,000. After a kill the healthy are back in 3 to 7 s, and the rest is the wait for homes that had crashed.
+**So the target of 20 s was met only narrowly with it, and is missed without.** We did not run 50,000. After a kill the healthy are back in 3 to 7 s, and the rest is the wait for homes that had crashed.
 With 1,040 homes and no crash, the record came 0.7 to 1.4 s after the last home had moved, in three freezes of three. It had been about 10 s.
 
-## What it costs
+## The early write-off
+
+A broker that the concentrator could not reach was written off after 15 s, and not 30. Each host that arrived put that off by a second.
+It is kept as `benchmarks/alternatives/write_off_a_dead_broker_early.patch`.
 
 A concentrator can't tell a dead broker from one that only it is cut off from. That one's homes still get answers to their pings, and need up to 25 s to leave.
-If they are over an eighth of their cell, it waits for them as a crowd, and a generator has its own 30 s. Fewer may now miss one interval.
+If they are over an eighth of their cell, it waits for them as a crowd, and a generator has its own 30 s. Fewer would miss that interval, which can move the price.
+A cut may cost time and never a right answer, so it was taken out. A safe version needs evidence that the *homes* find the broker dead,
+such as many of them arriving with their old sessions within 12 s.
 
 ## Options that lost
 

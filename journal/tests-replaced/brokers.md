@@ -11,5 +11,5 @@
 | the lane `stolen_keys`, in which thieves kept their tokens | nodes refuse a revoked certificate, even if a broker lets it in | the same lane, which hands each thief a good token |
 | the lane `operations`, which copied each `nats.conf` | a revoked host can be brought back | the same lane, with the same restarts and no copy |
 | `hostile_broker.py`, which gave all of a node's messages to its latest subscription, whatever sender that named | a hostile broker learns nothing, and causes no wrong answer | the same test, with the same faults. The mock now skips the coordinator's subscription to guards, which had taken its whole inbox |
-| four cases of `test_the_route_is_in_doubt_until_the_hosts_can_have_moved`, which expected 30 s for a broker that is dead or back | no host is left out while it may be changing brokers | the same cases, with [the shorter times](../design/a-lost-broker.md). New ones hold a cut-off broker to 30 s, a real home to the 9.5 s that the times rest on, and the wait to hosts that keep coming. A few homes of a broker that only their concentrator can't reach are no longer covered |
+| two cases of `test_the_route_is_in_doubt_until_the_hosts_can_have_moved`, which expected 30 s for a broker that is back | no host is left out while it may be changing brokers | the same cases, with [the shorter times](../design/a-lost-broker.md). New ones hold a cut-off broker to 30 s, and a real home to leaving a frozen one in 9.6 s |
 | the cells of one host each in `test_a_lone_survivor_gets_twice_its_share_and_the_other_cells_sit_out` | no concentrator is swamped | the same test with cells of 1,000, since the limit is now in hosts |

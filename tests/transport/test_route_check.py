@@ -10,13 +10,12 @@ from unittest.mock import Mock
 import pytest
 
 from hushgrid.transport import link_clock
-from hushgrid.transport.beacon import LEAVES_THE_DEAD_WITHIN_S, BrokerTrial
+from hushgrid.transport.beacon import BrokerTrial
 from hushgrid.transport.nats import ANSWER_S
 from hushgrid.transport.route_check import (
     MOST_REDIAL_S,
     WAY_AFTER_A_RETURN_S,
     WAY_BACK_S,
-    WAY_FROM_THE_DEAD_S,
     Returns,
 )
 from hushgrid_testbed.cluster.launcher import Launcher
@@ -29,7 +28,7 @@ GENERATORS, HOMES, PRICE = 3, 4, 65.0
 INTERVALS, PERIOD_S = 100, 4.0
 
 
-def seconds_in_doubt(away: dict[str, float], hangs_up: bool = False, hosts_come_for_s: int = 0) -> list[int]:
+def seconds_in_doubt(away: dict[str, float], hangs_up: bool = False) -> list[int]:
     """Each broker returns a probe a second, except while it is away. Times count from the failure."""
     returns, in_doubt = Returns(["a", "b"], 0.0), []
     for now in range(300):
@@ -37,9 +36,7 @@ def seconds_in_doubt(away: dict[str, float], hangs_up: bool = False, hosts_come_
             if not FAILS_AT <= now < FAILS_AT + away.get(broker, 0):
                 returns.note_probe(broker, now)
             elif hangs_up:
-                returns.note_link(broker, is_up=False)
-        if FAILS_AT <= now < FAILS_AT + hosts_come_for_s:
-            returns.note_a_host(now + 0.5)
+                returns.note_hang_up(broker)
         in_doubt += [now - FAILS_AT] * (returns.route(now).sound_at < now)
     return in_doubt
 
@@ -51,9 +48,9 @@ def seconds_in_doubt(away: dict[str, float], hangs_up: bool = False, hosts_come_
         pytest.param({"a": 2}, False, 2, id="a stall that no host leaves for"),
         pytest.param({"a": 1}, True, 1 + WAY_AFTER_A_RETURN_S, id="a quick restart"),
         pytest.param({"a": 8}, False, 8 + WAY_AFTER_A_RETURN_S, id="a thaw while hosts are leaving"),
-        pytest.param({"a": math.inf}, True, WAY_FROM_THE_DEAD_S - 1, id="dead for good"),
+        pytest.param({"a": math.inf}, True, WAY_BACK_S - 1, id="dead for good"),
         pytest.param({"a": math.inf}, False, WAY_BACK_S - 1, id="up, and cut off for good"),
-        pytest.param({"a": 90}, True, WAY_FROM_THE_DEAD_S - 1, id="back long after its hosts have left"),
+        pytest.param({"a": 90}, True, WAY_BACK_S - 1, id="back long after its hosts have left"),
         pytest.param({"a": 90, "b": 90}, True, 90 + WAY_BACK_S, id="both away"),
         pytest.param({"a": 90, "b": math.inf}, False, 90 + WAY_BACK_S, id="both away, and one back"),
     ],
@@ -62,15 +59,8 @@ def test_the_route_is_in_doubt_until_the_hosts_can_have_moved(away, hangs_up, do
     assert seconds_in_doubt(away, hangs_up) == [*range(math.ceil(doubt_s))]
 
 
-@pytest.mark.parametrize(
-    ("come_for_s", "doubt_s"), [(5, WAY_FROM_THE_DEAD_S - 1), (20, 21), (99, WAY_BACK_S - 1)]
-)
-def test_a_dead_broker_is_not_written_off_early_while_hosts_keep_coming(come_for_s, doubt_s):
-    assert seconds_in_doubt({"a": math.inf}, True, come_for_s) == [*range(math.ceil(doubt_s))]
-
-
 @pytest.mark.processes
-def test_a_home_has_left_a_frozen_broker_by_when_its_cell_takes_it_to_have(tmp_path, monkeypatch):
+def test_a_home_leaves_a_frozen_broker_within_ten_seconds(tmp_path, monkeypatch):
     now = 0.0
     with closing(Brokered(tmp_path)) as net:
         links = net.start(HOST_0).links
@@ -83,7 +73,7 @@ def test_a_home_has_left_a_frozen_broker_by_when_its_cell_takes_it_to_have(tmp_p
         while links._client.up:
             now += links._timer.when() - net.loop.time()
             links.tick()
-    assert ANSWER_S < now - began_at <= LEAVES_THE_DEAD_WITHIN_S + 0.1
+    assert ANSWER_S < now - began_at <= 9.6
 
 
 def street(folder: Path) -> Path:

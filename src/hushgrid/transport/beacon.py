@@ -29,7 +29,7 @@ import msgspec
 
 from hushgrid.fleet.broker_access import beacon_subject, guard_subject, new_queue_group
 from hushgrid.transport.link_clock import TICK_S
-from hushgrid.transport.nats import ANSWER_S, Credentials, NatsClient
+from hushgrid.transport.nats import Credentials, NatsClient
 from hushgrid.transport.revocations import GuardFeed
 
 BEACONS = beacon_subject("", "").encode()[:-1]
@@ -54,9 +54,7 @@ _GO_BACK_AFTER_S = 15.0  # of a try, and twice as long after each that did not l
 _GO_BACK_WITHIN_S = 900.0
 
 LEAVES_WITHIN_S = _SPREAD * _FIRST_WAIT_S + _LOOK_AGAIN_S
-"""A host leaves a broker so long after the last beacon, at most."""
-LEAVES_THE_DEAD_WITHIN_S = CHECK_AFTER_S + ANSWER_S + 2 * TICK_S
-"""The same, if the broker is dead or frozen."""
+"""A host leaves a broker so long after the last beacon, at most. It leaves a dead or frozen one sooner."""
 
 NewFeed = Callable[[NatsClient], GuardFeed]
 HearLeft = Callable[[list[int]], None]

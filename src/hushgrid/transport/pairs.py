@@ -52,9 +52,7 @@ class Pairs:
             self._checks.pop(pair).close()
         for pair, own in by_pair.items():
             if pair not in self._links:
-                events = _PairEvents(
-                    self._events, self._pair_of, pair, lambda pair: self._checks[pair].note_a_host()
-                )
+                events = _PairEvents(self._events, self._pair_of, pair)
                 self._links[pair] = BrokerLinks(self._loop, self._config, self._membership, events, cells=own)
                 self._links[pair].leads = lambda: self.leads()
             self._links[pair].serve(own)
@@ -157,24 +155,16 @@ class Pairs:
 class _PairEvents:
     """Passes all on, but the end of a session that a newer one through another pair has replaced."""
 
-    def __init__(
-        self, events: Events, pair_of: dict[Peer, int], pair: int, note_a_host: Callable[[int], None]
-    ) -> None:
-        self._note_a_host = note_a_host
+    def __init__(self, events: Events, pair_of: dict[Peer, int], pair: int) -> None:
         self._events = events
         self._pair_of = pair_of
         self._pair = pair
-        self.frame = events.frame
+        self.frame, self.is_back = events.frame, events.is_back
 
     def connected(self, peer: Peer) -> None:
         self.disconnected(peer, self._pair_of.get(peer))
         self._pair_of[peer] = self._pair
-        self._note_a_host(self._pair)
         self._events.connected(peer)
-
-    def is_back(self, peer: Peer) -> None:
-        self._note_a_host(self._pair)
-        self._events.is_back(peer)
 
     def disconnected(self, peer: Peer, pair: int | None = None) -> None:
         if self._pair_of.get(peer) == (self._pair if pair is None else pair):

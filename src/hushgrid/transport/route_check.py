@@ -2,8 +2,8 @@
 
 A node that runs cells sends itself *probes*, by the connection that its hosts' messages take, and listens for
 them at each broker of the pair. A broker that returns none is dead, frozen or cut off, and so are its hosts
-until they have moved. It is written off once they have had the time for that. They leave sooner one that
-answers no ping than one that is merely cut off from the other.
+until they have moved. It is written off once they have had the time for that. One that this node can't
+reach gets no less, since its hosts may still reach it.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from hushgrid.fleet.broker_access import beacon_subject
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.route import Route
-from hushgrid.transport.beacon import BEACON_EVERY_S, LEAVES_THE_DEAD_WITHIN_S, LEAVES_WITHIN_S
+from hushgrid.transport.beacon import BEACON_EVERY_S, LEAVES_WITHIN_S
 from hushgrid.transport.nats import ANSWER_S, Credentials, NatsClient
 
 MOST_REDIAL_S = 2.5
@@ -24,8 +24,6 @@ MOST_REDIAL_S = 2.5
 _LOGS_IN_WITHIN_S = MOST_REDIAL_S + ANSWER_S
 WAY_BACK_S = 30.0
 """A host needs so long to give up a useless broker, wait for its turn, and log in at the other."""
-WAY_FROM_THE_DEAD_S = LEAVES_THE_DEAD_WITHIN_S + _LOGS_IN_WITHIN_S
-"""The same, for a broker that does not even answer pings."""
 WAY_AFTER_A_RETURN_S = BEACON_EVERY_S + _LOGS_IN_WITHIN_S
 """Once a broker is back, its hosts may go on leaving it until the next beacon."""
 assert WAY_BACK_S >= LEAVES_WITHIN_S + _LOGS_IN_WITHIN_S
@@ -33,7 +31,6 @@ assert WAY_BACK_S >= LEAVES_WITHIN_S + _LOGS_IN_WITHIN_S
 _IDLE_PROBE_EVERY_S = ANSWER_S / 3
 _OWN_WAY_BACK_S = 3 * ANSWER_S
 """This node needs so long to doubt its own broker, give it up, and log in at the other."""
-_NEXT_HOST_WITHIN_S = 1.0  # of the last, while a broker is behind with their logins
 
 
 class Returns:
@@ -44,18 +41,10 @@ class Returns:
         """By broker: when the newest probe that it has returned was sent."""
         self._hung_up: set[str] = set()
         """Since that probe."""
-        self._dead: set[str] = set()
-        """Those that it has no connection to."""
-        self._way_s = dict.fromkeys(brokers, WAY_FROM_THE_DEAD_S)
-        """By broker: how long its hosts need, if it is dead."""
         self._settled_at = -math.inf
 
-    def note_link(self, broker: str, *, is_up: bool) -> None:
-        if not is_up:
-            self._hung_up.add(broker)
-            self._dead.add(broker)
-        elif broker in self._in_use():
-            self._dead.discard(broker)
+    def note_hang_up(self, broker: str) -> None:
+        self._hung_up.add(broker)
 
     def note_probe(self, broker: str, sent_at: float) -> None:
         """A broker that is back may have been away for long enough that its hosts are still dialling."""
@@ -64,14 +53,7 @@ class Returns:
             way_s = WAY_BACK_S if self._is_cut(sent_at) else WAY_AFTER_A_RETURN_S
             self._settled_at = max(self._settled_at, sent_at + way_s)
         self._hung_up.discard(broker)
-        self._dead.discard(broker)
-        self._sent_at[broker], self._way_s[broker] = max(self._sent_at[broker], sent_at), WAY_FROM_THE_DEAD_S
-
-    def note_a_host(self, now: float) -> None:
-        """One has just come. While they keep coming, no broker is written off early."""
-        for broker, sent_at in self._in_use().items():
-            way_s = max(self._way_s[broker], now + _NEXT_HOST_WITHIN_S - sent_at)
-            self._way_s[broker] = min(way_s, WAY_BACK_S)
+        self._sent_at[broker] = max(self._sent_at[broker], sent_at)
 
     def route(self, now: float) -> Route:
         sound_at = min(self._in_use().values()) if now >= self._settled_at else -math.inf
@@ -83,11 +65,7 @@ class Returns:
     def _in_use(self) -> dict[str, float]:
         """Returns the brokers that may still have hosts. None is written off while no other works."""
         newest_at = max(self._sent_at.values())
-        return {
-            broker: at
-            for broker, at in self._sent_at.items()
-            if at + (self._way_s[broker] if broker in self._dead else WAY_BACK_S) > newest_at
-        }
+        return {broker: at for broker, at in self._sent_at.items() if at + WAY_BACK_S > newest_at}
 
 
 class RouteCheck:
@@ -129,11 +107,8 @@ class RouteCheck:
         if probe in self._probes:
             self._returns.note_probe(broker, self._probes[probe])
 
-    def note_link(self, broker: str, *, is_up: bool) -> None:
-        self._returns.note_link(broker, is_up=is_up)
-
-    def note_a_host(self) -> None:
-        self._returns.note_a_host(time.monotonic())
+    def note_hang_up(self, broker: str) -> None:
+        self._returns.note_hang_up(broker)
 
     def _probe(self, every_s: float) -> None:
         """Old probes are forgotten, so that a broker that thaws can't hide its absence by returning them."""
@@ -156,10 +131,10 @@ class _Ear:
         self.client = NatsClient(loop, [broker], 0, credentials, self)
 
     def broker_up(self, address: str) -> None:
-        self._check.note_link(self._broker, is_up=True)
+        """Only a probe shows that it is of use."""
 
     def broker_down(self, address: str, why: str) -> None:
-        self._check.note_link(self._broker, is_up=False)
+        self._check.note_hang_up(self._broker)
 
     def broker_message(self, subject: bytes, payload: bytes) -> None:
         self._check.hear(self._broker, payload)
