@@ -95,7 +95,16 @@ A home then sends 8.5 kB. With 1,250 prices in place of 110, a pass of 50,000 ho
 | a margin of 3 blurs for 4 | 213 | Churn alone is 1.6 blurs at 400,000 homes |
 
 **Hard markets are bound by their ladder.** A window must reach to where the total is more than a blur from zero, or the one exact pass could miss. In the inelastic market that is 400 prices or more even if it is perfectly aimed,
-and the look's blur is wider than the whole supply curve. So it has 1,250. Two passes would have 950 in all, and pay a second set of waits, which comes to about the same.
+and the look's blur is wider than the whole supply curve. So it has 1,250. Two passes would have 940 in all, and pay a second set of waits, which comes to about the same.
+
+These are the first runs of both with 50,000 homes (`benchmarks.field --swarm --intervals 4 --market …`, on 32 AMD EPYC cores). Looks still had trees, and waited for slow disks in the first interval. `check` was clean.
+
+| market | seconds, by interval | the look | the pass | kB from a home |
+|---|---|---|---|---|
+| inelastic | 15.5, 10.7, 7.7, 10.4 | 2.7, 0.9, 1.4, 0.9 | 10.3, 8.0, 4.8, 7.3 | 43 |
+| the same, with a shortage in every other interval | 11.1, 5.7, 10.2, 5.9 | 2.1, 1.1, 1.0, 1.2 | 7.0, 2.4, 7.4, 2.4 | 24 |
+
+So a shortage itself is quick, and **the inelastic market misses its 8 s.** Its cores are full, and a dead home is also given the time to send 60 kB on a thin line.
 
 ## What failed
 
@@ -110,5 +119,7 @@ and the look's blur is wider than the whole supply curve. So it has 1,250. Two p
 ## Left open
 
 - A leader that dies between the look's first opening and the start of the pass leaves no window, and its successor may need two passes. That is about 0.1 s of an interval, so nothing is saved for it.
-- A fleet of one cell, such as 400,000 homes on 32 hosts, has no look. Each of its two passes takes 2.2 s, of which 2 s is the host that stalls. Drawing a tenth of each host's homes would give it one.
+- A fleet of one cell, such as 400,000 homes on 32 hosts, has no look. Each of its two passes takes 2.2 s or more, of which 2 s is the host that stalls.
+  In turn with e8a9c231, three runs with a period of 6 s gave medians of 4.9 to 5.0 s against 4.8 to 5.1, and slowest intervals of 6.4 to 7.5 s against 6.5 to 6.9. First passes grew from 2.3 to about 4 s in each run, probably because that period leaves too little time to prepare.
+  Drawing a tenth of each host's homes would give it one.
   But that host has generators too, so the look would have to know of it beforehand and do without them. That would still take about 3.1 s, so it was not built.

@@ -45,18 +45,18 @@ What is left is nine writes in turn: the save, the window's ends, four exact ope
 On one site a request takes 36 ms, of which the testbed's delay is 30. A run of 10,000 homes had 6 requests between its passes and up to 12 after them. So blurred prices now go together:
 
 - **Both ends of every window.**
-- **Three at a time after a miss,** which divide what is in doubt into quarters.
-- **Five inside a moved window, with its ends.** The exact search then starts near the price, and keeps to the part that they leave in doubt. So its openings are also nearer the price, where they tell least.
+- **Two at a time after a miss.** Three saved a quarter of a request in the mean and none in the worst interval, and used more openings.
+- **Up to five inside a moved window, with its ends.** The exact search then starts near the price, and keeps to the part that they leave in doubt. So its openings are also nearer the price, where they tell least.
 
 These are the mean and the worst of 288 intervals with jumps, a look's requests included (`benchmarks.clearing.ladder 10000 50000 --intervals 97 --draws 3 --seed 23`):
 
 | | requests: before | after | blurred openings: before | after |
 |---|---|---|---|---|
-| 10,000 homes | 9.4 / 17 | 7.3 / 14 | 6.3 | 9.3 |
-| the same, inelastic | 14.1 / 23 | 8.3 / 16 | 10.0 | 9.0 |
+| 10,000 homes | 9.4 / 17 | 7.5 / 12 | 6.3 | 8.0 |
+| the same, inelastic | 14.1 / 23 | 9.1 / 17 | 10.0 | 9.0 |
 | 50,000 homes | 7.8 / 15 | 6.9 / 10 | 2.0 | 7.0 |
 
-A missed pass has about eight blurred openings for six, so a fleet under 50,000 homes whose price keeps jumping spends [its budget](budgets.md) sooner. The inelastic market's ladders at 10,000 homes grew by 7%.
+A missed pass has more blurred openings than before, so a fleet under 50,000 homes whose price keeps jumping spends [its budget](budgets.md) sooner. The inelastic market's ladders at 10,000 homes grew by 3%.
 
 **What failed.** The first version used all 13 blurred openings on a flat curve. That left 11 exact ones, which forced a bisection far from the price. A wide window now keeps some back.
 

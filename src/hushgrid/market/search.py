@@ -30,7 +30,7 @@ _REACH_A_KW = 400  # cells on each side of the last price, for each kW of blur a
 _FEWEST_HOMES_FOR_A_WINDOW = 1000  # in a smaller fleet, the blur is most of all that can respond
 _MARGIN = 4.0  # blurs: one for this reading, and the rest for the next pass's proof and for churn
 _OPENINGS_FOR_A_PROOF = 2
-_OPENINGS_AT_ONCE = 3  # after a miss. Each request is a round trip
+_OPENINGS_AT_ONCE = 2  # after a miss. Each request is a round trip
 _OPENINGS_TO_AIM = 5
 _WIDE_CELLS = 128
 _KW_A_HOME_A_CELL = 0.007
@@ -180,7 +180,7 @@ class Search:
             return []
         (low, high), margin_kw = self.window, _MARGIN * self._blur_kw
         if self._blurred.kw.keys().isdisjoint(ends):
-            count = min(_OPENINGS_TO_AIM * self.has_moved, _spare(blurred_left, high - low))
+            count = min(_OPENINGS_TO_AIM * self.has_moved, _spare(blurred_left - len(ends), high - low))
             cells = [*ends, *spread(np.arange(low + 1, high), count)]
         else:
             level = [cell for cell, kw in self._blurred.kw.items() if abs(kw) <= margin_kw] or [0]
