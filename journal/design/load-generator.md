@@ -7,20 +7,19 @@ was longer than anything that the servers did, so it hid what a change to the se
 
 ## The choice
 
-[The swarm](../../docs/swarm.md) does in C what is done for each packet, and the arithmetic of a bid. A home's logic is Python, on the
-product's own messages. One home in a hundred stays an emulated one, so that each run shows whether the two fare alike.
+[The swarm](../../docs/swarm.md) does in C all that a home does in every interval. Python does what is rare, such as handshakes and greetings, and what
+many homes share, such as a cell's graph and its record. One home in a hundred stays an emulated one, so that each run shows whether the two fare alike.
 
 | option | CPU ms for a home and a pass | why not |
 |---|---|---|
 | the emulator | 2.9 on the first study's machine | the problem |
-| a prototype with all of a home in C | 0.12 there, and 0.145 on the machine below | It had 64 different bids, so it made no point of a proof for any one home. It had no restarts, stalls or setpoints. Each change of the protocol would be written twice, once against raw MessagePack |
-| **C for packets and bids, Python for logic** | **0.29 to 0.30** | chosen |
-
-The aim was 0.12 ms and 15 kB, and **both were missed.** A home takes about 35 kB once passes have run, beyond some 60 MB for each process. On idle
-cores the pass costs more, about 0.5 ms, although its share of the emulator's cost is still about an eighth. We take that to be the cost of
-waking to cold caches, and did not test it. What Python buys is that seeds, frames, plans, records and setpoints are the product's own code.
+| a prototype with all of a home in C | 0.12 there, at 80 prices | It had 64 different bids, so it made no point of a proof for any one home. It had no restarts, stalls or setpoints |
+| C for packets and bids, Python for logic | 0.3 to 0.5 | It was the first choice, since the protocol was then written once. Its queue was still a large part of every figure |
+| **C for each interval's messages, on a clock for each home** | **0.155 at about 135 prices** | chosen. Each change to those messages is written twice, and a test holds the two to the same bytes |
 
 ## What each change gained
+
+### While the logic was Python
 
 The figures are the swarm's CPU from gate to commit, for a home and a pass, so they include beacons and echoes. There were 5,000 or 7,500 homes,
 on 32 AMD EPYC cores that other work kept at a load of 20 to 50. Each is one run of four intervals, and intervals differed by up to 20%.
@@ -35,8 +34,6 @@ on 32 AMD EPYC cores that other work kept at a load of 20 to 50. Each is one run
 
 The three in the middle were measured side by side, as four processes of one run. What remains is flat: about two fifths Python, a quarter the kernel,
 and an eighth each the proof and OpenSSL. Moving the pass itself to C might reach 0.2, which is the prototype's figure and a proof.
-
-### A second round
 
 At 50,000 homes the swarm had become the largest user of CPU. A profile at 5,000 homes gave 37% to Python, 26% to the kernel, 13% to OpenSSL and 13% to
 its own C. The machine was at a load of 10 to 25, so these figures are rough.
@@ -57,6 +54,49 @@ somewhere from a tenth to a fifth, and the aim of 0.12 ms a pass is still missed
 In a run, a home now takes about 75 µs to make and send its bid, 23 for a `Begin`, 10 for a `Branch`, 9 for an `Echo`, 23 for a `Commit` and 15 for a `Ratio`.
 That leaves out the sockets. The kernel has a third of the whole, and `send` alone 19%, since on loopback it also does the receiver's part of TCP.
 
+### Since it is C
+
+These are single runs of 7,500 or 10,000 homes on a Xeon whose cores were shared, at a load of 40 to 70, so they are rough. The figures are CPU ms for a home.
+
+| change | measured | before | after |
+|---|---|---|---|
+| The pass and the record in C | the whole of an interval, for each pass | 0.58 | 0.47 |
+| Seeds in C, masks summed in one sweep, and `-march=native` | likewise | 0.47 | 0.30 |
+| | before the gate | 0.29 | 0.11 |
+| | a pass | 0.19 | 0.156 |
+| The product's lasting seeds | before the gate | 0.11 | 0.067 |
+| Digits of six bits in place of four, and the edges' keys hashed in sixteen lanes | one bid of 135 prices in a warm cache, in three pairs of runs | 69 to 75 µs | 57 to 64 µs |
+| That, with ten processes in place of four | a pass | 0.156 | 0.155 |
+| | the 99th centile of how late a packet left | 221 ms | 113 ms |
+| Enrolling all rosters in one pool of forks | preparing 20,000 homes | 20.8 s | 6.9 s |
+
+A pass's 153 µs were then about 65 for the bid, 41 in the kernel, 14 in libc, 12 for the two layers of AES-GCM and 6 in Python. Of the bid, 23 are additions of points,
+and 7 are one inversion. The kernel's part is the roofline of this design: on loopback a `send` also does the receiver's part of TCP.
+
+## A clock for each home
+
+A real home answers at once, whatever its neighbours are doing. A swarm's home waits for its process, and no speed makes that wait zero.
+But its answer must then lie on a pretended line for 30 ms anyway. So the two waits may overlap, if the line's is counted from when the packet came.
+
+| option | outcome |
+|---|---|
+| count from when the process reads the packet | every wait of the generator's is added to the servers' figures |
+| **count from the kernel's stamp on the packet** | a wait under the line's delay shows nowhere. A longer one makes packets late, and the benchmark says by how much |
+| serve all tasks strictly in the order of their homes' clocks | not built. An echo would wait behind a cell's proofs, which no real home's does |
+
+The stamp is that of the last segment read, so it is never too early. An act bears that time and 6 ms, although the process may get to it later.
+The setpoints were always worked out afterwards.
+
+A cell is played by about four processes, so that the few cells of a look have more than one core each. With over eight, a process that is held up would be
+under an eighth of its cell, and its homes would be taken for dead and not for a crowd.
+
+## Starting
+
+At 5d0d7987, 200,000 homes had no first record after 540 s. The logs were not kept. A home had counted as started once it had a broker, so thousands of hellos could queue at a
+concentrator. It now counts once a server has welcomed it, and forty start at a time in each process. The product's handling of hellos changed too, so we can't say which mended it.
+
+OpenSSL's client took about a third of the swarm's CPU while homes started, so the swarm now shakes hands itself, and checks no certificate.
+
 ## What failed, and wrong guesses
 
 - **Prefetching a home's Python objects gained nothing.** Each poll fetched some 25 objects of every home that had an event. With that on for every other home
@@ -67,9 +107,6 @@ That leaves out the sockets. The kernel has a third of the whole, and `send` alo
 - **An arena allocator that took every block to be 1 MB corrupted the heap.** Python also takes its frame stacks from there.
 - **The brokers' CPU is 10% to 20% lower under the swarm,** with the same messages and bytes. The swarm had dialled with X25519 where the product may get P-384, so it now asks
   for what the product does. One run showed no clear change. The emulators' own load on the caches is the other suspect.
-- **200,000 homes had no first record after 540 s,** at 5d0d7987 on 32 cores, of which 22 were busy on average. The logs were not kept, so the cause is not known.
-  With the same number of homes to a core, 50,000 did start, but the leader moved four cells while the concentrators were shaking hands. A full concentrator is known
-  to collapse. The next thing to try is to start a home only once earlier ones have their session with a concentrator.
 
 ## What it does without
 
