@@ -73,6 +73,10 @@ These are single runs of 7,500 or 10,000 homes on a Xeon whose cores were shared
 A pass's 153 µs were then about 65 for the bid, 41 in the kernel, 14 in libc, 12 for the two layers of AES-GCM and 6 in Python. Of the bid, 23 are additions of points,
 and 7 are one inversion. The kernel's part is the roofline of this design: on loopback a `send` also does the receiver's part of TCP.
 
+**The aims were 0.12 ms a pass, 0.06 for a record, 0.05 before the gate and 15 kB, and all are missed.** [The manual](../../docs/swarm.md#what-it-costs) has the figures. Of 26 kB a home at 200,000,
+about 10 are each process's own 60 MB. On EPYC cores a pass cost twice what it did on the Xeon, while the other phases cost the same. We take that to be a lack of AVX-512, but did not read
+that processor's flags. On the Xeon, a build for Zen 3 took 148 µs for the bid that otherwise takes 60. The hashing in lanes is now left to AVX-512.
+
 ## A clock for each home
 
 A real home answers at once, whatever its neighbours are doing. A swarm's home waits for its process, and no speed makes that wait zero.
@@ -95,6 +99,9 @@ under an eighth of its cell, and its homes would be taken for dead and not for a
 At 5d0d7987, 200,000 homes had no first record after 540 s. The logs were not kept. A home had counted as started once it had a broker, so thousands of hellos could queue at a
 concentrator. It now counts once a server has welcomed it, and forty start at a time in each process. The product's handling of hellos changed too, so we can't say which mended it.
 
+At 0ef9bb21 they started in 132 s, and `check` was clean. The intervals took 29 s at the median and 73 s at the slowest, against an aim of 12. In that one, the first, a cell moved and the cells ran a second plan.
+After the gate a home cost 3.3 ms in all, of which brokers and concentrators had 2.4, and the homes' processes 0.7. Those ran for only 20% to 33% of the time that they wanted to.
+
 OpenSSL's client took about a third of the swarm's CPU while homes started, so the swarm now shakes hands itself, and checks no certificate.
 
 ## What failed, and wrong guesses
@@ -105,8 +112,8 @@ OpenSSL's client took about a third of the swarm's CPU while homes started, so t
 - **Proofs first shared one queue with the timers.** With 50,000 homes on eight busy cores, 106 of 2,918 chances of far homes were lost. Their delayed packets waited
   behind thousands of proofs, while near homes echoed at once. Proofs now give way to timers. On 32 idle cores none of 3,928 was then lost; the starved run was not repeated.
 - **An arena allocator that took every block to be 1 MB corrupted the heap.** Python also takes its frame stacks from there.
-- **The brokers' CPU is 10% to 20% lower under the swarm,** with the same messages and bytes. The swarm had dialled with X25519 where the product may get P-384, so it now asks
-  for what the product does. One run showed no clear change. The emulators' own load on the caches is the other suspect.
+- **The brokers' CPU is about a fifth lower under the swarm,** with the same messages and bytes. Dialling with the product's P-384 in place of X25519 made no clear change.
+  The suspects are the emulators' load on the caches, and that a swarm's packets come closer together, so that a broker wakes less often. Neither was tested.
 
 ## What it does without
 

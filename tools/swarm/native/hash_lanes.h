@@ -3,6 +3,11 @@
 #include "ciphers.h"
 
 enum { HASH_LANES = 16 };
+#ifdef __AVX512F__
+#define HAS_WIDE_LANES true
+#else
+#define HAS_WIDE_LANES false /* in narrower registers this is slower than one message at a time */
+#endif
 typedef u32 hash_word __attribute__((vector_size(4 * HASH_LANES)));
 
 #define TURNED(x, bits) ((x) >> (bits) | (x) << (32 - (bits)))
@@ -50,6 +55,10 @@ static void hash_after_key(hash_word state[8], const hash_word key[8], u32 pad, 
 
 /* Each key is replaced by the HMAC of its message, which has under 56 bytes. */
 static void hmac_in_lanes(u8 keys[][KEY_BYTES], u8 messages[][HASH_BLOCK_BYTES], int size, int count) {
+    if (is_portable || !HAS_WIDE_LANES) {
+        for (int i = 0; i < count; i++) hmac(keys[i], keys[i], KEY_BYTES, PIECES({messages[i], size}));
+        return;
+    }
     hash_word key[8] = {0}, message[16] = {0}, inner[16] = {0}, outer[8];
     for (int lane = 0; lane < count; lane++) {
         memset(messages[lane] + size, 0, 3);
