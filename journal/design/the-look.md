@@ -80,6 +80,10 @@ At 400,000 homes on real machines, seven eighths of a look's bids were in after 
 | **No wait for hosts that are still at work** | Chosen. In a cell's first interval no disk is known to be slow, so its look took 2.1 to 2.7 s |
 | **One plan, and no trace** | Chosen, since a short patience is wrong more often. A home that a look drops keeps its seeds, its place and its patience for the pass |
 
+**Together they give about 1 s, and the aim was 0.9.** One cell of 2,500 was looked at in a fleet of 5,000, with the size rule switched off and no stalling homes, on 14 cores of a busy Xeon. Eight looks took
+0.96 to 1.17 s, and 1.36 s in the first interval. Seven eighths of the bids were in 0.6 to 0.7 s after the gate, so the rest of the gain must come from the cost of a message.
+Two of the later looks dropped about 24 homes, probably the emulated 1%, and every healthy home was in every pass. The old look and the new were not timed in turn at 50,000 homes.
+
 A home whose row comes after its neighbours' keys can be read by the operator and the auditor together. Without trees that is any late home, and not only a late root.
 In the simulator, with the standard crashes and losses but no stalling homes, they read none of 2,985 homes in six looks. Lines that really lose packets were not tried.
 
