@@ -106,6 +106,8 @@ OpenSSL's client took about a third of the swarm's CPU while homes started, so t
 
 ## What failed, and wrong guesses
 
+- **Giving homes the cores before the servers made intervals slower.** Brokers and concentrators ran at a niceness of 10, as batch jobs. With 10,000 homes on three busy cores, the 99th centile of lateness
+  fell from 1,020 ms to 50. But five intervals took 16.6, 7.2, 11.8, 10.4 and 10.1 s to their commits, against 9.9, 3.8, 9.4, 9.7 and 8.9 in a run beside it. It was dropped.
 - **Prefetching a home's Python objects gained nothing.** Each poll fetched some 25 objects of every home that had an event. With that on for every other home
   of a process, a bid took 2% less, a `Begin` 10% more, and an `Echo` and a `Branch` up to 7% less. It was dropped.
 - **We guessed that Python would cost 3 µs a message. It costs about 11,** though few lines run. Each message is for a home that is in no cache.
