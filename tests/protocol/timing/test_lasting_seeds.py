@@ -157,3 +157,12 @@ def test_a_thief_of_all_the_hosts_seeds_finds_none_of_an_earlier_interval(has_a_
     stolen = {edge.seed for each in held for edge in (*each.sent.values(), *each.heard.values())}
     earlier = {message.seed for *_, message in street.sent[0, m.Seed]}
     assert len(stolen) == len(earlier) > 0 and stolen.isdisjoint(earlier) == has_a_ratchet
+
+
+def test_nor_does_a_host_keep_the_seeds_of_a_leader_that_is_gone():
+    street = Street(intervals=4, coordinators=2)
+    play_until(street.cluster, 20)
+    street.cluster.kill(first := leader_of(street.cluster), down_s=1000)
+    assert first in street.device(A_HOME)._passes._exchanges
+    assert street.outcomes == [ALL_IN] * 4
+    assert [*street.device(A_HOME)._passes._exchanges] == [leader_of(street.cluster)]

@@ -48,6 +48,8 @@ class Passes:
         self._wirings: deque[Wiring] = deque(maxlen=2)
         self._exchanges: dict[Peer, list[SeedExchange]] = {}
         """The last two of each, since a late `Prepare` may be for an earlier one that this host never saw."""
+        self._last_cells: deque[Peer] = deque(maxlen=3)
+        """Those of its last intervals. Any earlier one's seeds are dropped, since they give old masks."""
         self._running: dict[Peer, DevicePass] = {}
         self._ended: deque[int] = deque(maxlen=m.MAX_PLANS_JOINED)
         """The newest preparations that others have replaced. A late copy must not bring one back."""
@@ -85,6 +87,10 @@ class Passes:
 
     def end_before(self, interval: int) -> None:
         """That interval is now the first that has no record."""
+        before = {*self._last_cells}
+        self._last_cells.extend(cell for cell, it in self._running.items() if it.announce.interval < interval)
+        for cell in before.difference(self._last_cells):
+            self._exchanges.pop(cell, None)
         self.end(lambda running: running.announce.interval < interval)
         self._plans = {running.plan for running in self._running.values()}
 
