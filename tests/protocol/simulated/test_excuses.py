@@ -80,7 +80,7 @@ def test_nor_if_the_ledger_is_away_for_two_gates():
     assert (outcomes(cluster)[2:], audit(cluster)) == ([("fresh", set())] * 2, [])
 
 
-def a_cell_loses_one_home_and_then_the_other_four(down_s, at_the_second=lambda: None):
+def a_cell_loses_one_home_and_then_the_other_four(down_s, before_it_prepares=lambda: None):
     """The first is hit just after gate 1, and has an excuse in interval 2 however soon it is back."""
     market = steady(30, 3)
     homes = np.array(market.roles) != "generator"
@@ -93,10 +93,11 @@ def a_cell_loses_one_home_and_then_the_other_four(down_s, at_the_second=lambda: 
     nemesis = Nemesis(cluster)
     play_until(cluster, 41.01)
     nemesis.deal(nemesis.kill, cluster.hosts[1], down_s)
+    play_until(cluster, 65)
+    before_it_prepares()
     play_until(cluster, 75)
     for host in cluster.hosts[2:6]:
         nemesis.deal(nemesis.kill, host, 44.0)
-    at_the_second()
     cluster.run()
     assert struck(nemesis) == ["kill"] * 5
     assert [note["interval"] for note in cluster.notes] == [1, 2, 2, 2, 2] and cluster.notes[0]["until"] >= 2

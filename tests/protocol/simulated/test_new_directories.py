@@ -88,7 +88,8 @@ def test_agents_that_are_enrolled_after_the_bids_were_frozen_take_part_with_thei
 
 
 @pytest.mark.parametrize(
-    "moment", ["Seed", "Begin", "HandIn", "Branch", "Proofs", "AskSeals", "AskCellSums", "AskOpening"]
+    "moment",
+    ["Prepare", "Ready", "Begin", "HandIn", "Branch", "Proofs", "AskSeals", "AskCellSums", "AskOpening"],
 )
 def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(monkeypatch, moment):
     """As one that revokes the leader's old certificate does."""

@@ -62,7 +62,7 @@ class Planner:
             newcomers = {*filter(self._is_up_to_date, self.preparation.uninvited)}
             self.expected |= newcomers
             self.preparation.invite(newcomers)
-            self.preparation.tick()
+        self.preparation.tick()
 
     def review(self, hosts: Iterable[int]) -> None:
         """Call it for any hosts that may have ceased to be up to date."""

@@ -13,7 +13,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.wiring import host_edges, peers
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.closing import Patience, Turnout, turnout
+from hushgrid.protocol.cell.closing import Patience
 from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.echoes import HOSTS_A_ROUND
 from hushgrid.protocol.cell.history import History
@@ -54,7 +54,7 @@ class Preparation:
         self._pace = pace
         self._debtors = Debtors(context, fleet, pace.spare_s, cache(self._patience))
         self._absent: set[int] = set()
-        self._absent_asked_at = -math.inf
+        self._absent_asked_at = self._tick_at = -math.inf
         self._trips = history.trips
         self._to_time_again: list[int] = []
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
@@ -67,6 +67,7 @@ class Preparation:
         if hosts := sorted(hosts):
             self._ask(hosts, [])
             self._debtors.expect(hosts)
+            self._tick_at = -math.inf
             self.awaited.update(hosts)
             self.invited.update(hosts)
             self.uninvited.difference_update(hosts)
@@ -88,15 +89,17 @@ class Preparation:
 
     def tick(self) -> None:
         """While a crowd is getting ready it is in a queue, which any ask would lengthen."""
-        is_a_crowd = turnout(len(self.awaited), len(self.invited)) is not Turnout.NEARLY_ALL
-        if is_a_crowd and self._context.now() < self.changed_at + 2 * timeouts.TICK_S:
+        is_a_crowd = len(self.awaited) > max(HOSTS_A_ROUND, len(self.invited) / 8)
+        now = self._context.now()
+        if now < self._tick_at or (is_a_crowd and now < self.changed_at + 2 * timeouts.TICK_S):
             return
         present = self.invited - self._absent if self.awaited else set()
         to_ask, absent = self._debtors.review(self.awaited, present)
+        self._tick_at = self._debtors.next_step_at if self.awaited else now + timeouts.TICK_S
         for host in absent:
             self.doubt(host)
-        if self._context.now() >= self._absent_asked_at + self._pace.silence_s:
-            self._absent_asked_at = self._context.now()
+        if now >= self._absent_asked_at + self._pace.silence_s:
+            self._absent_asked_at = now
             to_ask += sorted(self._absent)
         if not is_a_crowd:
             to_ask += self._to_time_again[:HOSTS_A_ROUND]
