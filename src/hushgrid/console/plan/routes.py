@@ -170,7 +170,8 @@ def _yet_to_start(board: Board, day: date) -> tuple[int, int]:
     first += HALF_HOUR * max(0, math.ceil((board.next_gate(board.records.recent.head) - first) / HALF_HOUR))
     if first >= end:
         raise HTTPException(409, f"The last half hour of {day} has begun.")
-    return first, min(end, first + _LONGEST_DAY)
+    fixed = fixed_between(board.posted, first, end)  # with a short period, a day has several plans
+    return first, fixed[-1].end if fixed and fixed[0].first == first else min(end, first + _LONGEST_DAY)
 
 
 def _view(board: Board, day: date, made: Draft, posted: Posted) -> Plan:

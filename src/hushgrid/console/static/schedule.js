@@ -20,7 +20,7 @@ async function change(what, request) {
 }
 
 function periodRow({ starts_at, ends_at, import_kw, up_price, down_price }) {
-  return row(span(starts_at, ends_at), `${number(import_kw)} kW`, `${number(up_price)} if over, ${number(down_price)} if under`);
+  return row(span(starts_at, ends_at), `${number(import_kw, import_kw % 1 ? 1 : 0)} kW`, `${number(up_price)} if over, ${number(down_price)} if under`);
 }
 
 function showPeriods({ periods, pending }) {
