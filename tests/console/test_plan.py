@@ -136,9 +136,12 @@ def test_an_event_that_shed_takes_a_plain_cap_and_is_still_reported_against_the_
     event = market.hours(TOMORROW) | {"guard_kw": 6000}
     market.call("POST", "events", event | {"shed_kw": 1000})
     assert market.call("POST", "events", event | {"cap_kw": 3900}).is_success
-    assert market.clear(21)[8:20] == [3900] * 12
+    assert market.clear(12)[8:] == [3900] * 4
+    market.site.commit(**market.site.at_gate().figures(None, (0, 0), 3900.0), reason="deadline")
+    market.clear(8)
     outcome = market.call("GET", f"events/{TOMORROW}").json()
-    assert (outcome["shed_kw"], outcome["delivered_kw"]) == (None, pytest.approx(600))
+    assert (outcome["shed_kw"], outcome["delivered_kw"]) == (None, pytest.approx((400 + 6600) / 10))
+    assert outcome["hours"][0]["metered_intervals"] == 10
 
 
 @pytest.mark.parametrize(

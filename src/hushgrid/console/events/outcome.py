@@ -38,7 +38,7 @@ class EventHour(View):
     planned_kw: float | None
     """The fixed plan's import. None unless it covers all of these intervals."""
     delivered_kw: float | None
-    """The plan less the metered import. None if there is no plan, or if the verdict is unknown."""
+    """The plan less the import, in its `metered_intervals`. None if it has none, or no plan."""
     day_before_kw: float | None
     """The metered import a day earlier."""
     homes: int | None
@@ -54,7 +54,7 @@ class EventOutcome(View):
     shed_kw: float | None
     """What it was last called to shed, if it was."""
     delivered_kw: float | None
-    """The plan less the metered import, so far. None if an interval that has ended lacks either."""
+    """The plan less the import, in the intervals that are metered so far. None if there is no plan."""
     guard_kw: float
     peak_before_kw: float | None
     peak_after_kw: float | None
@@ -133,8 +133,8 @@ def _hour(
 def _delivered_kw(
     ended: list[int], metered_kw: dict[int, float], planned_kw: dict[int, float]
 ) -> float | None:
-    is_known = all(at in metered_kw and at in planned_kw for at in ended)
-    return _mean(planned_kw[at] - metered_kw[at] for at in ended) if is_known else None
+    is_planned = all(at in planned_kw for at in ended)
+    return _mean(planned_kw[at] - metered_kw[at] for at in ended if at in metered_kw) if is_planned else None
 
 
 def _verdict(readings_kw: list[float | None], cap_kw: float) -> Verdict:

@@ -87,7 +87,7 @@ async function showOutcome() {
   outcomeOf = key;
   box.querySelector("b").textContent = `How it went: ${when(event)}${stopped_at === null ? "" : ", when it was cancelled"}`;
   box.querySelector("tbody").replaceChildren(...hours.map((hour) => hourRow(hour, event.state === "running" && hour === hours.at(-1))));
-  const shed = delivered_kw === null ? "" : `It has shed ${kw(delivered_kw)} kW against the plan${shed_kw ? `, of ${kw(shed_kw)} called` : ""}. `;
+  const shed = delivered_kw === null ? "" : `Where it was metered, it has shed ${kw(delivered_kw)} kW against the plan${shed_kw ? `, of ${kw(shed_kw)} called` : ""}. `;
   box.querySelector("small").textContent =
     `${shed}Highest metered quarter hour before it: ${peak(peak_before_kw, guard_before_kw)}. After it: ${peak(peak_after_kw, guard_after_kw)}.`;
 }
