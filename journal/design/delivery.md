@@ -61,13 +61,27 @@ A home now skips only an exact copy, and starts no answer while the same one wai
 
 ## What it gains
 
-In virtual time, `python -m benchmarks.clearing.delivery 160` gives a last act of 0.30 s for 160 cells, and 1.14 `Commit`s a home.
-That model has no queue, so the old design did as well in it.
+These are the ranges of three runs of each, in turn on 32 idle AMD EPYC cores, just before and just after the notices and the held answers.
+The two were not timed apart. Every interval was fresh, and `check` was clean.
+
+    python -m benchmarks.field --swarm --homes 50000 --intervals 3 --period-s 18 --idle-s 0 --seed 311
+
+| | before | after |
+|---|---|---|
+| seconds from the commit to the last act, in the first interval | 1.26 to 1.80 | 1.03 to 1.16 |
+| in the other two | 1.03 to 1.39 | **0.74 to 0.92** |
+| to the median act, in those two | 0.37 to 0.45 | 0.38 to 0.45 |
+| brokers' and concentrators' CPU ms a home, from the commit to the last act | 0.30 to 0.31 | 0.22 to 0.24 |
+| in the 4 s after the commit, which reach into the next preparation | 0.47 to 0.61 | 0.53 to 0.70 |
+
+So work has moved behind the last act, and none has been saved. The notices cost a concentrator three more seals a home.
 
 ## What is left
 
+- **The aim of 0.7 s is not met.** The last homes are ordinary ones, and the median is no sooner, so the queue of first copies now sets the time.
+  A broker has two threads for 5,000 homes or more. I did not try more threads.
 - **The aim of 0.12 ms of CPU a home is not met,** and can't be with these brokers. The record, the answer and the ratio are three messages
-  of 40, 22 and about 60 µs there, and the concentrator adds about 45, 40 and 20.
+  of 40, 22 and about 60 µs there, and the concentrator adds roughly 45, 40 and 20, by single runs on a busy machine.
 - **Restarts are in the way.** The standard faults start every crashed home again just as the record comes. A restart takes tens of packets,
   so 2% of the homes cost the brokers about as much as all the records. Putting their handshakes off would only suit the benchmark.
 - **A record of over 32 kB goes to a concentrator once,** and again only after a second. That is from about 800,000 homes.
