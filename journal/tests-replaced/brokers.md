@@ -13,3 +13,6 @@
 | `hostile_broker.py`, which gave all of a node's messages to its latest subscription, whatever sender that named | a hostile broker learns nothing, and causes no wrong answer | the same test, with the same faults. The mock now skips the coordinator's subscription to guards, which had taken its whole inbox |
 | two cases of `test_the_route_is_in_doubt_until_the_hosts_can_have_moved`, which expected 30 s for a broker that is back | no host is left out while it may be changing brokers | the same cases, with [the shorter times](../design/a-lost-broker.md). New ones hold a cut-off broker to 30 s, and a real home to leaving a frozen one in 9.6 s |
 | the cells of one host each in `test_a_lone_survivor_gets_twice_its_share_and_the_other_cells_sit_out` | no concentrator is swamped | the same test with cells of 1,000, since the limit is now in hosts |
+
+A model that did not write the change has read the last two rows. Both tests still pin exact values, so they are as strict.
+No new test shows that a real host has logged in within the shorter time after its broker is back.

@@ -36,3 +36,5 @@ rests less on one seed. That of `no-grace` is *weaker*: a short campaign is now 
 The list of messages differs only by the echoes and the ratio's chain, as designed.
 
 `test_closing.py` now tells `Debtors` which hosts are a crowd, since the clock no longer stands for unpaid bids. Its limits are unchanged.
+
+A model that did not write the change has read that last one. It is as strict, and tells `Debtors` only what `CellPass.run` does.

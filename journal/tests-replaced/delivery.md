@@ -13,3 +13,6 @@
 
 The simulator gives a notice no moment of its own, so the tests that strike at every step have the steps that they had.
 `timing/test_delivery.py` is new. It loses records and notices between the product's own cell and homes.
+
+A model that did not write the change has read both files. The limits on the last act and on copies are the same or stricter.
+The waits for a repeat are pinned as closely but are longer by design, including one that the table lacks: a crowd whose last answer came after 3 s is late at 7 s, not 4 s.
