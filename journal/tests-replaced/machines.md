@@ -9,3 +9,4 @@ An inventory replaced the list of addresses, and the options that placed servers
 
 A model that did not write the change has read both. They are a little *weaker*: the first now has few of the product's own homes,
 and the second no longer counts the servers, so it would miss one that the directory gives no site.
+The second now checks that again.

@@ -9,3 +9,4 @@
 
 A model that did not write the change has read both. The second is as strict, together with its new test.
 The first is stricter on the blurred requests, but *weaker* in that it no longer pins the number of exact openings.
+That number is now pinned again.

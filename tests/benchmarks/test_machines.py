@@ -113,6 +113,8 @@ def test_servers_are_at_their_sites_and_a_cell_is_on_its_first_brokers_machine(t
     authority = read_key(run.setup / AUTHORITY_KEY_FILE).public_key()
     directory, field = files.read_directory(run.setup / DIRECTORY_FILE, authority), run.read_plan().field
     machine_of = {name: each for each in read_layout(run.setup).machines for name in each.names}
+    servers = {name for name in machine_of if name.startswith(("broker-", "concentrator-", "coordinator-"))}
+    assert servers and servers <= {name for name, _ in directory.index.sites}
     for name, site in directory.index.sites:
         assert machine_of[name].site == "abc"[int(site.removeprefix("site-"))]
     assert len(directory.fleet.cells) == 13

@@ -95,7 +95,7 @@ def test_one_request_proves_a_window_and_aims_within_a_moved_one(has_moved, is_o
         reply = auditor.ask(replace(request, also=[]) if is_older else request)
         unsealing.enter(request, reply)
         answered[request.exact].append(len(reply.totals))
-    assert answered[False] == blurred and {*answered[True]} == {1}
+    assert answered[False] == blurred and answered[True] == [1] * (2 if blurred == [7] else 5)
     assert unsealing.finding().price_hi == GRID[1030]
     exact = np.searchsorted(GRID, [each.price for each in auditor.standing().openings if each.exact])
     assert (np.abs(exact - 1030).max() <= 2) == (blurred == [7])
