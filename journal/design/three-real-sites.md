@@ -13,7 +13,16 @@ We did not run 400,000 homes. That was to follow only once 50,000 cleared in 10 
 
 ## What it showed
 
-[The manual](../../docs/performance.md#three-sites) has the table. The runs took 44 core-hours.
+These ran at 83dfcce1, and took 44 core-hours.
+
+| [six intervals each](../../benchmarks/results/three-sites.jsonl) | target | median | slowest |
+|---|---|---|---|
+| eight cores for 15,000 homes | | 19.2 s | 20.8 s |
+| the same, with crashes spread over the period | | 17.2 s | 20.6 s |
+| two cores for 15,000 homes | 10 s | 30.0 s | **40.6 s** |
+| eight cores, and the leader's site cut off from 1.5 s after a gate, for 90 s | 45 s | 22.0 s | **66.3 s** |
+
+In the last run, that interval was committed after 49 s, and the next took 38 s on two sites. At least 99.77% of the healthy homes took part.
 
 **Two cores are far too few, and eight do not give 10 s either.** Brokers and concentrators used 1,430 s of CPU for eleven passes of 45,000 homes, with the start. That is 2.9 ms for a home and a pass, against 1.6 on one machine, and it leaves out the tunnels. On two cores a pass took 8 to 16 s. On eight it took 5 to 8 s, and the servers were idle for over half of the time, so more cores will not help. An interval of two passes then goes like this:
 
