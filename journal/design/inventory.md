@@ -16,7 +16,7 @@ on real machines had three placements of its own, which no deployment could use.
 then carry four to six cells. With two each, 40 equal machines had exactly four.
 
 **The verdict** comes from [the runs of 400,000 homes](where-the-time-goes.md). In the first, the servers had about two thirds of 320 cores, so 2,000 homes a core.
-A broker took 830 MB for 5,000 homes and a concentrator 310 MB for 2,500, so 3,000 homes a GB leaves a little over. A replica had 16 cores, which were about 90% busy
+A broker took 830 MB for 5,000 homes and a concentrator 310 MB for 2,500, so 3,000 homes a GB leaves a little over. The largest concentrator of a later, longer run took 446 MB, which would leave nothing. A replica had 16 cores, which were about 90% busy
 while the bids came. Too few machines cost time and no answer, so `init` warns and goes on. An auditor on a machine of the operator's costs privacy, so that is refused.
 
 **What it leaves out.** The directory puts a concentrator at its broker's site, but knows no machines. The benchmark moves each to its broker's machine, because of its tunnels.

@@ -1,8 +1,16 @@
 # Where the time goes at 400,000 homes
 
+**The goal of 5 s is missed.** These are seconds from the gate until the last home had acted. Each row is one run, with every interval fresh and `check` clean.
+
+| run | machines, cores | sites | intervals | the limit | best | median | slowest |
+|---|---|---|---|---|---|---|---|
+| [the first](#the-first-run) | 67, 392 | one | 7 | 1.5 | 9.9 | 11.7 | 17.8 |
+| [the second](#the-second-run), after the speed work that the first led to | 67, 392 | one | 7 | 1.5 | 6.5 | 7.0 | 9.6 |
+| [the third](#three-sites), with twice the machines | 113, 784 | three, 30 ms apart | 30 | 1.6 | 5.9 | **6.7** | **9.3** |
+
 ## The question
 
-Today's protocol has run at 50,000 homes, in about 10 s on one machine. One try at 200,000 had no first record in 540 s. A machine of 32 cores
+The protocol had run at 50,000 homes, in about 10 s on one machine. One try at 200,000 had no first record in 540 s. A machine of 32 cores
 can't say more, since 400,000 homes take some 1,000 core-seconds an interval. So:
 
 1. What do the tunnels between the borrowed machines cost a packet and a byte? Three machines can say.
@@ -45,6 +53,7 @@ All else could overlap with that:
 | the proofs' way to a replica | 0.85 GB, on eight lines of 161 MB/s | 0.66 |
 | the load generator, as it is | 0.66 ms a home, on the same 320 cores | 0.83 |
 
+At three sites it is **1.6 s,** with four round trips between them: to the cells, to the auditor's log, to the ledger, and out with the record.
 It leaves out the 1.5 s sync of a slow disk, and any time to tell a dead home from a far one.
 
 ## The first run
@@ -59,7 +68,7 @@ All 400,060 agents were connected after 36 s. All seven intervals were fresh, an
 | the slowest | 1.5 | 3.8 | 14.8 | 15.4 | 16.4 | **17.8** |
 
 This is the median interval. The shares are of the cores of the cells' machines, from one phase's 90% to the next's. *Sending* is the kernel's time and
-the tunnels'. *Stolen* is what the hypervisor gave to others.
+the tunnels'. *Stolen* is what the hypervisor gave to others. *The commit* is the time in the record, which is then signed and appended.
 
 | phase | cells: half, 90%, last | machines: half, 90%, last | computing | sending | disk | stolen | waiting | for what |
 |---|---|---|---|---|---|---|---|---|
@@ -88,11 +97,84 @@ the tunnels'. *Stolen* is what the hypervisor gave to others.
 **A wrong guess.** We expected trouble at the start, from the directory's size, the leader or the handshakes. There was none, with two cores a cell.
 We also expected the proofs' line to be the limit. It was not, with eight machines for each replica, and we did not try fewer.
 
+## The second run
+
+It had the first run's layout, seed and period, on newly borrowed machines. The code was that of the commit "Record the closing rule's second version".
+The look no longer waited for slow homes, a cell gave the dead less time, only an unproved cell was asked again, and a record took fewer messages.
+The swarm had become cheaper too, and it shares the servers' cores, so some of the gain is not the product's. [The full tables](../../benchmarks/results/400k-second.md) have the rest.
+
+| the median interval | the first run | the second |
+|---|---|---|
+| the look | 2.25 s | 1.10 s |
+| the pass: half of the cells, 90%, the last | 2.5, 3.8, 6.0 s | 1.9, 2.2, 3.7 s |
+| the leader's check, openings, signing and append | 0.69 s | 0.47 s |
+| from the commit to the last home | 2.6 s | 1.6 s |
+| CPU ms a home after the gate: brokers and concentrators | 1.40 | 0.91 |
+| the same: the swarm and the emulators | 0.66 | 0.29 |
+
+The workers were now 99% busy while the last bids came, and the median cell waited 0.4 s for its seals. So the next run had 40 for each replica.
+
+## Three sites
+
+Is 5 s in reach if cores are not the limit? This run had 80 machines with one broker, two concentrators and 5,000 homes each, and 30 machines of four workers.
+The sites were 30 ms apart, and each had a coordinator, a replica and a third of the rest. The code was that of the commit "Give the delivery's figures at 50,000 homes".
+The seed was 74, and the period 20 s. Over all 30 intervals, a healthy home was left out 16 times. [The full tables](../../benchmarks/results/400k-three-sites.md) have the rest.
+
+| seconds after the gate | the limit | its CPU over all 784 cores | the commit | the typical home acts | the slowest 1% | **the last home** |
+|---|---|---|---|---|---|---|
+| the best interval | 1.6 | 0.8 | 4.7 | 5.3 | 5.6 | **5.9** |
+| the median | 1.6 | 0.9 | 5.3 | 5.9 | 6.3 | **6.7** |
+| the slowest | 1.6 | 1.2 | 5.9 | 6.5 | 7.0 | **9.3** |
+
+This is the median interval.
+
+| phase | cells: half, 90%, last | machines: half, 90%, last | computing | sending | disk | stolen | waiting | for what |
+|---|---|---|---|---|---|---|---|---|
+| the look's cells are asked | 0.65, 0.66, 0.67 | 0.65, 0.66, 0.67 | 2% | 3% | 0% | 1% | 95% | the leader's reads, across the sites |
+| seven eighths of their bids | 0.98, 1.08, 1.17 | 0.98, 1.08, 1.17 | 4% | 5% | 0% | 3% | 88% | the other cells have no work |
+| all their bids | 1.17, 1.29, 1.39 | 1.17, 1.29, 1.39 | 2% | 2% | 0% | 1% | 95% | the last homes |
+| their rows and keys | 1.41, 1.55, 1.59 | 1.41, 1.55, 1.59 | 1% | 1% | 0% | 1% | 97% | the neighbours of those left out |
+| the pass: every `Begin` is sent | 1.86, 1.87, 1.91 | 1.86, 1.87, 1.91 | 31% | 14% | 1% | 8% | 46% | each concentrator has one thread |
+| seven eighths of the bids | 2.23, 2.42, 2.83 | 2.25, 2.44, 2.83 | 29% | 15% | 0% | 7% | 48% | likewise, and the homes' lines |
+| all bids | 2.90, 3.24, 4.38 | 3.03, 3.46, 4.38 | 7% | 6% | 0% | 4% | 84% | crashed homes, and slow disks |
+| all rows and keys | 3.04, 3.48, 4.47 | 3.17, 3.67, 4.47 | 2% | 3% | 0% | 2% | 94% | their neighbours |
+| the leader has the sums | 3.07, 3.51, 4.49 | 3.18, 3.69, 4.49 | 2% | 2% | 0% | 2% | 95% | |
+| the record is committed | 5.30 | 5.30 | 1% | 3% | 0% | 2% | 93% | the last cell for 1.0 s, then the ledger and the auditor's log |
+| all homes have acted | 6.08, 6.25, 6.73 | 6.10, 6.33, 6.73 | 16% | 8% | 0% | 5% | 72% | signing and the append for 0.3 s, then far homes |
+
+**Why the last were last.** The median machine had 1% of its time stolen. In 24 of the 30 intervals, the last cell was on one that lost over 20%, and in 24 so was the last home.
+Three machines had the last home in 19 intervals. The last cell's longest wait was for a crashed home in 15 intervals, a stalling one in 3, and one that was up in 12.
+
+**What stands in the way of 5 s.** These are medians over the 30 intervals, with their ranges. The machines mostly wait, so the cure is in how they coordinate.
+
+| | seconds | what could be done |
+|---|---|---|
+| The leader's calls to the ledger and the auditor, one after another | 1.4: controls 0.40, consulting 0.08, checking 0.05, saving 0.17, opening 0.40, signing 0.19, append 0.12 | Read the controls before the gate, and save while opening. At one site these took 0.6 s |
+| The look | 1.2 (1.1 to 1.8) | Overlap it with the pass, or skip it while prices are calm |
+| The pass, up to 90% of the cells | about 1.7 | Seven eighths of the bids are in after 0.6 s. The rest is the wait for the far and the dead, and is near the limit's 1.2 s |
+| The pass's tail | 0.9 (0.4 to 1.9) | Move cells off a machine that is slow in one interval after another |
+| The delivery, up to 90% of the cells | about 0.6 | Little. A far home is 0.3 s away |
+| The delivery's tail | 0.5 (0.2 to 2.5) | As for the pass's |
+
+Without both tails, the median interval would have taken 5.1 s, and the slowest 6.3 s. So quiet machines alone would not meet the goal.
+
+| role | processes | CPU ms a home: before the gate, after | most memory of one | most traffic of a machine in a clearing |
+|---|---|---|---|---|
+| brokers | 82 | 0.39, 0.49 | 843 MB | |
+| concentrators | 162 | 0.36, 0.40 | 446 MB | 42 MB out, for two cells |
+| workers, of all three replicas | 120 | 0.02, 0.22 | 116 MB | 85 MB in, for four workers |
+| coordinators, replicas and both etcds | 12 | 0.04, 0.02 | 202 MB | 9 MB out |
+| the swarm and the emulators | 241 | 0.19, 0.28 | 141 MB | |
+
+**Not shown.** The goal asks for 60 intervals. We played 30, since a rehearsal with 50,000 homes had already taken 5.1 to 7.2 s. We did not hold the servers to 256 cores.
+We lost no site and no carrier, since the homes were on their servers' machines. The median concentrator peaked at 345 MB after 30 intervals, and at 257 MB after the second run's seven.
+We do not know whether that levels off.
+
 ## Packets that are really lost
 
 Injected loss drops a message, and the next gets through. A real loss holds up all that follows on that connection, until TCP sends it again. So 10,000 homes
 were played on two machines of their own, with `--real-lines`, a real round trip of 60 ms and packets of 1,500 bytes. The servers had three machines of eight cores.
-The code was from between the two large runs. The tunnels' own drops, about 5% of what the brokers sent, come on top in both rows.
+The code was from between the first and the second run. The tunnels' own drops, about 5% of what the brokers sent, come on top in both rows.
 
 | loss that was set, each way | intervals | median | slowest | healthy homes left out, in an interval | `check` |
 |---|---|---|---|---|---|
