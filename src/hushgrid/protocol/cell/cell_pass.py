@@ -111,6 +111,8 @@ class CellPass:
         """Those that may have lost their `Begin`. They get it again with their next ask."""
         self.behind: set[int] = set()
         """Those that say they lack a record. They have been sent it, and need no disk to take it."""
+        self._senders: set[int] = set()
+        """Those that have been asked for a proof or a row. On a thin line, all else waits behind that."""
         self._heard: dict[int, int] = {}
         """By host: the number of its newest `HandIn`."""
         self._awaited: set[int] = set()
@@ -269,6 +271,8 @@ class CellPass:
                 seeds=seeds.get(host, []),
                 last_call=host in self._owing_branch,
             )
+            if ask.bid or ask.row or ask.branches:
+                self._senders.add(host)
             copies = 1 + bool(ask.keys and self._debtors.is_new(host))  # some cell would lose each round's
             self._context.send(peers(self._fleet, [host] * copies), ask)
 
@@ -310,7 +314,8 @@ class CellPass:
         tally = self.tally
         is_bidding = host not in self.book.members
         owes_a_row = host in tally.owing_row or host in tally.owing_branch or self._examination is not None
-        return self._patiences(host, is_bidding, is_bidding or owes_a_row, host in self.behind)
+        is_sending = is_bidding or owes_a_row or host in self._senders
+        return self._patiences(host, is_bidding, is_sending, host in self.behind)
 
     def _patience(self, host: int, is_bidding: bool, is_sending: bool, is_behind: bool) -> Patience:
         """A host has time for work only while it bids or is examined. A look halves a home's patience."""
