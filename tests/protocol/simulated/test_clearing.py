@@ -195,7 +195,7 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     ("period_s", "limit_s", "has_a_generator"),
     [
         (4.0, STALLED_HOST_S, False),
-        pytest.param(4.0, 2.0, False, marks=known_stall),
+        (4.0, 2.0, False),
         pytest.param(2.5, 0.5, False, marks=known_stall),
         pytest.param(2.5, 0.5, True, marks=known_stall),
         pytest.param(4.0, 3.2, True, marks=known_stall),
