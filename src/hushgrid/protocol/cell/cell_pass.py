@@ -315,9 +315,12 @@ class CellPass:
         is_bidding = host not in self.book.members
         owes_a_row = host in tally.owing_row or host in tally.owing_branch or self._examination is not None
         is_sending = is_bidding or owes_a_row or host in self._senders
-        return self._patiences(host, is_bidding, is_sending, host in self.behind)
+        gives_evidence = self._examination is not None and not self._debtors.was_silent_before(host)
+        return self._patiences(host, is_bidding, is_sending, host in self.behind, gives_evidence)
 
-    def _patience(self, host: int, is_bidding: bool, is_sending: bool, is_behind: bool) -> Patience:
+    def _patience(
+        self, host: int, is_bidding: bool, is_sending: bool, is_behind: bool, gives_evidence: bool
+    ) -> Patience:
         """A host has time for work only while it bids or is examined. A look halves a home's patience."""
         setting, probes = self.setting, self.book.context.probes
         role = setting.plan.roles.get(host)
@@ -325,7 +328,7 @@ class CellPass:
             rows = 1
         else:  # on a thin line, its branch may get ahead of its proof, and of its row
             rows = 2 + (self.book.will_be_long(host) if is_bidding else 1)
-        rows += len(role.children) if role and self._examination else 0
+        rows += len(role.children) if role and gives_evidence else 0
         weight = setting.pace.weight(self._fleet, host, setting.were_left_out.get(host))
         usual = setting.pace.patience(
             self._fleet, host, weight, setting.allowed_trips_s[host], probes, rows * is_sending

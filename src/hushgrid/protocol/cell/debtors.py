@@ -110,6 +110,11 @@ class Debtors:
         """Returns whether a debtor has been asked only once."""
         return self._debts[host].asks == 1
 
+    def was_silent_before(self, host: int) -> bool:
+        """Returns whether its silence is older than its debt, so that paying can't be the cause."""
+        debt = self._debts.get(host)
+        return debt is not None and debt.silent_since_s is not None and debt.silent_since_s < debt.since_s
+
     def silent_s(self, host: int) -> float:
         """Returns for about how much real time a debtor has been silent."""
         debt, clock = self._debts.get(host), self.clock
