@@ -72,7 +72,7 @@ A host is reviewed when it speaks or when the market's time moves, and no longer
 `python -m benchmarks.privacy --scale 0.2 spread standard` has 30,000 bids in each study. These are the homes that the operator and
 the auditor could read together, and those of which they had a total with a few others:
 
-| crashes | e8a9c231: read | in a small sum | 0c903ad3: read | in a small sum |
+| crashes | e8a9c231: read | in a small sum | d9bc6c05: read | in a small sum |
 |---|---|---|---|---|
 | spread over the period | 1 | 2 | 0 | 0 |
 | within the clearing | 2 | 4 | 0 | 54 that crashed, and 3 of the largest |

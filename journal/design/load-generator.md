@@ -99,7 +99,7 @@ under an eighth of its cell, and its homes would be taken for dead and not for a
 At 5d0d7987, 200,000 homes had no first record after 540 s. The logs were not kept. A home had counted as started once it had a broker, so thousands of hellos could queue at a
 concentrator. It now counts once a server has welcomed it, and forty start at a time in each process. The product's handling of hellos changed too, so we can't say which mended it.
 
-At 0ef9bb21 they started in 132 s, and `check` was clean. The intervals took 29 s at the median and 73 s at the slowest, against an aim of 12. In that one, the first, a cell moved and the cells ran a second plan.
+At ccd8e102 they started in 132 s, and `check` was clean. The intervals took 29 s at the median and 73 s at the slowest, against an aim of 12. In that one, the first, a cell moved and the cells ran a second plan.
 After the gate a home cost 3.3 ms in all, of which brokers and concentrators had 2.4, and the homes' processes 0.7. Those ran for only 20% to 33% of the time that they wanted to.
 
 OpenSSL's client took about a third of the swarm's CPU while homes started, so the swarm now shakes hands itself, and checks no certificate.
