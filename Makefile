@@ -3,8 +3,8 @@ PYTHON ?= $(shell /usr/bin/python3 -c 'import tomllib; print("/usr/bin/python3")
 VENV ?= .venv
 BIN := $(VENV)/bin
 # A test on real processes often starts a whole cluster, so those workers get several cores each.
-WORKERS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
-PROCESS_WORKERS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
+WORKERS ?= $(shell echo $$((($$(nproc) * 2 + 4) / 5)))
+PROCESS_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 # Each worker would otherwise spin a thread on every core, and starve the tests whose deadlines are real.
 export OPENBLAS_NUM_THREADS ?= 1
 PORT ?= 8470
