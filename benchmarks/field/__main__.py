@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -33,6 +33,7 @@ from benchmarks.field.generator import GENERATOR_LINES, generator_figures
 from benchmarks.field.kills import VICTIMS, Kills
 from benchmarks.field.last_acts import last_acts
 from benchmarks.field.real_home import REAL_HOME, clearing_cpu_s, real_home
+from benchmarks.field.real_lines import go_apart, real_lines
 from benchmarks.field.starving import shares_of_a_core, starved
 from benchmarks.field.times import stored_times, waterfall_lines, waterfalls
 from benchmarks.field.town import MARKETS, write_town
@@ -83,10 +84,12 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
         stack.enter_context(real_home(launcher))
         if arguments.starve:
             stack.enter_context(starved(launcher))
+        kills = Kills(launcher, arguments.kill, arguments.down_for)
+        chores = [kills.tend, turnover.tend]
+        if arguments.real_loss is not None:
+            chores.append(stack.enter_context(real_lines(launcher, arguments.real_loss)))
         figures = {"load_before": round(os.getloadavg()[0], 1)}
-        figures |= play(
-            launcher, counts, kills := Kills(launcher, arguments.kill, arguments.down_for), turnover
-        )
+        figures |= play(launcher, counts, kills, chores)
         shares = shares_of_a_core(launcher)
         figures |= {"share_of_a_core": statistics.median_low(shares), "shares_range": [shares[0], shares[-1]]}
         if arguments.idle_s:
@@ -111,7 +114,7 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     }
 
 
-def play(launcher: Launcher, counts: BrokerCounts, kills: Kills, turnover: Turnover) -> Figures:
+def play(launcher: Launcher, counts: BrokerCounts, kills: Kills, chores: list[Callable[[], None]]) -> Figures:
     """An interval's messages are those between the record before it and its own, so the first has none.
 
     They include the handshakes of homes that come back from a crash. Counting ends at the first kill.
@@ -122,8 +125,8 @@ def play(launcher: Launcher, counts: BrokerCounts, kills: Kills, turnover: Turno
     clearing_s: list[float] = []
 
     def watch() -> None:
-        kills.tend()
-        turnover.tend()
+        for chore in chores:
+            chore()
         if 0 < len(launcher.records) <= kills.first and len(launcher.records) - 1 not in totals:
             totals[len(launcher.records) - 1] = np.array(counts.sent())
             cpu_s.append(cpu_s_by_role(launcher))
@@ -351,6 +354,7 @@ def main() -> int:
     add("--consensus", choices=("tree", "gossip"), default="tree")
     add("--slow-hosts", type=int, default=STANDARD_FAULTS.slow_hosts, help="each is 50 homes")
     add("--jitter-ms", type=float, default=0.0)
+    add("--real-loss", type=float, help="really drop this share of the homes' packets, and really delay them")
     add("--seed", type=int, default=11, help="draws the fleet and its faults")
     add("--idle-s", type=float, default=_FIVE_MINUTES_S, help="0 skips the idle count")
     add("--swarm", action="store_true", help="the load generator plays all but 1%% of the homes")
@@ -372,6 +376,8 @@ def main() -> int:
     has_cells = Options(cell_hosts=arguments.cell_hosts).cells_of_homes(arguments.homes)
     if (arguments.joining or arguments.leaving) and not (arguments.period_s and has_cells):
         parser.error("--joining and --leaving need --period-s, and enough --homes for several cells")
+    if arguments.real_loss is not None:
+        go_apart()
     git = ["git", "-C", Path(__file__).parent, "describe", "--always", "--dirty", "--exclude=*"]
     commit = subprocess.run(git, capture_output=True, text=True, check=False).stdout.strip()
     settings = {key: value for key, value in vars(arguments).items() if key not in ("out", "save")}

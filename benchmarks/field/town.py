@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from benchmarks.field import real_lines
 from benchmarks.field.real_home import REAL_HOME, with_the_real_home
 from hushgrid.market.bids import Bids, Row
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
@@ -31,6 +32,8 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
         slow_hosts=arguments.slow_hosts,
         churn_over=arguments.churn_over,
     )
+    if arguments.real_loss is not None:
+        faults = msgspec.structs.replace(faults, **real_lines.FAULTS)
     homes = arguments.homes + arguments.joining * (arguments.intervals - 1)
     recipe = Recipe(homes, arguments.generators, arguments.intervals, seed=arguments.seed, price_jumps=True)
     settings = Settings(

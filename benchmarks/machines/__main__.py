@@ -25,11 +25,10 @@ _FIELD_LINES = {
     "slow_disks": 0.01,
     "thin_lines": 0.01,
 }
-_REAL_LINES = dict.fromkeys(("delay_ms", "jitter_ms", "loss", "duplicate", "reorder", "control_loss"), 0.0)
-_REAL_LINES["far_ms"] = 540.0  # beside a real round trip of 60 ms
 
 
 def provision(given: argparse.Namespace) -> int:
+    from benchmarks.field import real_lines
     from benchmarks.machines import placing
     from benchmarks.machines.provision import provision
     from hushgrid.authority.inventory import read_inventory
@@ -63,7 +62,7 @@ def provision(given: argparse.Namespace) -> int:
             raise BadInput(f"--kill-in must be from 0 to {given.intervals - 1}")
         victims = random.Random(given.seed).sample(range(hosts), given.kill_hosts)
         kills = Kills(given.kill_in, victims, given.down_s)
-    lines = (_FIELD_LINES if given.field else {}) | (_REAL_LINES if given.real_lines else {})
+    lines = (_FIELD_LINES if given.field else {}) | (real_lines.FAULTS if given.real_lines else {})
     faults = msgspec.structs.replace(STANDARD_FAULTS, seed=given.seed, churn_over=given.churn_over, **lines)
     fleet = {
         "seed": given.seed,

@@ -43,7 +43,13 @@ def test_its_homes_clear_among_the_products_own_and_come_back_from_crashes(tmp_p
 def test_its_homes_follow_a_new_directory_by_which_some_join_and_others_leave(tmp_path: Path) -> None:
     town = Mock(homes=60, generators=6, intervals=2, joining=12, emulators=1, seed=3, market="usual")
     town.configure_mock(
-        jitter_ms=0, far_homes=0, slow_disks=0, thin_lines=0, slow_hosts=0, churn_over="clearing"
+        jitter_ms=0,
+        far_homes=0,
+        slow_disks=0,
+        thin_lines=0,
+        slow_hosts=0,
+        churn_over="clearing",
+        real_loss=None,
     )
     write_town(scenario := tmp_path / "scenario", town)
     options = Options(field=True, swarm=True, cell_hosts=30, period_s=16)
