@@ -155,6 +155,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Lasting choices](lasting-choices.md) | | |
 | [The auditor counts homes by their kind](kinds-of-home.md) | | |
 | [The board signs how many homes there are of each kind](the-boards-count-of-kinds.md) | | |
+| [The share falls by itself in an outage](the-low-share.md) | | |
 
 ## The market and the grid
 

@@ -35,5 +35,4 @@ The first row is of a secret under which members' word happened to hold. `tests/
 - A kind that the board has not counted rests on members' word, as before.
 - The aim was a gain of under 1 point. At 0.45, owners of a car miss it at the worst hour: 1.3 among 20,000 homes, and 1.1 among 50,000.
   Among 400,000 it was 0.4, in one interval.
-- A share of 0.45 that starts by itself in an outage was not built. `Census.is_covered_by` takes its share from the caller, so that can follow.
-  It needs these numbers, a budget in the auditor's log, and a leader that first waits for the usual share.
+- [The low share](the-low-share.md) builds on these numbers.

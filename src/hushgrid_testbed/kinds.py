@@ -18,8 +18,11 @@ def traits_of_host(number: int) -> Traits:
 
 
 def with_kinds_counted(fleet: Fleet) -> Fleet:
-    """Returns the fleet with the board's count of each kind, which turns the check on at any size."""
+    """Returns the fleet with the board's count of each kind, which turns the check on at any size.
+
+    A kind that nobody has is counted as one home, which is the least that a board can sign.
+    """
     hosts = fleet.host[fleet.homes]
     homes = {trait: int(np.count_nonzero(hosts % one_in == 0)) for trait, one_in in _ONE_IN.items()}
-    counts = tuple((name, homes[trait]) for name, trait in KINDS.items() if homes.get(trait))
+    counts = tuple((name, homes.get(trait) or 1) for name, trait in KINDS.items())
     return dataclasses.replace(fleet, homes_with=counts)

@@ -14,7 +14,7 @@ from hushgrid.ledger import scrub
 from hushgrid.market.connection import Terms
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator.health import AuditorHealth, CellHealth
-from hushgrid.protocol.messages import Complaint, Contradiction, HostHealth, PriceChecks
+from hushgrid.protocol.messages import Allowance, Complaint, Contradiction, HostHealth, PriceChecks
 from tests.console.support import Site, importing
 
 
@@ -342,6 +342,23 @@ def test_a_lowered_share_is_shown_until_it_ends(site: Site):
     assert "fewer than 2,500" in board.health.problems[0].message
     site.commit()
     assert problems(site, board) == []
+
+
+@pytest.mark.parametrize(
+    ("left", "severity", "afterwards"), [(71, "warning", []), (12, "critical", ["low_share"])]
+)
+def test_the_low_share_is_shown_with_what_is_left_of_it(site: Site, left, severity, afterwards):
+    site.commit(homes=3000)
+    board = site.board()
+    site.report(low_share=Allowance(left, 72, last_used=0, homes_needed=2250))
+    assert problems(site, board) == ["participation_low", "low_share"]
+    few, low = board.health.problems
+    assert "fewer than 2,250" in few.message
+    assert low.severity == severity and low.message.endswith(
+        f"72 intervals that may have that in 30 days, {left} are left."
+    )
+    site.commit()
+    assert problems(site, board) == afterwards
 
 
 @pytest.mark.parametrize(("needed", "words"), [(5000, "hosts back"), (5040, "more homes: at least 40")])

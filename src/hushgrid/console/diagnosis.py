@@ -47,6 +47,7 @@ def diagnose(
             report.health.new_homes if report else 0,
         )
         problems += market.lowered_share_problems(head, report.lowered_share if report else None)
+        problems += market.low_share_problems(head, report.health.low_share if report else None)
     if live and state:
         problems += servers.server_problems(live, state)
         problems += protocol_problems(live.health.cells)

@@ -43,7 +43,9 @@ class Report(msgspec.Struct, frozen=True):
 
     def homes_needed_at(self, interval: int) -> int | None:
         is_lowered = self.lowered_share and self.lowered_share.covers(interval)
-        return self.homes_needed_while_lowered if is_lowered else self.homes_needed
+        needed = self.homes_needed_while_lowered if is_lowered else self.homes_needed
+        low = self.health.low_share
+        return min(needed, low.homes_needed) if needed and low and low.covers(interval) else needed
 
 
 def if_live(report: Report | None, now: float) -> Report | None:

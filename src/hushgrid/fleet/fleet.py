@@ -23,6 +23,9 @@ SAMPLE_SIZE = 256
 PRIVATE_HOMES = 3000
 """The smallest fleet in which a week of totals is measured to keep each home's consumption private."""
 
+LOW_SHARE = 0.45
+"""What the auditor may let `min_share` fall to in an outage. It outlasts a loss of half, with churn."""
+
 PROTOCOL = 11
 """The pass that this release speaks."""
 
@@ -136,15 +139,15 @@ class Fleet:
         """How many homes a fresh interval needs, unless the share is lowered."""
         return self._homes_for(self.min_share)
 
-    def fewest_homes_at(self, interval: int, yet_to_run: int = 0) -> int:
+    def fewest_homes_at(self, interval: int, yet_to_run: int = 0, may_fall: bool = False) -> int:
         """Returns how many homes that interval needs to be fresh, if so many have never taken part."""
-        return self._homes_for(self.min_share_at(interval), yet_to_run)
+        return self._homes_for(self.min_share_at(interval, may_fall), yet_to_run)
 
-    def min_share_at(self, interval: int) -> float:
+    def min_share_at(self, interval: int, may_fall: bool = False) -> float:
+        """`may_fall` says that the auditor allows the interval `LOW_SHARE`."""
+        share = min(self.min_share, LOW_SHARE) if may_fall else self.min_share
         lowered = self.lowered_share
-        if lowered and lowered.covers(interval):
-            return min(lowered.share, self.min_share)
-        return self.min_share
+        return min(share, lowered.share) if lowered and lowered.covers(interval) else share
 
     def _homes_for(self, share: float, yet_to_run: int = 0) -> int:
         return homes_needed(self.min_homes, share, self.home_count - yet_to_run)

@@ -79,11 +79,15 @@ def _power_kw(terms: Terms, curves: Curves, price: float) -> Floats:
     return curves.most_kw(max(price, terms.price_floor))
 
 
-def judge_quorum(terms: Terms, taking_part: Flags, counted: Flags, blame: Blame) -> None:
-    """Judges a fresh record. `counted` are the agents that count towards `min_share`."""
-    homes, fewest = int((taking_part & ~terms.generator).sum()), terms.fewest_homes(counted)
+def judge_quorum(terms: Terms, taking_part: Flags, counted: Flags, may_fall: bool, blame: Blame) -> bool:
+    """Judges a fresh record, and returns whether it needed the low share.
+
+    `counted` are the agents that count towards `min_share`.
+    """
+    homes, fewest = int((taking_part & ~terms.generator).sum()), terms.fewest_homes(counted, may_fall)
     if homes < fewest:
         blame.say(4, f"fresh with {homes} homes taking part; min_homes and min_share ask {fewest:g}")
+    return homes < terms.fewest_homes(counted)
 
 
 def judge_imbalance(terms: Terms, entry: Entry, taking_part: Flags, offers: Offers, blame: Blame) -> None:

@@ -1,7 +1,7 @@
 """What the judge is given, besides the bids and the records. Plain data."""
 
 import math
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Self
 
@@ -47,6 +47,11 @@ class Given(msgspec.Struct, frozen=True):
     """It must start at the gate of an interval from `first` through this one."""
 
 
+LOW_SHARE_INTERVALS = {200_000: 72, 400_000: 144}
+"""In 30 days, from so many homes."""
+_LOW_SHARE, _INTERVALS_IN_30_DAYS = 0.45, 8640
+
+
 @dataclass(frozen=True, eq=False)
 class Terms:
     """What the run was meant to do."""
@@ -65,6 +70,8 @@ class Terms:
     """Times from different nodes, or from one, can't be compared. A `clock_jump` fault says the same."""
     period_s: float | None = None
     min_share: float = 0.0
+    has_counted_each_kind: bool = False
+    """The board has. Only then may a large fleet's share fall by itself."""
     lacks_cover: Callable[[Flags], bool] = lambda _: False
     """If the graph is known: whether, with only these agents, too many homes have too few neighbours."""
     envelopes: Envelopes | None = None
@@ -80,9 +87,16 @@ class Terms:
     def enrolled_in(self, interval: int) -> Flags:
         return self.enrolled(interval).copy() if self.enrolled else np.ones_like(self.generator)
 
-    def fewest_homes(self, counted: Flags) -> float:
+    def fewest_homes(self, counted: Flags, may_fall: bool = False) -> float:
         """Returns how many must take part, if `min_share` is of the homes among these agents."""
-        return max(self.min_homes, round(self.min_share * int((counted & ~self.generator).sum()), 6))
+        share = min(self.min_share, _LOW_SHARE) if may_fall else self.min_share
+        return max(self.min_homes, round(share * int((counted & ~self.generator).sum()), 6))
+
+    def may_fall(self, interval: int, fell_in: Iterable[int]) -> bool:
+        """Returns whether the low share is left for that interval, if those have had it."""
+        homes = int((self.enrolled_in(interval) & ~self.generator).sum()) * self.has_counted_each_kind
+        most = max((most for fewest, most in LOW_SHARE_INTERVALS.items() if homes >= fewest), default=0)
+        return sum(interval - _INTERVALS_IN_30_DAYS < each < interval for each in fell_in) < most
 
     @property
     def fresh_for_s(self) -> float:

@@ -58,6 +58,7 @@ def check_run(
         summary.deadline_s,
         period_s=summary.period_s,
         min_share=settings.min_share,
+        has_counted_each_kind=settings.min_share > 0,
         grid=scenario.grid,
         orders=[*_lines(orders_file, Given, 3, found)] if orders_file.exists() else None,
         enrolled=_enrolled(run, scenario.generator, found),

@@ -78,6 +78,8 @@ class _Trial:
         self._orders = Orders(terms)
         self._have_run = terms.enrolled_in(0)
         """A home that is enrolled later counts towards `min_share` once it has taken part."""
+        self._fell_in: list[int] = []
+        """The fresh intervals that needed the low share."""
         self._seating = Seating()
         self._memory = Memory(terms.expire_after, terms.envelopes is not None)
         self._connection = Connection(terms)
@@ -130,7 +132,11 @@ class _Trial:
         if entry.status == "fresh":
             self._consensus[entry.consensus or "unnamed"] += 1
             self._have_run |= taking_part
-            clearing.judge_quorum(terms, taking_part, self._have_run & terms.enrolled_in(interval), blame)
+            counted = self._have_run & terms.enrolled_in(interval)
+            if clearing.judge_quorum(
+                terms, taking_part, counted, terms.may_fall(interval, self._fell_in), blame
+            ):
+                self._fell_in.append(interval)
             right, power_kw = clearing.judge_fresh(terms, entry, taking_part, offers, conduct, blame)
             self._connection.read_the_meter(
                 entry, taking_part[offers.agent] & offers.made, power_kw, offers, conduct

@@ -26,9 +26,10 @@ def judge_openings(
     by_interval: defaultdict[int, list[Opening]] = defaultdict(list)
     for opening in openings:
         by_interval[opening.interval].append(opening)
-    for interval, opened in by_interval.items():
+    fell_in: list[int] = []
+    for interval, opened in sorted(by_interval.items()):
         of_passes = [each for each in opened if not each.look]
-        for what in (*_look(terms, opened), *(_passes(terms, of_passes) if of_passes else ())):
+        for what in (*_look(terms, opened), *(_passes(terms, of_passes, fell_in) if of_passes else ())):
             found.add(6, interval, what)
     lost_until = max(map(_log_lost_until, faults), default=-1)
     for interval, entry in entries.items():
@@ -62,14 +63,17 @@ def _look(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:
         yield "a look was opened after a pass"
 
 
-def _passes(terms: Terms, opened: Sequence[Opening]) -> Iterator[str]:
+def _passes(terms: Terms, opened: Sequence[Opening], fell_in: list[int]) -> Iterator[str]:
+    """It adds the interval to `fell_in` if a set needed the low share."""
     for how, kinds, most in _MOST_OPENINGS:
         if (count := sum(opening.exact in kinds for opening in opened)) > most:
             yield f"{count} columns were opened {how}, and {most} may be"
-    if (fewest := min(opening.homes for opening in opened)) < terms.fewest_homes(
-        terms.enrolled_in(0) & terms.enrolled_in(opened[0].interval)
-    ):
+    interval, fewest = opened[0].interval, min(opening.homes for opening in opened)
+    counted = terms.enrolled_in(0) & terms.enrolled_in(interval)
+    if fewest < terms.fewest_homes(counted, terms.may_fall(interval, fell_in)):
         yield f"a total of {fewest} homes was opened, which is too few"
+    elif fewest < terms.fewest_homes(counted):
+        fell_in.append(interval)
     if len(exact_passes := {opening.pass_number for opening in opened if opening.exact}) > 1:
         yield f"{len(exact_passes)} passes were opened exactly, and one may be"
     sets = sorted({(opening.pass_number, opening.homes) for opening in opened})

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from hushgrid.market.traits import KINDS
 from hushgrid.market.units import Flags
 from hushgrid.protocol.auditor.log import Begun, Countersigned, Entry, IntervalLog, SetFixed, Stale
 from hushgrid.protocol.auditor.rules import MAX_BLURRED, MAX_EXACT, MAX_OPENINGS
@@ -32,6 +33,7 @@ def audit(cluster: Cluster, **other_terms: Any) -> list[str]:
         timetable.deadline_s,
         period_s=timetable.period_s,
         min_share=fleet.min_share,
+        has_counted_each_kind=len(fleet.homes_with) == len(KINDS),
         grid=cluster.setup.grid,
         premium=fleet.programme.premium if fleet.programme else None,
         lacks_cover=partial(lacks_cover, fleet),

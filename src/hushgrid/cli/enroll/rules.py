@@ -7,8 +7,9 @@ from hushgrid.authority import outage as outages
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.register import check_min_homes
 from hushgrid.cli.fleet_size import what_it_costs
-from hushgrid.fleet.fleet import PRIVATE_HOMES, homes_needed
+from hushgrid.fleet.fleet import LOW_SHARE, PRIVATE_HOMES, homes_needed
 from hushgrid.market.traits import KINDS
+from hushgrid.protocol.auditor import low_share
 from hushgrid.system.errors import BadInput
 
 
@@ -58,7 +59,7 @@ def change(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if needed > enrolled:
         report += f" Only {enrolled} are enrolled, so every interval will be stale."
     if servers.charter.homes_with or servers.charter.min_homes >= PRIVATE_HOMES:
-        report += f"\n{_about_kinds(dict(servers.charter.homes_with))}"
+        report += "\n" + _about_kinds(dict(servers.charter.homes_with), enrolled, servers.charter.min_share)
     return report if min_homes is None else f"{report}\n{what_it_costs(min_homes, deployment.folder)}"
 
 
@@ -73,11 +74,16 @@ def _sign_kinds(deployment: Deployment, given: list[tuple[str, int | None]], enr
     servers.change_charter(homes_with=tuple(sorted((name, homes) for name, homes in kinds.items() if homes)))
 
 
-def _about_kinds(signed: dict[str, int]) -> str:
+def _about_kinds(signed: dict[str, int], enrolled: int, min_share: float) -> str:
     counts = ", ".join(f"{name} {homes:,}" for name, homes in signed.items()) or "none"
     report = f"Signed numbers of homes, by kind: {counts}."
     if unsigned := [name for name in KINDS if name not in signed]:
         report += f" For {', '.join(unsigned)} the auditor takes members' word, until you give --homes-with."
+    if (intervals := low_share.intervals_for(enrolled)) and min_share > LOW_SHARE:
+        report += " Once every kind has a number, the" if unsigned else " The"
+        report += (
+            f" share falls by itself to {LOW_SHARE:g} in an outage, for {intervals} intervals in 30 days."
+        )
     return report
 
 

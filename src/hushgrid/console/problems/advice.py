@@ -22,6 +22,7 @@ ProblemCode = Literal[
     "ven_failing",
     "participation_low",
     "share_lowered",
+    "low_share",
     "coordinator_silent",
     "coordinator_blocked",
     "directory_conflict",
@@ -147,6 +148,11 @@ ADVICE: dict[ProblemCode, Advice] = {
         "Least share lowered",
         "Fewer homes hide each other in a total.",
         "Once the outage is over, ask the board to run `hushgrid enroll DIR outage --end`.",
+    ),
+    "low_share": Advice(
+        "Low share used",
+        "Fewer homes hide each other in a total. Once no intervals are left, an outage makes each one stale.",
+        "If an outage may outlast them, ask the board to run `hushgrid enroll DIR outage --min-share 0.45`.",
     ),
     "coordinator_silent": Advice(
         "Coordinator silent",

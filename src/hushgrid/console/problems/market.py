@@ -5,8 +5,10 @@ from collections.abc import Iterator
 
 from hushgrid.console.problems.problem import Problem, problem
 from hushgrid.console.views import power_text
-from hushgrid.fleet.fleet import LoweredShare
+from hushgrid.fleet.fleet import LOW_SHARE, LoweredShare
 from hushgrid.market.controls import REFUSED, Order, Posted
+from hushgrid.market.outlook import HOUR
+from hushgrid.protocol.messages import Allowance
 from hushgrid.protocol.record import Record
 
 _MOST_FAILURES_SHOWN = 5
@@ -140,6 +142,23 @@ def lowered_share_problems(head: Record, lowered: LoweredShare | None) -> Iterat
             f"That ends by itself after interval {lowered.last_interval}."
         )
         yield problem(code="share_lowered", severity="warning", message=message)
+
+
+def low_share_problems(head: Record, allowance: Allowance | None) -> Iterator[Problem]:
+    """It lasts while the share is in use, and for as long as an hour's intervals or fewer are left."""
+    if allowance is None or allowance.last_used is None:
+        return
+    is_in_use = allowance.last_used >= head.interval
+    is_nearly_spent = allowance.left <= HOUR
+    if not (is_in_use or is_nearly_spent):
+        return
+    when = "has fallen" if is_in_use else f"last fell in interval {allowance.last_used},"
+    message = (
+        f"For lack of homes, the least share {when} by itself to {LOW_SHARE:.0%}. "
+        f"Of the {allowance.in_30_days} intervals that may have that in 30 days, {allowance.left} are left."
+    )
+    is_critical = is_in_use and is_nearly_spent
+    yield problem(code="low_share", severity="critical" if is_critical else "warning", message=message)
 
 
 def cure_for_an_outage(connected_share: float, enrolled: int, needed: int, min_homes: int) -> Iterator[str]:

@@ -28,6 +28,7 @@ MOST_HOMES = 50_000
 """From this size on there are no budgets. The whole grid might miss the deadline, and the leaks are small."""
 
 _WEEK = 7 * DAY
+_MONTH = 30 * DAY
 _BLUR_OF_A_WEEK_KW = 175.0
 """The mean of a week's budget of blurs is as uncertain as one blur of this size."""
 _WEEKS_OF_CREDIT = 3
@@ -62,7 +63,14 @@ def spent_after(log: IntervalLog) -> Spent:
         needless_until += _INTERVALS_A_NEEDLESS_OPENING * _needless(log)
     homes = sorted(exposures)
     until = np.array([exposures[home] for home in homes], "<i8")
-    return Spent(pack_agents(np.array(homes, np.int32)), zlib.compress(until.tobytes()), needless_until)
+    exposed = pack_agents(np.array(homes, np.int32)), zlib.compress(until.tobytes())
+    return Spent(*exposed, needless_until, with_the_low_share(log))
+
+
+def with_the_low_share(log: IntervalLog) -> tuple[int, ...]:
+    """Returns the intervals in which the share fell, of the 30 days that end with this one."""
+    earlier = tuple(each for each in log.begun.spent.low_share if each > log.interval - _MONTH)
+    return (*earlier, log.interval) if log.has_the_low_share else earlier
 
 
 def ample_openings(last_price: float, price: float) -> int:

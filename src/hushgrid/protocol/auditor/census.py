@@ -32,6 +32,7 @@ UNSAID = -1
 _SAMPLE_HOMES = 4096
 _FEWEST_OF_A_KIND, _LEAST_SHARE_OF_A_KIND = 100, 0.1
 """Both are of the sample. Fewer could all be behind one fault, and must not be able to stop the market."""
+_MOST_HOMES = 0.75
 _SLACK = 2.0, 3.0
 """Times the root of a kind's number, which is over four times what chance moves it by. It is drawn anew in
 each interval, or a refusal at the very limit would tell the operator one home's kind."""
@@ -42,29 +43,32 @@ class _Sample(msgspec.Struct, frozen=True, array_like=True):
     share: float
     traits: bytes
     """One for each of so many agents whose lot is within that share."""
+    has_had_most_homes: bool = False
 
 
 class Census:
-    def __init__(self, fleet: Fleet, secret: bytes, traits: NDArray[np.uint8], lots: Floats) -> None:
+    def __init__(
+        self, fleet: Fleet, secret: bytes, traits: NDArray[np.uint8], lots: Floats, has_had_most_homes: bool
+    ) -> None:
         self._fleet, self._secret, self._traits = fleet, secret, traits
+        self._has_had_most_homes = has_had_most_homes
         self._share = _SAMPLE_HOMES / max(1, fleet.home_count)
         self._sampled = lots <= self._share
 
     @classmethod
     def after(cls, kept: bytes, said: Said, fleet: Fleet, secret: bytes) -> Self:
-        """Returns the one that the log has kept, with what homes have just said. A new key starts afresh."""
-        try:
-            sample = msgspec.msgpack.decode(_cipher(secret).decrypt(kept, None), type=_Sample)
-        except InvalidTag:
-            sample = _Sample(0, 0.0, b"")
+        """Returns the one that the log has kept, with what homes have just said."""
+        sample = _read(kept, secret)
         lots = _draws(secret, b"lots", max(fleet.agents, sample.agents))
         known = np.zeros(len(lots), np.uint8)
         known[np.flatnonzero(lots[: sample.agents] <= sample.share)] = np.frombuffer(sample.traits, np.uint8)
         traits = np.where(said == UNSAID, known[: fleet.agents], said).astype(np.uint8)
-        return cls(fleet, secret, traits, lots[: fleet.agents])
+        return cls(fleet, secret, traits, lots[: fleet.agents], sample.has_had_most_homes)
 
-    def to_keep(self) -> bytes:
-        sample = _Sample(self._fleet.agents, self._share, self._traits[self._sampled].tobytes())
+    def to_keep(self, share_of_the_set: float) -> bytes:
+        has_had_most_homes = self._has_had_most_homes or share_of_the_set >= _MOST_HOMES
+        traits = self._traits[self._sampled].tobytes()
+        sample = _Sample(self._fleet.agents, self._share, traits, has_had_most_homes)
         return _cipher(self._secret).encrypt(msgspec.msgpack.encode(sample), None)
 
     def is_covered_by(self, participants: Flags, yet_to_run: Flags, interval: int, share: float) -> bool:
@@ -111,6 +115,18 @@ def _number_of_a_kind(known: int, signed: float | None, rarest: float) -> float:
 def is_taken_in(fleet: Fleet) -> bool:
     """A board that has chosen a smaller fleet has given up this rule, unless it has counted the kinds."""
     return fleet.min_homes >= PRIVATE_HOMES or bool(fleet.homes_with)
+
+
+def knows_the_absent(kept: bytes, secret: bytes) -> bool:
+    """A new log or a new key has forgotten their kinds, until a set has held three quarters of all homes."""
+    return _read(kept, secret).has_had_most_homes
+
+
+def _read(kept: bytes, secret: bytes) -> _Sample:
+    try:
+        return msgspec.msgpack.decode(_cipher(secret).decrypt(kept, None), type=_Sample)
+    except InvalidTag:
+        return _Sample(0, 0.0, b"")
 
 
 def _draws(secret: bytes, purpose: bytes, count: int) -> Floats:

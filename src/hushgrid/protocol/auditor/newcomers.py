@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.auditor.log import Newest
+from hushgrid.protocol.auditor.log import IntervalLog, Newest
 
 
 class Newcomers(NamedTuple):
@@ -23,6 +23,10 @@ def newcomers(fleet: Fleet, newest: Newest, started_in: int | None = None) -> Ne
     has_missed_no_gate = started_in is not None and 0 <= started_in < newest.end.proved.next_interval
     is_whole = newest.end.is_whole or (has_missed_no_gate and not newest.end.unproved)
     return found if is_whole else found._replace(hosts=[])
+
+
+def homes_yet_to_run(fleet: Fleet, log: IntervalLog) -> int:
+    return _newcomers(fleet, log.begun.counted).homes
 
 
 @lru_cache(maxsize=1)  # each renewal of a term asks

@@ -16,6 +16,7 @@ would show the difference. These rules keep that from happening.
 7. Blurs that expose a home, and exact openings that no search needs, are held to the `budgets`.
 8. A set has enough homes of each kind, by the `census`. No set follows one that has not.
 9. Before any of that, a large fleet may have one look at a tenth of its cells. `looks` has its rules.
+10. For a few hours in 30 days, a large fleet's sets need only the `low_share` under rules 1 and 8.
 
 The auditor also opens each interval only between its gate and its deadline, by its own clock.
 
@@ -59,6 +60,7 @@ from hushgrid.protocol.auditor.log import (
     Newest,
     Opened,
     SetFixed,
+    ShareFell,
     set_in,
 )
 from hushgrid.protocol.messages import Announce, AuditRefusalReason
@@ -142,9 +144,15 @@ def check_outlook(signed: Sequence[SignedOutlook], announce: Announce) -> None:
 
 
 def open_column(
-    log: IntervalLog, fleet: Fleet, announce: Announce, participants: Flags, column: int, exact: bool
+    log: IntervalLog,
+    fleet: Fleet,
+    announce: Announce,
+    participants: Flags,
+    column: int,
+    exact: bool,
+    may_fall: bool = False,
 ) -> list[Entry]:
-    """`fleet` is that of the announcement's directory."""
+    """`fleet` is that of the announcement's directory. `may_fall` is rule 10's."""
     opened = Opened(log.interval, announce.number, announce.probes[column], exact)
     if announce.probes.count(opened.price) > 1:
         raise Refused("malformed")  # its second column would pass for a repeat
@@ -157,7 +165,7 @@ def open_column(
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
     check_count(log, fleet.limits, exact)
-    check_enough_homes(fleet, log.begun, participants)
+    check_enough_homes(fleet, log.begun, participants, may_fall)
     check_one_exact_pass(log, announce)
     check_shrinks(log, fleet, announce, participants)
     check_closes_in(log, opened)
@@ -166,17 +174,27 @@ def open_column(
 
 
 def take_census(
-    log: IntervalLog, fleet: Fleet, participants: Flags, said: census.Said, secret: bytes
-) -> bytes | None:
-    """Rule 8. Returns the census to log with a new set, or None if the set must be logged as refused."""
+    log: IntervalLog, fleet: Fleet, fixed: SetFixed, said: census.Said, secret: bytes, may_fall: bool
+) -> list[Entry]:
+    """Rules 8 and 10. Returns what to log for a new set, or nothing if it must be logged as refused."""
     if log.has_refused_a_set:
         raise Refused("too_few_of_a_kind")
     if not census.is_taken_in(fleet):
-        return b""
+        return [fixed]
     taken = census.Census.after(log.census, said, fleet, secret)
+    participants = set_in(fixed.participants, fleet.agents)
     yet_to_run = new_homes(fleet, log.begun.counted) & ~participants
-    is_covered = taken.is_covered_by(participants, yet_to_run, log.interval, fleet.min_share_at(log.interval))
-    return taken.to_keep() if is_covered else None
+    newcomers = int(np.count_nonzero(yet_to_run))
+
+    def will_do(has_fallen: bool) -> bool:
+        share = fleet.min_share_at(log.interval, has_fallen)
+        has_the_homes = fixed.homes >= fleet.fewest_homes_at(log.interval, newcomers, has_fallen)
+        return has_the_homes and taken.is_covered_by(participants, yet_to_run, log.interval, share)
+
+    kept = replace(fixed, census=taken.to_keep(fixed.homes / max(1, fleet.home_count - newcomers)))
+    if will_do(log.has_the_low_share):
+        return [kept]
+    return [kept, ShareFell(log.interval)] if may_fall and will_do(has_fallen=True) else []
 
 
 def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants: Flags) -> None:
@@ -187,12 +205,13 @@ def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants:
         raise Refused("second_set")
 
 
-def check_enough_homes(fleet: Fleet, begun: Begun, participants: Flags) -> None:
+def check_enough_homes(fleet: Fleet, begun: Begun, participants: Flags, may_fall: bool) -> None:
     """Rule 1. The signed directory says how many that is. A new home counts from its first set."""
     if (participants & ~fleet.active).any():
         raise Refused("not_enrolled")
     yet_to_run = int(np.count_nonzero(new_homes(fleet, begun.counted) & ~participants))
-    if np.count_nonzero(participants & fleet.homes) < fleet.fewest_homes_at(begun.interval, yet_to_run):
+    fewest_homes = fleet.fewest_homes_at(begun.interval, yet_to_run, may_fall)
+    if np.count_nonzero(participants & fleet.homes) < fewest_homes:
         raise Refused("too_few_homes")
 
 

@@ -127,6 +127,7 @@ class CoordinatorMachine:
             concentrators={each: each in connected for each in self._membership.concentrators},
             false_total=cells.problem if cells else None,
             new_homes=leader.new_homes() if leader else 0,
+            low_share=leader.low_share() if leader else None,
             day_ahead=self._auditor.day_ahead if leader else "",
             is_superseded=leader is not None and leader.is_superseded(),
             has_an_unproved_head=leader is not None and leader.has_an_unproved_head(),

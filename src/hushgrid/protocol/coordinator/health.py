@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hushgrid.protocol.messages import HostHealth, PriceChecks, Releases
+from hushgrid.protocol.messages import Allowance, HostHealth, PriceChecks, Releases
 
 
 class AuditorHealth(msgspec.Struct, frozen=True):
@@ -53,6 +53,8 @@ class Health(msgspec.Struct, frozen=True):
     """It waits, since neither the auditor nor enough hosts bear out the ledger's newest record."""
     new_homes: int = 0
     """So many have yet to run, by the auditor's word."""
+    low_share: Allowance | None = None
+    """Likewise. It is None if the share can't fall by itself."""
     day_ahead: str = ""
     """Only a leader knows: see `Countersignature`."""
 

@@ -64,7 +64,7 @@ class Summing:
         """By cell and bitmap: how many agents it has, and how many homes."""
         self._lateness = Lateness(resources, cells, gate)
         self._own_passes = 0
-        self._has_held = False
+        self._has_held = self._may_fall = False
         self._lacked_homes = self._lacked_a_cell = False
         self._too_late: dict[int, Flags] = {}
         """By cell: the homes that the auditor would refuse, since sets only shrink."""
@@ -85,7 +85,7 @@ class Summing:
             self.reason = "no_certificate"
             return None
         announce, began_at = self.announce or self._begin_a_pass(standing), self._context.now()
-        were_all_proved = True
+        were_all_proved, self._may_fall = True, standing.may_fall
         self._lateness.begin_a_pass()
         self._ask(announce)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
@@ -321,11 +321,18 @@ class Summing:
         return max(0, summed.without_cover - int((new & from_bitmap(summed.uncovered, len(new))).sum()))
 
     def _fewest_homes(self) -> int:
+        """The low share is only for homes that cells have done without. A late cell may yet bring its own."""
         yet_to_run = sum(
             int(np.count_nonzero(own & ~self._participants(cell) if cell in self.totals else own))
             for cell, own in self._new_homes.items()
         )
-        return self._fleet.fewest_homes_at(self._gate.interval, yet_to_run)
+        usual = self._fleet.fewest_homes_at(self._gate.interval, yet_to_run)
+        must_fall = self._may_fall and self._fleet.home_count - self._lacking() < usual
+        return self._fleet.fewest_homes_at(self._gate.interval, yet_to_run, must_fall)
+
+    def _lacking(self) -> int:
+        """Returns how many homes of the cells that have answered are in no total."""
+        return sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in self._summed)
 
     def _shortfall(self) -> str | None:
         """Returns why the totals so far could not be opened."""
@@ -344,9 +351,8 @@ class Summing:
 
     def _mind_an_outage(self, began_at: float) -> None:
         """An outage lasts until the answers that end it. A cell that is still at work shows none."""
-        lacking = sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in self._summed)
         self._cells.enough_homes = self._fewest_homes()
-        self._lacked_homes |= self._fleet.home_count - lacking < self._cells.enough_homes
+        self._lacked_homes |= self._fleet.home_count - self._lacking() < self._cells.enough_homes
         if self._lacked_homes and self._context.now() > began_at + timeouts.PAUSE_S:
             self._cells.outage_at = self._context.now()
         self._lacked_homes &= self._shortfall() is not None
@@ -386,7 +392,8 @@ class Summing:
     def _hold_if_thin(self) -> Work[bool]:
         """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.
 
-        Returns whether this one can do better itself. That is once, and only if there is time for it.
+        Returns whether this one can do better itself. That is once, and only if there is time for it. Homes
+        that an outage has already kept from the last record are not held for again.
         """
         election, now = self._resources.election, self._context.now()
         sizes = {cell: self._count(cell, total)[0] for cell, total in self.totals.items()}
@@ -394,7 +401,9 @@ class Summing:
         agents = election.weighted(sum(sizes.values()) + taken_out, sizes.get(0, 0) + taken_out)
         needed_s = max(timeouts.LONGEST_HOLD_S, 2 * max(self._summed[cell].took_s for cell in sizes))
         hold_s = min(timeouts.LONGEST_HOLD_S, self._gate.deadline_at - needed_s - now)
-        is_thin = agents < _HELD_BELOW_SHARE * self._fleet.agent_count
+        last = self._gate.previous
+        away = len(last.left_out) if last and 0 < last.homes < self._fleet.fewest_homes else 0
+        is_thin = agents < _HELD_BELOW_SHARE * (self._fleet.agent_count - away)
         if self._has_held or not is_thin or hold_s < timeouts.PING_ANSWER_S:
             return False
 

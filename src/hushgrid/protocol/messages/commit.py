@@ -58,6 +58,19 @@ HeadTrust = Literal["proved", "unproved", "unopposed"]
 """The auditor has only a leader's word for an unproved head. It is unopposed if the log knows of no other."""
 
 
+class Allowance(msgspec.Struct, frozen=True):
+    """For how many intervals the share may fall by itself. See `auditor.low_share`."""
+
+    left: Count
+    in_30_days: Count
+    last_used: Count | None
+    homes_needed: Count
+    """At the low share."""
+
+    def covers(self, interval: int) -> bool:
+        return self.left > 0 or self.last_used == interval
+
+
 class Term(BaseMessage, frozen=True, tag="Term"):
     nonce: int
     number: int
@@ -79,6 +92,7 @@ class Term(BaseMessage, frozen=True, tag="Term"):
     """Those of the sample that have only such homes. None is named while the log may be an old copy."""
     may_sign: bool = False
     """This replica has kept sight of the log, so a leader that turns to it keeps its term."""
+    low_share: Allowance | None = None
 
 
 class EndTerm(BaseMessage, frozen=True, tag="EndTerm"):

@@ -91,6 +91,8 @@ class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     """The one that has been opened exactly, if this process of the auditor has seen it."""
     may_look: bool = False
     """The fleet is large enough for a look, and nothing has been opened in the interval."""
+    may_fall: bool = False
+    """The interval's sets need only the low share."""
 
 
 class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):
