@@ -3,7 +3,7 @@ PYTHON ?= $(shell /usr/bin/python3 -c 'import tomllib; print("/usr/bin/python3")
 VENV ?= .venv
 BIN := $(VENV)/bin
 # A test on real processes often starts a whole cluster, so those workers get several cores each.
-WORKERS ?= $(shell echo $$((($$(nproc) * 2 + 4) / 5)))
+WORKERS ?= $(shell echo $$((($$(nproc) * 15 + 31) / 32)))
 PROCESS_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 # Each worker would otherwise spin a thread on every core, and starve the tests whose deadlines are real.
 export OPENBLAS_NUM_THREADS ?= 1
@@ -16,12 +16,14 @@ NATIVE := $(wildcard src/hushgrid/proof/native/*)
 
 install: $(VENV)/installed
 
+# The sources are compiled too, or under PYTHONDONTWRITEBYTECODE every node would take twice as long to start.
 $(VENV)/installed: pyproject.toml requirements.txt requirements-broker.txt $(NATIVE)
 	tools/system-packages.sh build $(PYTHON) || echo "Going on, in case they are there under other names"
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
 	test -x $(BIN)/uv || $(BIN)/python -m pip install --quiet uv
 	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --reinstall-package hushgrid -r requirements.txt -e .
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --require-hashes -r requirements-broker.txt
+	$(BIN)/python -m compileall -qq -j0 src benchmarks tools/swarm
 	touch $@
 
 lint: install
@@ -36,8 +38,8 @@ ocpp-peer:
 quick: install
 	$(BIN)/pytest --quick -n logical --dist worksteal
 
-test: lint test-tools
-	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-in-process test-processes $(BESIDE)
+test: install test-tools
+	$(MAKE) --jobs --keep-going --output-sync --no-print-directory lint test-in-process test-processes $(BESIDE)
 
 test-tools:
 	tools/system-packages.sh test

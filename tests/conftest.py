@@ -1,5 +1,6 @@
 """A steady clock, and one etcd cluster for each worker, started by the first test that asks for it."""
 
+import gc
 import os
 import secrets
 from pathlib import Path
@@ -17,6 +18,11 @@ _CLOCK = steady_clock.SteadyClock()
 _CLOCK.install()
 
 settings.load_profile("ci")  # the same examples and limits everywhere, whether or not CI is set
+
+
+def pytest_collection_finish():
+    """Or each full collection of garbage would go through all the cases, and all that they import."""
+    gc.freeze()
 
 
 @pytest.fixture(scope="module", autouse=True)

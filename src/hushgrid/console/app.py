@@ -3,7 +3,7 @@
 A ledger that can't be read is a 424: this server is well, and the same request may work on another.
 """
 
-from functools import partial
+from functools import cache, partial
 from importlib.metadata import version
 from typing import Any
 
@@ -63,7 +63,8 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     async def prometheus_metrics() -> Response:
         return Response(generate_latest(metrics), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
-    _describe_access(app.openapi())
+    # Describing the routes takes longer than all the rest, so it waits until somebody asks.
+    app.openapi = cache(lambda: _with_access(FastAPI.openapi(app)))  # type: ignore[method-assign]
     return behind_the_gate(app, keyring, http)
 
 
@@ -107,7 +108,7 @@ async def _refuse(store: str, request: Request, error: Exception) -> Response:
     return refusal(424, f"{store} can't be read: {error}")
 
 
-def _describe_access(description: dict[str, Any]) -> None:
+def _with_access(description: dict[str, Any]) -> dict[str, Any]:
     """FastAPI can't see the gate, so this adds what it does. Bad parameters are a 400, as OpenADR has it."""
     description["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
     for unused in ("HTTPValidationError", "ValidationError"):
@@ -122,6 +123,7 @@ def _describe_access(description: dict[str, Any]) -> None:
                 reasons |= {"401": "No valid token", "403": f"Needs the role {roles}"}
             for status, reason in reasons.items():
                 operation["responses"][status] = {"description": reason, "content": content}
+    return description
 
 
 def _with_headers(app: ASGIApp) -> ASGIApp:

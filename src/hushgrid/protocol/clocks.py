@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
@@ -125,8 +124,12 @@ class RemoteClock:
         return now - (self.at(now) - reading)
 
 
-def majority_offset_s(offsets_s: Sequence[float], agents: ArrayLike, of_agents: int) -> float | None:
+def majority_offset_s(
+    offsets_s: Sequence[float], agents: Sequence[int] | np.ndarray, of_agents: int
+) -> float | None:
     """The latest time that clocks with most of the agents have reached."""
-    latest_first = np.argsort(offsets_s)[::-1]
-    most = 2 * np.cumsum(np.asarray(agents)[latest_first]) > of_agents
-    return offsets_s[latest_first[most.argmax()]] if most.any() else None
+    counts, reached = agents.tolist() if isinstance(agents, np.ndarray) else agents, 0
+    for clock in sorted(range(len(offsets_s)), key=offsets_s.__getitem__, reverse=True):
+        if 2 * (reached := reached + counts[clock]) > of_agents:
+            return offsets_s[clock]
+    return None

@@ -21,6 +21,7 @@ from hushgrid.protocol.messages import Malformed, Message, OtherVersion, decode,
 from hushgrid.protocol.route import DIRECT, Route
 from hushgrid.protocol.world import Node, World
 from hushgrid.system.errors import Rejected
+from hushgrid_testbed.simulator.shared_sums import sharing_sums
 
 T = TypeVar("T")
 
@@ -68,9 +69,10 @@ class Network:
         heapq.heappush(self._events, (self.now + seconds, next(self._serial), event))
 
     def run_until(self, done: Callable[[], bool], limit_s: float) -> None:
-        while self._events and self.now < limit_s and not done():
-            self.now, _, event = heapq.heappop(self._events)
-            event()
+        with sharing_sums():
+            while self._events and self.now < limit_s and not done():
+                self.now, _, event = heapq.heappop(self._events)
+                event()
 
     def cut(self, paths: list[tuple[Peer, Peer]], seconds: float) -> None:
         self._cuts.update(paths)
