@@ -104,8 +104,8 @@ def test_a_gate_that_is_full_of_orders_puts_it_off_by_one():
     [
         ({"out": True, "starts_at": "2020-01-01T00:00Z"}, "has passed"),
         ({"out": True, "starts_at": "2999-01-01T00:00Z"}, "days ahead"),
-        ({"out": True, "starts_at": "2999-01-01T00:00"}, "starts_at: .*time zone"),
-        ({"out": True, "starts_at": "soon"}, "starts_at: "),
+        ({"out": True, "starts_at": "2999-01-01T00:00"}, "starts_at: .*timezone"),
+        ({"out": True, "starts_at": "soon"}, "starts_at: .*datetime.*Or give 'now'$"),
         ({"out": False, "starts_at": "now"}, "comes back only at the next gate"),
     ],
 )

@@ -55,9 +55,11 @@ def test_a_running_period_that_is_posted_again_stays_whole_and_a_withdrawal_ends
     [
         ({"import_kw": [5e6, 1]}, "beyond the connection's limits"),
         ({"import_kw": [-2001, 1]}, "beyond the connection's limits"),
-        ({"import_kw": ["5", 1]}, "valid number"),
+        ({"import_kw": [1, "5"]}, "import_kw[1]: Input should be a valid number"),
         ({"import_kw": [1, 2, 3]}, "down_price: give one price, or one for each of the 3"),
-        ({"up_price": -1}, "greater than or equal to 0"),
+        ({"up_price": -1}, "up_price: Input should be greater than or equal to 0"),
+        ({"up_price": [1, -1]}, "up_price[1]: Input should be greater than or equal to 0"),
+        ({"down_price": [1, 1e6]}, "down_price: must be at most"),
         ({"step_s": None}, "step_s: say how long"),
         ({"step_s": 60}, "at least the period"),
         ({"first_interval": 10**9}, "days ahead"),

@@ -22,7 +22,7 @@ from hushgrid.console.events.routes import routes as event_routes
 from hushgrid.console.metrics import ClusterMetrics
 from hushgrid.console.nominations.routes import routes as nomination_routes
 from hushgrid.console.plan.routes import routes as plan_routes
-from hushgrid.console.replies import bodies, refusal
+from hushgrid.console.replies import bodies, faults_by_field, refusal
 from hushgrid.console.settings import HttpConfig
 from hushgrid.protocol.ledger import Unavailable
 
@@ -101,8 +101,7 @@ async def _refuse(store: str, request: Request, error: Exception) -> Response:
     if isinstance(error, HTTPException):
         return refusal(error.status_code, error.detail, error.headers)
     if isinstance(error, RequestValidationError):
-        detail = "; ".join(f"{wrong['loc'][-1]}: {wrong['msg']}" for wrong in error.errors())
-        return refusal(400, detail)
+        return refusal(400, faults_by_field(error.errors()))
     if isinstance(error, ClientDisconnect):  # nobody reads this, but a traceback for each could fill the log
         return refusal(400, "The request was cut short.")
     return refusal(424, f"{store} can't be read: {error}")

@@ -5,7 +5,7 @@ import time
 from typing import Annotated, Literal
 
 from fastapi import APIRouter, HTTPException, Path, Request
-from pydantic import AwareDatetime, Field, ValidationError, ValidatorFunctionWrapHandler, field_validator
+from pydantic import AwareDatetime, Field
 
 from hushgrid.console.board import Board
 from hushgrid.console.controls import UNDATED, Body, Writer, controls_state, controls_to_come, current_posts
@@ -28,14 +28,6 @@ class GeneratorOrder(Body):
     """False brings it back, and cancels any outage."""
     starts_at: AwareDatetime | Literal["now"] | None = None
     """When it is to begin ramping down. Without this it is set to zero at the next gate."""
-
-    @field_validator("starts_at", mode="wrap")
-    @classmethod
-    def _in_one_message(cls, given: object, validate: ValidatorFunctionWrapHandler) -> object:
-        try:
-            return validate(given)
-        except ValidationError as error:
-            raise ValueError('give "now", Unix seconds, or ISO 8601 with a time zone') from error
 
 
 class UnitState(View):

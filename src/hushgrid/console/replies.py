@@ -3,7 +3,7 @@
 import asyncio
 import re
 import time
-from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from http import HTTPStatus
 from typing import Any
@@ -27,6 +27,29 @@ _PLACE_IN_SOURCE = re.compile(r"_ssl\.c:\d+: | \(_ssl\.c:\d+\)")
 def refusal(status: int, detail: str, headers: Mapping[str, str] | None = None) -> Response:
     body = Refusal(title=HTTPStatus(status).phrase, status=status, detail=_PLACE_IN_SOURCE.sub("", detail))
     return Response(body.model_dump_json(), status, headers, "application/json")
+
+
+def faults_by_field(errors: Sequence[Mapping[str, Any]]) -> str:
+    """Words pydantic's errors, under the names that the client used. Bodies have no nested objects.
+
+    A field that takes several forms fails once in each. Those of another type than was given are left out.
+    """
+    by_field: dict[object, list[Mapping[str, Any]]] = {}
+    for error in errors:
+        by_field.setdefault(error["loc"][:2][-1], []).append(error)
+    sentences = []
+    for field, failures in by_field.items():
+        nearest = max(failures, key=lambda each: (_item_of(each) is not None, "_type" not in each["type"]))
+        place = field if (item := _item_of(nearest)) is None else f"{field}[{item}]"
+        words = (each["ctx"]["expected"] for each in failures if each["type"] == "literal_error")
+        others = "".join(f". Or give {each}" for each in words if nearest["type"] != "literal_error")
+        sentences.append(f"{place}: {nearest['msg']}{others}")
+    return "; ".join(sentences)
+
+
+def _item_of(error: Mapping[str, Any]) -> int | None:
+    """Returns the place in a list at which the error is."""
+    return next((part for part in error["loc"][2:] if isinstance(part, int)), None)
 
 
 def refusals(*statuses: int) -> dict[int | str, dict[str, Any]]:

@@ -162,6 +162,12 @@ def post_of(board: Board, nominations: list[Nomination], posted: Posted, head: R
                 f"import_kw: {each.import_kw:,.12g} is beyond the connection's limits, "
                 f"of {terms.limit_kw:,.12g} kW in and {terms.export_limit_kw:,.12g} kW out.",
             )
+        if (price := max(each.up_price, each.down_price)) > board.layout.price_range:
+            raise HTTPException(
+                400,
+                f"{'up' if price == each.up_price else 'down'}_price: must be at most "
+                f"{board.layout.price_range:,.0f} per MWh, the cap less the floor.",
+            )
     kept = [
         each
         for each in posted.nominations

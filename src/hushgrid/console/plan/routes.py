@@ -2,13 +2,14 @@
 
 import io
 import math
+import re
 from datetime import date, timedelta
 from statistics import fmean
 from typing import Annotated, Literal
 
 from fastapi import APIRouter, HTTPException, Request, Response
 from msgspec.structs import replace
-from pydantic import AwareDatetime, Field
+from pydantic import AwareDatetime, BeforeValidator, Field
 
 from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
@@ -28,6 +29,10 @@ from hushgrid.system.csv_output import write_rows
 
 _MOST_DAYS_AHEAD = 7
 _LONGEST_DAY = DAY + HOUR
+_LOST_PLUS = re.compile(r"(?<=:\d\d) (?=\d\d:?\d\d$)")
+"""In a query, the plus of an offset arrives as a space unless it was escaped."""
+
+TimeInQuery = Annotated[AwareDatetime, BeforeValidator(lambda text: _LOST_PLUS.sub("+", text))]
 
 DayName = Date | Literal["today", "tomorrow"]
 
@@ -129,7 +134,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         return _view(board, day, made._replace(periods=periods), posted)
 
     @router.get("/offer", responses=refusals(409, 424, 429))
-    async def offer(starts_at: AwareDatetime, ends_at: AwareDatetime) -> Offer:
+    async def offer(starts_at: TimeInQuery, ends_at: TimeInQuery) -> Offer:
         """What an event could shed in those hours."""
         today, rules = _date_of(board, "today"), board.event_rules
         first, end = (rules.interval_from(at.timestamp()) for at in (starts_at, ends_at))
