@@ -10,7 +10,7 @@ export OPENBLAS_NUM_THREADS ?= 1
 PORT ?= 8470
 LINGER_S ?= 10
 
-.PHONY: install lint ocpp-peer quick test test-tools test-in-process test-processes wheel-test demo bench bench-all pin
+.PHONY: install lint known-issues ocpp-peer quick test test-tools test-in-process test-processes wheel-test demo bench bench-all pin
 
 NATIVE := $(wildcard src/hushgrid/proof/native/*)
 
@@ -31,6 +31,10 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+	$(BIN)/python -m tests.known_issues --check
+
+known-issues: install
+	$(BIN)/python -m tests.known_issues
 
 ocpp-peer:
 	cd tests/devices/ocpp_peer && npm ci --ignore-scripts --no-audit --no-fund

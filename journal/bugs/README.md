@@ -5,7 +5,7 @@ that have since gone.
 
 ## Still open
 
-[The known issues](../../README.md#known-issues) say what to do about each, except T4, which concerns only the tests.
+[The known issues](../../README.md#known-issues) and [the rarer ones](../../docs/known-issues.md) say what to do about each, except T4, which concerns only the tests.
 They also list some faults that have no file here.
 
 | id | what happened | status |
