@@ -2,52 +2,56 @@
 
 ## The problem
 
-An interval in which a broker died took 37 s, though its homes were at the other within 12 s. Some homes crash in every pass. Their cell could not tell
-them from homes that were still moving, and gave each the 30 s that a cut-off broker needs. Those began anew when the concentrator itself had moved,
-since its probes had been lost meanwhile. Homes that were back also went unasked for seconds, because asks had slowed down in the outage.
+An interval in which a broker died or froze took 34 s, though its homes were at the other within 12 s. Some homes crash in every pass. Their cell
+can't tell them from homes that are still moving, and gave each the 30 s that a cut-off broker needs. Nearly all of the interval was that one wait.
 
-    python -m benchmarks.field --swarm --homes 10000 --emulators 2 --intervals 7 --idle-s 0 --seed 7 --kill broker frozen-broker
+A concentrator can't tell a dead broker from one that only it is cut off from. The second kind still answers its homes' pings, so they need up to 25 s to leave it.
+A cut may cost time and never a right answer, so a shorter timer alone is not safe.
+
+    python -m benchmarks.field --swarm --homes 5000 --intervals 8 --period-s 20 --idle-s 0 --seed 7 --kill frozen-broker
 
 ## What was built
 
-| | was | is |
-|---|---|---|
-| a home leaves a frozen broker, after it last heard it | 10.5 s | 9.5 s: it has been quiet for 6 s, so it is pinged at once |
-| a cell's homes spread their dials over | up to 5 s | up to 2.5 s. A pair has as many homes whatever the size of its cells |
-| a broker that is back is doubted for | 30 s | 10.5 s: until its next beacon, and a dial. After an outage of both it is still 30 s |
-| a home that is back is asked | when its turn came | at once. It sends an empty frame when it connects, which the cell now hears as an echo |
+**The homes are the witnesses.** A host that has changed brokers tells whoever runs its cell where it is, and how long ago the last broker showed life
+(`transport/whereabouts.py`). One that has said nothing is at its first broker. A broker that returns no probe is written off early if:
 
-Homes needed no new message, so those of 0.3.1 gain too. They leave a second later, which the allowance for a login covers.
+- seven of its hosts have come over for each that has not;
+- 12.5 s have passed since any of them last heard it. That is 7 s to give it up, 2.5 s to wait for a turn, and 3 s to log in;
+- and none has come for 1.5 s, in case the other broker is behind with their logins.
+
+Otherwise the wait is still 30 s. A host that leaves a broker which answers pings gives that moment as its last sign of life, so a cut needs no rule of its own.
+The word also dates the failure for a standby that got the cell afterwards. It follows a knock, which an older server ignores. An older home says nothing,
+and so counts as left behind.
+
+**A beacon comes every 2.5 s near a gate.** A home pings a second after one is due, so it leaves a frozen broker in 7 s, and not 9.5.
+
+| | what it gains by itself | what it costs |
+|---|---|---|
+| the homes' word | 15 s, by the constants | one packet from a home that has moved |
+| the quicker beacon | 2.5 s, likewise | eight more messages to a home in five minutes, of which one is in the clearing |
+
+Earlier changes had each gained a few seconds that the 30 s then hid: homes spread their dials over 2.5 s and not 5, a broker that is back is doubted only until
+its next beacon and a dial, and a home that is back is asked at once.
 
 ## Figures
 
-These were taken with [the early write-off](#the-early-write-off), which is not in the product. They are single runs on 14 cores of a busy machine, with the fault about 2 s after the gate. Times run from the gate.
-
-| homes | fault | fresh in | usually | healthy homes left out |
-|---|---|---|---|---|
-| 10,000, with four threads a broker | killed, in an interval of one pass | 19.4 s | 4.5 s | none |
-| the same | frozen, in one of two passes | 18.9 s | 6.4 s | none |
-| 20,000, at a load of 60 | killed, in one of two passes | 23 s to the record | 7 to 8 s | not checked |
-
-**So the target of 20 s was met only narrowly with it, and is missed without.** We did not run 50,000. After a kill the healthy are back in 3 to 7 s, and the rest is the wait for homes that had crashed.
-With 1,040 homes and no crash, the record came 0.7 to 1.4 s after the last home had moved, in three freezes of three. It had been about 10 s.
-
-## The early write-off
-
-A broker that the concentrator could not reach was written off after 15 s, and not 30. Each host that arrived put that off by a second.
-It is kept as `benchmarks/alternatives/write_off_a_dead_broker_early.patch`.
-
-A concentrator can't tell a dead broker from one that only it is cut off from. That one's homes still get answers to their pings, and need up to 25 s to leave.
-If they are over an eighth of their cell, it waits for them as a crowd, and a generator has its own 30 s. Fewer would miss that interval, which can move the price.
-A cut may cost time and never a right answer, so it was taken out. A safe version needs evidence that the *homes* find the broker dead,
-such as many of them arriving with their old sessions within 12 s.
+[The manual](../../docs/performance.md#failures-of-servers) has them. In the command above the broker froze 0.9 s after the gate. The last crashed home was
+given up at 13.6 s, a second pass ended at 16.0 s, and the last home had acted at 18.3 s.
 
 ## Options that lost
 
 | | why not |
 |---|---|
-| Writing off a broker that has reset its connections after 5.5 s | A reset is not sent again, so a home that loses it needs the full 15 s. A frozen broker sets the target anyway |
-| Ending the wait once most homes have come over | A cell whose homes were on the other broker sees nobody come, though a few of them may be astray |
-| A beacon each second near a gate | It would save 4 s, and add five messages a home to every clearing |
-| A shorter wait for the answer to a ping | A broker that is merely busy would lose all its homes to the other |
-| Sending a returning host its last frames again, in the transport | Echoes crowd out the one that matters, and only the cell knows what is still owed |
+| Writing off after 15 s any broker that the concentrator can't reach | It took 19 s at 10,000 homes, but leaves out the homes of a broker that is only cut off. It is kept as `benchmarks/alternatives/write_off_a_dead_broker_early.patch` |
+| Homes leave a broker with no beacon as soon as a dead one | There is no beacon either while a concentrator or leader is replaced. Homes would leave the good broker for the dead one, and a slow concentrator would set off 2,500 logins |
+| Counting the hosts that show life, with no word of theirs | The hosts of the good broker do that too when they are knocked at, and a standby sees only hellos |
+| Concentrators pass their evidence on to each other | A broker that had no homes would have no witnesses, and would cost 30 s |
+| Taking a refused connection, or a missing greeting, as proof | It would pass our own runs, where a lost site is a frozen process. A real one just drops packets |
+| A shorter wait once a broker has reset its connections | A reset is not sent again, so a home that loses it needs the full time |
+| A beacon each second | It would save 1.5 s more, and add three more messages a home to every clearing |
+| A shorter wait for the answer to a ping, or for a turn to dial | A broker that is merely busy would lose all its homes, and their logins would make the other as busy |
+
+## What is left
+
+- A broker that seven eighths of its homes can't reach may still answer the rest. Those can then miss the interval, as they would if their own carrier had failed.
+- If over an eighth of a broker's homes are down already, the wait is 30 s.

@@ -147,7 +147,7 @@ def test_a_home_that_was_long_offline_finds_the_peers_that_restarted_meanwhile(s
     street.every_path_works()
 
 
-@pytest.mark.parametrize(("leads", "within_s"), [(True, 11), (False, 49)])
+@pytest.mark.parametrize(("leads", "within_s"), [(True, 8), (False, 49)])
 def test_a_broker_that_falls_silent_is_left(street, leads, within_s):
     street.nodes[COORDINATORS[0]].links.leads = lambda: leads
     street.said_in(15)
@@ -183,8 +183,8 @@ def test_between_gates_a_home_gets_few_beacons_and_says_little(lull):
     for _ in range(60):
         said += lull.said_in(5)
         assert home.reach().hears_the_market
-    assert len(lull.beacons_at) <= 18
-    assert len([at for at in lull.beacons_at if at >= prepare_at - 25]) >= 8, "each of them, near the gate"
+    assert len([at for at in lull.beacons_at if at < prepare_at - 30]) <= 7 and len(lull.beacons_at) <= 26
+    assert len([at for at in lull.beacons_at if at >= prepare_at - 25]) >= 16, "each of them, near the gate"
     assert said <= Counter([b"SUB", b"UNSUB", b"PUB"]), "it changes subjects, and greets a new leader"
     assert home._client._connection is connection
 

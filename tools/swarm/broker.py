@@ -2,17 +2,20 @@
 
 import json
 import logging
+import math
 import random
+import time
 from collections.abc import Callable
 
 import msgspec
 
 from hushgrid.fleet.broker_access import QUEUE_GROUPS, beacon_subject, sparse_beacon_subject, subject
 from hushgrid.system.addresses import parse_address
-from hushgrid.transport.beacon import CHECK_AFTER_S, Beacon
+from hushgrid.transport.beacon import CHECK_AFTER_S, GO_BACK_SHARE, Beacon
 from hushgrid.transport.broker_links import CONNECTED
 from hushgrid.transport.nats import ANSWER_S
 from hushgrid.transport.route_check import MOST_REDIAL_S
+from hushgrid.transport.whereabouts import Move
 from hushgrid_testbed.cluster.roster import Enrolled
 
 from .box import Box
@@ -21,7 +24,6 @@ from .compiled import native
 
 PING_AFTER_S = CHECK_AFTER_S
 _REDIAL_WITHIN_S_A_HOST = 0.001
-_GO_BACK_SHARE = 0.2
 
 _read_beacon = msgspec.msgpack.Decoder(Beacon).decode
 log = logging.getLogger("hushgrid.swarm")
@@ -30,7 +32,17 @@ log = logging.getLogger("hushgrid.swarm")
 class Broker:
     """It outlives its home's crashes, as the number of its queue group must."""
 
-    __slots__ = ("_address", "_box", "_enrolled", "_group", "_hears_few", "_pinged_at", "_state", "cell")
+    __slots__ = (
+        "_address",
+        "_box",
+        "_enrolled",
+        "_group",
+        "_hears_few",
+        "_left_alive_at",
+        "_pinged_at",
+        "_state",
+        "cell",
+    )
 
     def __init__(self, cell: Cell, enrolled: Enrolled) -> None:
         self.cell = cell
@@ -50,8 +62,13 @@ class Broker:
 
     def start(self, box: Box) -> None:
         self._box, brokers = box, self.cell.brokers
+        self._left_alive_at: float | None = None
         self._address = self.cell.first_broker or brokers[self._enrolled.number % len(brokers)]
         self._dial()
+
+    def own_move(self) -> Move | None:
+        alive_at = self._left_alive_at
+        return None if alive_at is None else Move(self._address, time.monotonic() - alive_at)
 
     def log_in(self) -> None:
         options = {"jwt": self._enrolled.token, "verbose": False, "tls_required": True}
@@ -72,7 +89,7 @@ class Broker:
         beacon = _read_beacon(payload)
         self._choose_beacons(few=beacon.broker == self._address and not self._is_astray)
         is_invited = beacon.is_calm and beacon.broker == self.cell.first_broker
-        if self._is_astray and is_invited and random.random() < _GO_BACK_SHARE:
+        if self._is_astray and is_invited and random.random() < GO_BACK_SHARE:
             self.leave("it goes back to its cell's first broker")
 
     def mind_the_quiet(self, heard_at: float, now: float) -> None:
@@ -83,11 +100,12 @@ class Broker:
                 self._choose_beacons(few=False)
                 native.write(self._box.seat, b"PING\r\n")
         elif now > self._pinged_at + ANSWER_S:
-            self.leave("it does not answer")
+            self.leave("it does not answer", now - heard_at)
 
-    def leave(self, why: str) -> None:
+    def leave(self, why: str, quiet_s: float = 0.0) -> None:
         if self._state == "down":
             return
+        self._left_alive_at = time.monotonic() - quiet_s if self.is_up else self._left_alive_at or -math.inf
         native.hang_up(self._box.seat)
         fields = {"node": f"host-{self._enrolled.number}", "address": self._address, "error": why}
         log.warning("can't use a broker", extra={"fields": fields})

@@ -7,18 +7,22 @@ from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WE
 from hushgrid_testbed.cluster.roster import Enrolled
 
 from .box import Box
+from .broker import Broker
 from .cell import Cell
 from .compiled import native
 from .handshakes import Handshake, Handshakes, keys_of
 
 
 class Contacts:
-    __slots__ = ("_box", "_calls", "_enrolled", "_handshakes", "_retry_s", "cell", "servers")
+    __slots__ = ("_box", "_broker", "_calls", "_enrolled", "_handshakes", "_retry_s", "cell", "servers")
 
-    def __init__(self, box: Box, cell: Cell, enrolled: Enrolled, handshakes: Handshakes) -> None:
+    def __init__(
+        self, box: Box, broker: Broker, cell: Cell, enrolled: Enrolled, handshakes: Handshakes
+    ) -> None:
         self.servers: list[int] = []
         """Those that it has a session with."""
         self._box = box
+        self._broker = broker
         self.cell = cell
         self._enrolled = enrolled
         self._handshakes = handshakes
@@ -76,6 +80,7 @@ class Contacts:
             native.seal(self._box.seat, peer, frame)
         if peer < 0:
             self.servers.append(peer)
+            self._say_where_it_is(peer)
 
     def _end(self, peer: int, named: bytes) -> None:
         seat = self._box.seat
@@ -93,6 +98,12 @@ class Contacts:
         if not native.seal(self._box.seat, peer, b""):
             self._call(peer)
             self._keep_trying()
+        elif peer < 0:
+            self._say_where_it_is(peer)
+
+    def _say_where_it_is(self, server: int) -> None:
+        if move := self._broker.own_move():
+            native.say(self._box.seat, server, move.packet())
 
     def _call(self, peer: int) -> None:
         if peer not in self._calls:

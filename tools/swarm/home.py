@@ -64,7 +64,7 @@ class Home:
         self.box = box
         self.lasting = lasting
         self._street = street
-        self._contacts = Contacts(box, lasting.cell, lasting.enrolled, street.handshakes)
+        self._contacts = Contacts(box, lasting.broker, lasting.cell, lasting.enrolled, street.handshakes)
         self._awaits_the_head = True
         lasting.broker.start(box)
 

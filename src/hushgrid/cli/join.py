@@ -39,13 +39,13 @@ from hushgrid.services.host.pending_join import INVITATION_FILE
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file, sync
 from hushgrid.system.process import locked
-from hushgrid.transport.beacon import BEACON_EVERY_S
+from hushgrid.transport.beacon import OVERDUE_S
 from hushgrid.transport.broker_links import brokers_of, credentials
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, load_config, write_config
 from hushgrid.transport.enrolment import Visit
 from hushgrid.transport.nats import trusting
 
-_BEACON_WITHIN_S = 2 * BEACON_EVERY_S
+_BEACON_WITHIN_S = OVERDUE_S
 _ASK_FUSE = "The house's main fuse, as phases x amps, such as 3x25 or 1x63, or Enter if you have no car: "
 _AGAIN = "Run the same command again later"
 

@@ -1,4 +1,4 @@
-"""A cell's *beacon*: a small message to its hosts from whoever runs it, a few times a minute.
+"""A cell's *beacon*: a small message to its hosts from whoever runs it, every few seconds.
 
 Its subject names the sender, so a host learns whom to call, wherever the leader has put its cell.
 A broker may be up and useless, because it can't reach the one that the leader is on. So a node that hears
@@ -29,17 +29,19 @@ import msgspec
 
 from hushgrid.fleet.broker_access import beacon_subject, guard_subject, new_queue_group
 from hushgrid.transport.link_clock import TICK_S
-from hushgrid.transport.nats import Credentials, NatsClient
+from hushgrid.transport.nats import ANSWER_S, Credentials, NatsClient
 from hushgrid.transport.revocations import GuardFeed
 
 BEACONS = beacon_subject("", "").encode()[:-1]
 """How their subjects start."""
-BEACON_EVERY_S = 5.0
+BEACON_EVERY_S = 2.5
 LEFT = b"L"
 """How a guard's word to a coordinator starts, if it lists hosts whose connections have ended."""
 
 CHECK_AFTER_S = BEACON_EVERY_S + 1
-_FIRST_WAIT_S = 3 * BEACON_EVERY_S  # longer than it takes to replace a leader, or its broker
+OVERDUE_S = 12.5
+"""Without a beacon for so long, nobody runs the cell, or this broker is cut off."""
+_FIRST_WAIT_S = 15.0  # longer than it takes to replace a leader, or its broker
 _LONGEST_WAIT_S = 120.0  # with no leader at all, a whole fleet keeps dialling
 _SPREAD = 4 / 3
 _LONGEST_REST_S = 39  # with the usual wait, that is just too short for a host to ping its broker
@@ -49,12 +51,14 @@ _NAMED_FOR_S = 10.0  # a guard repeats itself at each look
 _LOOK_AGAIN_S = 2.0
 _CROSSES_WITHIN_S = 3.0  # from broker to broker, so that a burst of beacons is no cut
 _LEADER_STAYS_LONGER = 4  # times, at a useless broker; or it and the hosts could keep changing places
-_GO_BACK_SHARE = 0.2  # at each beacon
+GO_BACK_SHARE = 0.1  # at each beacon
 _GO_BACK_AFTER_S = 15.0  # of a try, and twice as long after each that did not last
 _GO_BACK_WITHIN_S = 900.0
 
 LEAVES_WITHIN_S = _SPREAD * _FIRST_WAIT_S + _LOOK_AGAIN_S
-"""A host leaves a broker so long after the last beacon, at most. It leaves a dead or frozen one sooner."""
+"""A host leaves a broker so long after the last beacon, at most."""
+LEAVES_THE_DEAD_WITHIN_S = CHECK_AFTER_S + ANSWER_S + 2 * TICK_S
+"""It leaves one that does not even answer a ping so long after it last heard it."""
 
 NewFeed = Callable[[NatsClient], GuardFeed]
 HearLeft = Callable[[list[int]], None]
@@ -102,7 +106,7 @@ class WayBack:
     def offer(self, broker: str) -> None:
         """Call it at each beacon that is calm."""
         now = self._client.clock.now()
-        if self._client.could_move_to(broker) and now >= self._due_at and random.random() < _GO_BACK_SHARE:
+        if self._client.could_move_to(broker) and now >= self._due_at and random.random() < GO_BACK_SHARE:
             has_lasted = now > self._due_at + _GO_BACK_WITHIN_S
             self._wait_s = _GO_BACK_AFTER_S if has_lasted else min(2 * self._wait_s, _GO_BACK_WITHIN_S)
             self._due_at = now + self._wait_s

@@ -9,7 +9,7 @@ import math
 import ssl
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
@@ -35,7 +35,16 @@ from hushgrid.fleet.names import Peer, parse_peer, peer_name
 from hushgrid.protocol.messages import Begin, Gossip
 from hushgrid.protocol.timeouts import PREPARE_AHEAD_S
 from hushgrid.system.errors import BadInput, Rejected
-from hushgrid.transport.beacon import BEACON_EVERY_S, BEACONS, Beacon, BrokerTrial, SparseBeacons, WayBack
+from hushgrid.transport.beacon import (
+    BEACON_EVERY_S,
+    BEACONS,
+    LEAVES_WITHIN_S,
+    OVERDUE_S,
+    Beacon,
+    BrokerTrial,
+    SparseBeacons,
+    WayBack,
+)
 from hushgrid.transport.byte_limit import ByteLimit
 from hushgrid.transport.config import NodeConfig
 from hushgrid.transport.contact import Contact, RateLimit
@@ -47,15 +56,16 @@ from hushgrid.transport.nats import NatsClient, NewClient, trusting
 from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S, REVIEW_EVERY_S, Events, may_be_enrolled, objection
 from hushgrid.transport.queue_group import QueueGroup
-from hushgrid.transport.route_check import MOST_REDIAL_S, WAY_BACK_S
+from hushgrid.transport.route_check import MOST_REDIAL_S
 from hushgrid.transport.session import Session, caller_holds_records
 from hushgrid.transport.sizes import SMALL_FIELDS_BYTES
 from hushgrid.transport.stopwatch import Stopwatch
+from hushgrid.transport.whereabouts import Move, Whereabouts
 
 CONNECTED = "connected to a broker"
 
 _REDIAL_WITHIN_S_A_HOST = 0.001  # of a home's cell. Half the homes of five cells dial, at 1 ms of work each
-_ALERT_AHEAD_S = WAY_BACK_S - BEACON_EVERY_S  # so a host that misses a beacon then is back in time to prepare
+_ALERT_AHEAD_S = LEAVES_WITHIN_S + MOST_REDIAL_S  # so a host that misses a beacon then is back to prepare
 _STRANGERS = 50  # hosts that are not neighbours are heeded, together, like so many and one for each agent
 _SPARE_SUBSCRIPTIONS = 64  # new ones start before old ones end
 _FEW_HOSTS = 100  # about as many as one home may have for neighbours
@@ -166,6 +176,7 @@ class BrokerLinks:
         self.idle_until = 0.0
         """Both are as in `World.serve`."""
         self._way_back = WayBack(self._client)
+        self.whereabouts = Whereabouts(self._hosts_served, self._first_broker_of)
         self._beacon_at = 0.0
         self._beacons_sent: Counter[int] = Counter()
         self._sparse_beacons_sent: Counter[int] = Counter()
@@ -309,6 +320,16 @@ class BrokerLinks:
         self._review_at = min(self._review_at, session.credential.expires_at)
         return objection(self.membership.directory, session.credential)
 
+    def own_move(self) -> Move | None:
+        alive_at = self._client.left_alive_at
+        return None if alive_at is None else Move(self._client.server, time.monotonic() - alive_at)
+
+    def note_move(self, peer: Peer, move: Move | None) -> None:
+        if move is None:
+            self.whereabouts.forget(peer.number)
+        elif self.membership.fleet.cell_of(peer.number) in self._followed:
+            self.whereabouts.note_move(peer.number, move, time.monotonic(), self.brokers)
+
     # The client's side.
 
     def broker_up(self, address: str) -> None:
@@ -414,7 +435,7 @@ class BrokerLinks:
         if not self.leads():
             self.trial.heard_beacon(subject, payload)
             self._choose_beacons()
-        self._hears_the_market_until = time.monotonic() + self.trial.rest_s + 2.5 * BEACON_EVERY_S
+        self._hears_the_market_until = time.monotonic() + self.trial.rest_s + OVERDUE_S
         if self.me.role == "host" and (contact := self._sender(subject)):
             contact.hear_beacon(sender_is_new=self.trial.sender_is_new)
             if self.trial.is_calm_at(first := self._first_broker()):
@@ -442,6 +463,7 @@ class BrokerLinks:
             contact.end(session)
         self._tended.discard(contact)
         self._hellos.discard(contact.peer)
+        self.whereabouts.forget(contact.peer.number)
         del self._contacts[contact.peer], self._by_subject[self._subject_from(peer_name(contact.peer))]
 
     def _send_beacon(self) -> None:
@@ -509,6 +531,7 @@ class BrokerLinks:
         served = {cell: fleet.cell(cell) for cell in self._cells} if me.runs_cells else {}
         unchanged = {cell for cell, own in served.items() if self._followed.get(cell) is own}
         self._followed = served
+        self.whereabouts.note_other_hosts()
         for peer, contact in list(self._contacts.items()):
             if unchanged and peer.number < fleet.hosts and fleet.cell_of(peer.number) in unchanged:
                 continue
@@ -546,6 +569,14 @@ class BrokerLinks:
         held = self.membership.directory.cells
         firsts = [first for cell in self._cells if cell for first in held[cell].roll.brokers[:1]]
         return max(firsts, key=firsts.count, default="")
+
+    def _first_broker_of(self, host: int) -> str:
+        cell = self.membership.fleet.cell_of(host)
+        firsts = self.membership.directory.cells[cell].roll.brokers if cell else ()
+        return firsts[0] if firsts else self.brokers[host % len(self.brokers)]
+
+    def _hosts_served(self) -> Iterator[int]:
+        return (cell.host_numbers[host] for cell in self._followed.values() for host in cell.carrying)
 
     @property
     def _names_senders(self) -> bool:

@@ -34,6 +34,7 @@ from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.outbox import Outbox
 from hushgrid.transport.peers import QUEUE_BYTES, Events, frame_limit_bytes
 from hushgrid.transport.session import HELLO, KNOCK, PART, RESET, SESSION_ID, WELCOME, Session
+from hushgrid.transport.whereabouts import Move
 
 FIRST_RETRY_S = 0.4
 RETRY_GROWTH = 4  # a packet is seldom lost, and far more often in a queue or meant for a peer that is down
@@ -93,6 +94,12 @@ class OwnEnd(Protocol):
         """Has the contact `answer` it, now or in its turn."""
 
     def objection(self, session: Session) -> str | None: ...
+
+    def own_move(self) -> Move | None:
+        """Returns None unless this host has changed brokers since it started."""
+
+    def note_move(self, peer: Peer, move: Move | None) -> None:
+        """With None, a host has a new session, and so may have started again."""
 
 
 class Contact:
@@ -297,6 +304,8 @@ class Contact:
         elif kind == RESET:
             if session:
                 self.end(session, tell=False)
+        elif kind == KNOCK and packet != KNOCK:
+            self._own.note_move(self.peer, Move.read(packet))
         elif kind == KNOCK:
             self._show_life()
             self._call_back()
@@ -307,6 +316,7 @@ class Contact:
         if self.answered:
             self.end(self.answered, tell=False)
         self.answered, self._unconfirmed = session, None
+        self._own.note_move(self.peer, None)
         fleet, host = self._own.membership.fleet, self.peer.number
         is_coordinator = self._own.me.role == "coordinator"
         self._is_watched = is_coordinator and not fleet.cell_of(host) and fleet.size_of(host) > 1
@@ -317,7 +327,7 @@ class Contact:
         if reason := self._own.objection(session):
             self.called = None
             raise Rejected(reason)
-        self._own.outbox.send(self._subject, session, b"")
+        self._send_an_empty_frame(session)
         self._came_up()
 
     def _came_up(self) -> None:
@@ -365,7 +375,12 @@ class Contact:
     def _show_life(self) -> None:
         """With an empty frame. A peer that has lost the session will say so."""
         if self.called and self.called.credential and not self.called.queued_bytes:
-            self._own.outbox.send(self._subject, self.called, b"")
+            self._send_an_empty_frame(self.called)
+
+    def _send_an_empty_frame(self, session: Session) -> None:
+        self._own.outbox.send(self._subject, session, b"")
+        if self.peer.runs_cells and (move := self._own.own_move()):
+            self._say(move.packet())
 
     def _say(self, packet: bytes) -> None:
         self._own.outbox.publish(self._subject, packet)

@@ -175,6 +175,9 @@ class NatsClient:
         """By subscription."""
         self._connection: _Connection | None = None
         self._connected_at = 0.0
+        self._heard_at = -math.inf
+        self.left_alive_at: float | None = None
+        """When the server of its last connection was last known to be alive. None until it tries another."""
         self._gathered = bytearray()
         self._is_write_booked = False
         self._blocked = False
@@ -226,10 +229,12 @@ class NatsClient:
     def try_another(self, why: str) -> None:
         """Leave this server, if there is another."""
         if self._connection and len(set(self._servers)) > 1:
+            self._heard()
             self._lose(self._connection, why)
 
     def move_to(self, server: str, why: str) -> None:
         if self._connection and self.could_move_to(server):
+            self._heard()
             self._lose(self._connection, why)
             self._server = server
 
@@ -375,6 +380,7 @@ class NatsClient:
             raise _Refused(f"it said {line[:200]!r}")
 
     def _heard(self) -> None:
+        self._heard_at = time.monotonic()
         self._ping_at = self.clock.now() + _IDLE_PING_AFTER_S
         self._pinged = False
 
@@ -425,6 +431,8 @@ class NatsClient:
         """The next is drawn, so that one server's clients spread over all the others."""
         left = self._server
         self._server = random.choice([server for server in self._servers if server != left] or [left])
+        if self._server != left:
+            self.left_alive_at = self._heard_at
         self._owner.broker_down(left, why)
 
     def _hang_up(self) -> None:

@@ -123,7 +123,9 @@ class Pairs:
             self._checks.pop(pair).close()
         if pair not in self._checks:
             keys = partial(credentials, self._config.keys)
-            self._checks[pair] = RouteCheck(self._loop, links.me, links.brokers, keys, links.outbox.publish)
+            self._checks[pair] = RouteCheck(
+                self._loop, links.me, links.brokers, keys, links.outbox.publish, links.whereabouts
+            )
         return self._checks[pair]
 
     def _pair(self, cell: int) -> int:

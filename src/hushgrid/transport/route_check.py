@@ -2,8 +2,8 @@
 
 A node that runs cells sends itself *probes*, by the connection that its hosts' messages take, and listens for
 them at each broker of the pair. A broker that returns none is dead, frozen or cut off, and so are its hosts
-until they have moved. It is written off once they have had the time for that. One that this node can't
-reach gets no less, since its hosts may still reach it.
+until they have moved. It is written off once they have had the time for that. They need much less if it is
+dead or frozen, but only they can tell that it is: see `whereabouts`.
 """
 
 import asyncio
@@ -16,14 +16,18 @@ from hushgrid.fleet.broker_access import beacon_subject
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.route import Route
-from hushgrid.transport.beacon import BEACON_EVERY_S, LEAVES_WITHIN_S
+from hushgrid.transport.beacon import BEACON_EVERY_S, LEAVES_THE_DEAD_WITHIN_S, LEAVES_WITHIN_S
 from hushgrid.transport.nats import ANSWER_S, Credentials, NatsClient
+from hushgrid.transport.whereabouts import Whereabouts
 
 MOST_REDIAL_S = 2.5
 """The homes that have left a broker spread their dials over so long, at most."""
 _LOGS_IN_WITHIN_S = MOST_REDIAL_S + ANSWER_S
 WAY_BACK_S = 30.0
 """A host needs so long to give up a useless broker, wait for its turn, and log in at the other."""
+WAY_FROM_THE_DEAD_S = LEAVES_THE_DEAD_WITHIN_S + _LOGS_IN_WITHIN_S
+"""The same for a broker that answers no ping, from when the host last heard it."""
+_NEXT_HOST_WITHIN_S = ANSWER_S / 2  # of the last, while a broker is behind with their logins
 WAY_AFTER_A_RETURN_S = BEACON_EVERY_S + _LOGS_IN_WITHIN_S
 """Once a broker is back, its hosts may go on leaving it until the next beacon."""
 assert WAY_BACK_S >= LEAVES_WITHIN_S + _LOGS_IN_WITHIN_S
@@ -36,7 +40,8 @@ _OWN_WAY_BACK_S = 3 * ANSWER_S
 class Returns:
     """Keeps track of the probes that each broker has returned, and judges the route by them."""
 
-    def __init__(self, brokers: Sequence[str], now: float) -> None:
+    def __init__(self, brokers: Sequence[str], now: float, whereabouts: Whereabouts) -> None:
+        self._whereabouts = whereabouts
         self._sent_at = dict.fromkeys(brokers, now)
         """By broker: when the newest probe that it has returned was sent."""
         self._hung_up: set[str] = set()
@@ -53,6 +58,7 @@ class Returns:
             way_s = WAY_BACK_S if self._is_cut(sent_at) else WAY_AFTER_A_RETURN_S
             self._settled_at = max(self._settled_at, sent_at + way_s)
         self._hung_up.discard(broker)
+        self._whereabouts.exodus.pop(broker, None)
         self._sent_at[broker] = max(self._sent_at[broker], sent_at)
 
     def route(self, now: float) -> Route:
@@ -65,7 +71,17 @@ class Returns:
     def _in_use(self) -> dict[str, float]:
         """Returns the brokers that may still have hosts. None is written off while no other works."""
         newest_at = max(self._sent_at.values())
-        return {broker: at for broker, at in self._sent_at.items() if at + WAY_BACK_S > newest_at}
+        return {broker: at for broker, at in self._sent_at.items() if not self._is_empty(broker, newest_at)}
+
+    def _is_empty(self, broker: str, now: float) -> bool:
+        """The hosts' word also dates the failure, which may be older than this node's probes."""
+        silent_s = now - self._sent_at[broker]
+        if not ANSWER_S < silent_s < WAY_BACK_S:
+            return silent_s >= WAY_BACK_S
+        _, heard_at, came_at = self._whereabouts.exodus[broker]
+        quiet_s = now - heard_at if now - heard_at < WAY_BACK_S + silent_s else silent_s
+        has_had_time = quiet_s >= WAY_FROM_THE_DEAD_S and now >= came_at + _NEXT_HOST_WITHIN_S
+        return has_had_time and self._whereabouts.have_nearly_all_left(broker)
 
 
 class RouteCheck:
@@ -76,11 +92,12 @@ class RouteCheck:
         brokers: Sequence[str],
         credentials: Credentials,
         publish: Callable[[bytes, bytes], None],
+        whereabouts: Whereabouts,
     ) -> None:
         self.brokers = brokers
         self._publish = publish
         self._subject = beacon_subject("probe", peer_name(me)).encode()
-        self._returns = Returns(brokers, time.monotonic())
+        self._returns = Returns(brokers, time.monotonic(), whereabouts)
         self._probes: dict[bytes, float] = {}
         """When each was sent, oldest first."""
         self._probed_at = -math.inf

@@ -5,6 +5,7 @@
     either way          PART     a piece of a frame, under AES-GCM with that direction's key
     either way          RESET    "I have no such session"
     callee -> caller    KNOCK    "if you are there, say something"
+    host -> its cell    KNOCK    and where it is, if it has changed brokers: see `whereabouts`
 
 This is the signed Diffie-Hellman exchange of ISO/IEC 9798-3. Its keys are never stored, so nothing from
 before a restart can be replayed after it, and a node's stolen key opens no recording. A hello may itself be a
