@@ -33,6 +33,26 @@ gets any grace. No campaign called an event, so it could not see a supplier's ca
 - After the auditor's log is lost, a generator that had bid refuses the second token, and the record says `shortage`. `test_second_token.py` scripts it.
 - A healthy home can be left out of a real surplus, whose size is then false. That took a broker's freeze in a second pass, or heavy loss.
 
+## Two failures of the default campaign
+
+**It went stale with `too_little_cover`,** after waiting out the deadline of 240 s. Its 40 homes had the 60 generators of a large scenario. Generators take
+places in the rings but hide nobody, so some home had one other home for a neighbour, and 2% of homes crash in each pass. On 20 drawn graphs each:
+
+| homes | generators | graphs in which one home's crash costs the interval | outages of a fifth of the homes that do |
+|---|---|---|---|
+| 40 | 60 | 19 | 264 of 400 |
+| 100 | 60 | 1 | 22 of 400 |
+| 40 | 20 or 10 | 0 | 0 of 400 |
+| 100 | 25 | 0 | 0 of 400 |
+
+Rings of homes alone would mend the product, but every node derives the graph, so that needs a new protocol. It was not built, and
+[the limit](../../docs/limits.md#known-limits) stands. The campaign now has a generator for every three homes that run alone. Those of the tests share hosts, and keep their 60.
+
+**It failed `right_setpoints` with no bug.** With no period, a host whose clock jumps during a pass marks the last record's setpoints stale, cut to the bids that it has just
+read. The rule took a later gate into account only where there was a period. A campaign of clock jumps alone showed it three times in 90 intervals, and none is left by
+the new rule: a second act on one record may be cut to the next gate. The first try allowed that for 10 s after a jump, and one host took 12 s to give up its check of the time.
+Seed 90416, which first showed the finding, left no history, so that it had this cause is an inference.
+
 ## Why `--plain` and `chaos --grid` are switches
 
 The default rules refuse many intervals of a harsh story, which then test no price. `--plain` keeps those, and the stories of pinned seeds.

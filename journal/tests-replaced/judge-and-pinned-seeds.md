@@ -11,6 +11,7 @@ All but the last two scripts are in `tests/protocol/timing/test_no_time_to_spare
 | The xfail of seed 94200003 with `--grid` | A pass that begins late leaves out no lossy home | The xfail `test_a_home_that_loses_messages_is_in_any_fresh_record_of_a_leader_that_comes_late` |
 | The xfail of seed 94100172 with `--cells` | The last home of a tiny cell costs no interval | The xfail in `test_tiny_cells.py`, which was there already |
 | The campaign's spoiler "acts on an old record" | No device goes back to an older record | `test_a_hosts_calls_never_go_back_or_change_their_mind`, since that rule is now the judge's own. The spoiler "gives up after the record" guards what is left of `in_order` |
+| The campaign's `right_setpoints` with no period | A stale device holds, cut to the limits of its present bid | The same rule. On a second act on one record, the present bid may be [the next gate's](../design/one-judge.md#two-failures-of-the-default-campaign). `test_with_no_period_a_record_that_is_acted_on_again_…` refuses every other value, and that one on a first act. The review below does not cover this row |
 
 ## Review
 

@@ -109,27 +109,33 @@ def right_setpoints(
         for kill in history.hits(name, "kill")
         if full.at <= kill.at <= full.until + _SAVES_WITHIN_S
     ]
-    devices, last_at = _Devices(records, bids_of), 0.0
+    devices, last_at, last_hash = _Devices(records, bids_of), 0.0, None
     for at, setpoints in acts:
         if any(last_at < lost <= at for lost in lost_at):
             devices.confuse()
-        last_at = at
+        is_again = last_hash is not None and setpoints.hash == last_hash
+        last_at, last_hash = at, setpoints.hash
         saved = not any(a <= at <= b for a, b in unsaved)
-        gates = _present_gates(at, setpoints.interval, name, history)
+        gates = _present_gates(at, setpoints.interval, is_again, name, history)
         for what, wrong in devices.judge(setpoints, saved, gates):
             if wrong.any():
                 first = f"first of agent {setpoints.agent[wrong.argmax()]}"
                 yield f"in interval {setpoints.interval}, {what} ({wrong.sum()} in all; {first})"
 
 
-def _present_gates(at: float, interval: int, name: str, history: History) -> range:
-    """Those that may be the newest that the host has read. Unless it was hit, it keeps up with them."""
+def _present_gates(at: float, interval: int, is_again: bool, name: str, history: History) -> range:
+    """Those that may be the newest that the host has read. Unless it was hit, it keeps up with them.
+
+    With no period, the next gate closes once a record is delivered. So a host that acts on a record again,
+    as when its clock has jumped, may have read that gate's bids.
+    """
     timetable = history.timetable
     clocks_wrong = any(struck.blow.kind == "clock" for struck in history.during(at, at))
     newest = timetable.interval_at(at + (CLOCK_SLACK_S if clocks_wrong else _ACTS_WITHIN_S))
     oldest = timetable.interval_at(at - NOTICE_S)
     if newest is None or oldest is None:
-        return range(interval, interval + 1)
+        has_a_next = interval + 1 != timetable.intervals
+        return range(interval, interval + 1 + (is_again and has_a_next))
     blows = [struck.blow for struck in history.during((timetable.gate_at(interval) or 0.0) - NOTICE_S, at)]
     if any(blow.kind == "clock" or name in blow.victims for blow in blows):
         oldest = interval

@@ -1,13 +1,20 @@
 """A short campaign of every kind of fault, through the command line."""
 
+import argparse
 import itertools
 import json
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from hushgrid_testbed.chaos.aimed import with_aimed_blows
 from hushgrid_testbed.chaos.storms import AIMED_KINDS, DISK_LOSSES, KINDS, draw_storms, of_role, role_of
+from hushgrid_testbed.check.cover import lacks_cover
+from hushgrid_testbed.cli import chaos
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE
+from hushgrid_testbed.scenario.scenario import load_scenario
+from hushgrid_testbed.simulator.cluster import make_fleet
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid
 
 _NAMES = [
@@ -35,6 +42,17 @@ def test_so_does_one_that_calls_an_event_and_cuts_off_a_broker(tmp_path: Path) -
     (given,) = map(json.loads, (tmp_path / "run/orders.jsonl").read_text().splitlines())
     last = json.loads((tmp_path / "run/ledger.jsonl").read_text().splitlines()[-1])
     assert last["grid_terms"]["target_kw"] == min(given["order"]["call"][2], 60)
+
+
+@pytest.mark.slow
+def test_no_one_homes_crash_leaves_another_without_cover_in_the_default_market(tmp_path: Path) -> None:
+    chaos.add_arguments(parser := argparse.ArgumentParser())
+    arguments = parser.parse_args(["--out", str(tmp_path), "--intervals", "1"])
+    scenario = load_scenario(chaos._make_scenario(arguments))
+    generator, host = scenario.generator, chaos._placed(scenario, arguments)
+    for seed in range(5):
+        fleet = make_fleet(generator, host, 0.0, 1.0, seed, min_share=DEFAULT_MIN_SHARE)
+        assert not any(lacks_cover(fleet, fleet.agent_numbers != home) for home in np.flatnonzero(~generator))
 
 
 def test_aimed_blows_join_a_seeds_own_and_spare_two_ledger_disks_and_all_generators() -> None:

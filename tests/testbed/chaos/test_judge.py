@@ -187,6 +187,18 @@ def test_a_late_hold_is_cut_to_a_later_gate_and_no_further(at, paused, allowed_k
         assert ("right_setpoints" not in case.broken()) == (kw in allowed_kw)
 
 
+@pytest.mark.parametrize(("interval", "allowed_kw"), [(0, {1.0, 0.5}), (1, {0.5})], ids=["again", "first"])
+def test_with_no_period_a_record_that_is_acted_on_again_may_be_cut_to_the_next_gate(interval, allowed_kw):
+    """Until it has acted on a record, a host is in no later pass."""
+    for kw in (0.25, 0.5, 0.75, 1.0):
+        case = right()
+        case.history.timetable = Timetable(None)
+        case.bids = {1: _at_most(0.5), 2: _at_most(0.25)}
+        case.acts = {-1: case.acts[0]}
+        case.act(1015, interval, case.records[interval], kw, "held")
+        assert ("right_setpoints" not in case.broken()) == (kw in allowed_kw)
+
+
 @pytest.mark.parametrize(("most_kw", "allowed_kw"), [(1.5, {1.0}), (1.0, {1.0, 1.2})])
 def test_a_late_hold_shows_what_a_device_remembers_unless_it_may_have_been_cut(most_kw, allowed_kw) -> None:
     """It may or may not have heard of interval 1, which gives it 1.2 kW."""
