@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.machines import Process
 from tests.protocol.simulated.stories import INTERVALS, PERIOD_S, Story, in_any_layout
 
@@ -75,3 +76,24 @@ def test_the_loss_of_the_log_alone_waits_for_no_dead_host(layout, leader_dies):
     story.cluster.lose_notes()
     story.cluster.audit_log.put_back(0)
     story.assert_one_chain_that_clears()
+
+
+def test_nor_if_the_term_ends_just_after_the_leader_has_posted_its_reach():
+    story, held_back = Story(), []
+    story.play_to(1.5)
+    story.stop(story.hosts[-2:])
+    story.stop(story.auditors, until=3.5)
+    story.cluster.lose_notes()
+    story.cluster.audit_log.put_back(0)
+    story.play_to(3.4)
+    with_no_auditor = story.ledger.notices["notice"]
+
+    def alter(_, message):
+        if isinstance(message, m.AuditRefusal) and story.ledger.notices["notice"] == with_no_auditor:
+            held_back.append(message.reason)
+            return m.Ping()
+        return message
+
+    story.alter = alter
+    story.play_to(4.9)
+    assert (held_back[0], story.problem, story.statuses[4:]) == ("not_leading", None, ["fresh"])

@@ -17,7 +17,6 @@ from hushgrid.protocol.clocks import SleepCheck
 from hushgrid.protocol.coordinator.auditor_link import AuditorLink
 from hushgrid.protocol.coordinator.election import Election
 from hushgrid.protocol.coordinator.health import Health, added_up
-from hushgrid.protocol.coordinator.jobs import Resign
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.coordinator.ledger_watch import LedgerWatch
 from hushgrid.protocol.coordinator.market_time import MarketTime
@@ -225,7 +224,7 @@ class CoordinatorMachine:
             log.error("this coordinator can't lead: %s", key_problem)
             self._problem = key_problem
             self._step_down(key_problem)
-            self._context.do(Resign())
+            self._election.resign()
             self._campaigning = self._campaign()
 
     def _campaign(self) -> Work[None]:
@@ -233,7 +232,7 @@ class CoordinatorMachine:
         while True:
             next_at = self._context.now() + timeouts.CAMPAIGN_EVERY_S
             try:
-                why_not = yield from self._election.campaign(leading=self.leader is not None)
+                why_not = yield from self._election.campaign()
             except Unavailable as error:
                 self._ledger_is_unavailable(error)
             else:

@@ -66,6 +66,8 @@ class Election:
         """Those that have not answered since."""
         self.read_at = -math.inf
         """When the ledger last said who leads."""
+        self._has_lease = False
+        """As the ledger last said. A leader that starts over keeps it, whatever has been posted since."""
         self._posted = b""
         self._better_since: float | None = None
         self._ahead_since = math.inf
@@ -77,12 +79,13 @@ class Election:
         """On a request that it can't go on without."""
         self._no_reach_until = -math.inf
 
-    def campaign(self, leading: bool) -> Work[str | None]:
+    def campaign(self) -> Work[str | None]:
         """Take or keep the lead. Returns why this coordinator must not lead, if so. Raises `Unavailable`."""
         self._context.send(self.pinged_at, m.Ping())  # a ping or its answer may have been lost
         free_if = None if self._rival() else self._posted
+        campaign = Campaign(self._has_lease, free_if)
         try:
-            has_lease, posted = yield from result_of(self._context.do(Campaign(leading, free_if)))
+            self._has_lease, posted = yield from result_of(self._context.do(campaign))
         except Unavailable:
             self._failing_since, self._is_stuck = math.inf, False  # its lease will see to it
             raise
@@ -90,12 +93,16 @@ class Election:
             self._noticed_at = self._context.now()
         self._posted = posted
         self.read_at = self._context.now()
-        if has_lease:
+        if self._has_lease:
             self._better_since, self._ahead_since = None, math.inf
             return self._keep_or_resign()
         self._failing_since, self._is_stuck = math.inf, False
         self._offer_if_better()
         return "another coordinator leads"
+
+    def resign(self) -> None:
+        self._has_lease = False
+        self._context.do(Resign())
 
     def note_failure(self, is_needed: bool) -> None:
         """Of a request to the ledger."""
@@ -161,7 +168,7 @@ class Election:
     def _keep_or_resign(self) -> str | None:
         agents, notice = self._reach_with_the_ledger(), self._notice()
         if (rival := self._rival()) and rival.agents > _margin(rival.has_lasted) * agents:
-            self._context.do(Resign())
+            self.resign()
             if self._is_stuck:
                 self._no_reach_until = self._context.now() + timeouts.NO_REACH_FOR_S
             if agents:  # or it could not take the lead back from one that reaches few hosts
