@@ -1,7 +1,8 @@
-"""A coordinator takes no hang-up for a replica's answer."""
+"""A coordinator takes no hang-up for a replica's answer, and does not keep waiting for a silent one."""
 
 import socketserver
 import threading
+import time
 from contextlib import suppress
 
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.ledger.signer import Signer
 from hushgrid.transport.deposits import Deposits
+from tests.support import eventually
 from tests.transport.support import config_of, provision_small
 
 
@@ -34,3 +36,32 @@ def test_a_hang_up_is_no_answer(tmp_path, is_up):
         got = [*Deposits(config, signer.identity, signer.directory).answers_to(b"posts", 60)]
         server.shutdown()
     assert got == []
+
+
+class ToTwo(Deposits):
+    """Replica 0 answers at once, and replica 1 once it is `awake`."""
+
+    def __init__(self):
+        super().__init__(None, None, None)
+        self.awake = threading.Event()
+
+    def replicas(self):
+        return {Peer("auditor", 0): "", Peer("auditor", 1): ""}
+
+    def _call(self, peer, address, frame):
+        if peer.number:
+            self.awake.wait()
+        return bytes([peer.number])
+
+
+def test_a_silent_replica_is_waited_for_once_and_again_when_it_is_back(monkeypatch):
+    deposits, later_s = ToTwo(), 0.0
+    monkeypatch.setattr("hushgrid.transport.deposits.monotonic", lambda: time.monotonic() + later_s)
+    assert next(deposits.answers_to(b"posts", 30)) == b"\0"
+    later_s += 30
+    thaw = threading.Timer(20, deposits.awake.set)
+    thaw.start()
+    assert [*deposits.answers_to(b"posts", 30)] == [b"\0"]
+    thaw.cancel()
+    deposits.awake.set()
+    eventually(lambda: len([*deposits.answers_to(b"posts", 30)]) == 2)

@@ -35,6 +35,8 @@ class Deposits:
         self._config = config
         self._identity = identity
         self._directory = directory
+        self._owed_since: dict[Peer, float] = {}
+        """By replica: when it was first called since its last answer."""
 
     def replicas(self) -> dict[Peer, str]:
         """Returns the address at which this node reaches each."""
@@ -42,21 +44,31 @@ class Deposits:
         return {peer: self._config.dial.get(peer_name(peer), at) for peer, at in listed.items()}
 
     def answers_to(self, frame: bytes, within_s: float) -> Iterator[bytes]:
-        """Calls every replica at once, and yields the answers that come in time."""
-        answers: SimpleQueue[bytes | None] = SimpleQueue()
-        replicas, until = self.replicas(), monotonic() + within_s
+        """Calls every replica at once, and yields the answers that come in time.
+
+        Once one has answered, another's time counts from the first call that it has left unanswered.
+        So a replica that has fallen silent does not hold up every gate.
+        """
+        answers: SimpleQueue[tuple[Peer, bytes | None]] = SimpleQueue()
+        replicas, called_at, has_an_answer = self.replicas(), monotonic(), False
+        awaited = {peer: self._owed_since.setdefault(peer, called_at) for peer in replicas}
 
         def call(peer: Peer) -> None:
-            try:
-                answers.put(self._call(peer, replicas[peer], frame))
-            except (OSError, ValueError, BadInput):
-                answers.put(None)
+            answer = None
+            with suppress(OSError, ValueError, BadInput):
+                answer = self._call(peer, replicas[peer], frame)
+                self._owed_since.pop(peer, None)
+            answers.put((peer, answer))
 
         for peer in replicas:
             threading.Thread(target=call, args=(peer,), name="deposit", daemon=True).start()
         with suppress(Empty):
-            for _ in replicas:
-                if (answer := answers.get(timeout=max(0.0, until - monotonic()))) is not None:
+            while awaited:
+                since = max(awaited.values()) if has_an_answer else called_at
+                peer, answer = answers.get(timeout=max(0.0, since + within_s - monotonic()))
+                del awaited[peer]
+                if answer is not None:
+                    has_an_answer = True
                     yield answer
 
     @contextmanager
