@@ -55,7 +55,7 @@ Those are SIGKILLs. A real power cut also drops the page cache, which this campa
 ## The price
 
 Every restart copies the whole ledger (times in [docs/ledger.md](../../docs/ledger.md)). And while one member is away,
-a restart of a second stops the ledger until the first is back or replaced, where plain etcd would carry on.
+a restart of a second stopped the ledger until the first was back or replaced. [Two that agree now go on](two-of-three.md).
 
 A disk that is altered, and not lost or old, has [a page of its own](ledger-damage.md).
 

@@ -30,6 +30,8 @@ class RaftLog:
     last: tuple[int, int] = (0, 0)
     """The term and index of the last entry. Raft's own test of which log is the more complete."""
     term: int = 0
+    committed: int = 0
+    """The index up to which it notes that entries are committed. That note is a write behind."""
     file: Path | None = None
     """With `offset` and `checksum`: where the next frame would go."""
     offset: int = 0
@@ -57,8 +59,18 @@ def read_log(etcd_dir: Path) -> RaftLog:
 def commit_all(etcd_dir: Path, term: int) -> None:
     """Mark every entry as committed, and move on to `term`. Safe to interrupt and to repeat."""
     log = read_log(etcd_dir)
-    assert log.file is not None and term >= log.term
-    state = _number(1, term) + _number(2, 0) + _number(3, log.last[1])
+    _write_state(etcd_dir, log, term, log.last[1])
+
+
+def move_on(etcd_dir: Path, term: int) -> None:
+    """Moves on to a later term, as Raft lets any member do at any time."""
+    log = read_log(etcd_dir)
+    _write_state(etcd_dir, log, term, log.committed)
+
+
+def _write_state(etcd_dir: Path, log: RaftLog, term: int, committed: int) -> None:
+    assert log.file is not None and term > log.term
+    state = _number(1, term) + _number(2, 0) + _number(3, committed)
     record = _number(1, _STATE) + _number(2, _extended(log.checksum, state))
     record += bytes([3 << 3 | 2, len(state)]) + state
     padding = -len(record) % _WORD
@@ -103,6 +115,8 @@ def _note(log: RaftLog, kind: int, numbers: dict[int, int]) -> None:
         log.last = numbers.get(2, 0), numbers.get(3, 0)
     elif kind == _SNAPSHOT:
         log.last = max(log.last, (numbers.get(2, 0), numbers.get(1, 0)))
+    elif kind == _STATE:
+        log.committed = numbers.get(3, 0)
     log.term = max(log.term, log.last[0], numbers.get(1, 0) if kind == _STATE else 0)
 
 

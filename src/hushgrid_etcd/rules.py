@@ -1,6 +1,6 @@
 """When a member may start etcd, and when it should stop it. No I/O.
 
-A member that is not running etcd *waits*. It leaves that state in one of three ways:
+A member that is not running etcd *waits*. It leaves that state in one of four ways:
 
 1. **Join.** Another member serves. Through it, this member has its former self removed and a new one added,
    and starts with an empty log. Raft commits both changes among the other two, and does the rest.
@@ -9,10 +9,17 @@ A member that is not running etcd *waits*. It leaves that state in one of three 
    Two empty disks decide nothing while the third is out of reach.
 3. **Accept** such an invitation, and join the founder. Clients are served only through joined members, so
    everything that they see is on two disks.
+4. **Resume.** One member has long been out of reach, and the logs of the other two *agree*: each holds all
+   that the other notes as committed. Both start etcd on their own disks, as the members that they were.
 
 An invitation names one *wait*, and a member begins a new wait whenever it may have changed. So the founder
 and the member that accepts have both been out of any cluster since a moment when all three waited. The third
 alone can commit nothing. So no record is missed, and two founders can't both come to serve.
+
+Any two disks hold every confirmed write between them, unless one is empty or old. Such a disk lacks entries
+that the other notes as committed, and so does one that was only away. Those look alike, so both wait for the
+third. A copy from the very moment at which the other member stopped can't be told from a true disk. The
+leader then gets the records back from its witnesses, and the third member keeps a disk that has more.
 
 Nothing is copied unverified. A founder invites only once its own replica is verified, and holds every record
 that any member is known to have held. If it fails that, it is *damaged*, and the next in rank founds. That
@@ -21,7 +28,7 @@ loses nothing while the two other disks are intact, as every confirmed record is
 A member whose etcd crashes or does not start is not damaged: the fault may lie in its machine. It gives way
 only to a member whose log is as complete.
 
-Stopping etcd is always safe. A member stops when that is the only way to let a founding begin.
+Stopping etcd is always safe. A member stops when that is the only way to a founding or a resumption.
 """
 
 from collections.abc import Sequence
@@ -43,6 +50,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     last: tuple[int, int] = (0, 0)
     """While it waits: the term and index at which its most complete log ends."""
     term: int = 0
+    committed: int | None = None
+    """While it waits: the index up to which that log notes that entries are committed."""
     heads: Heads = {}
     """The newest records that it has verified on its disk."""
     damage: str | None = None
@@ -53,6 +62,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """When etcd last wrote to a copy that is not verified yet. While this changes, the copy is growing."""
     invites: str | None = None
     """A founder's: the wait that may join it."""
+    resumes_with: str | None = None
+    """The wait whose log agreed with this member's, which is to resume too."""
     client_url: str = ""
     revoked: frozenset[str] = frozenset()
     """The serial numbers of the clients that it knows to be revoked."""
@@ -93,6 +104,22 @@ def founder(members: Sequence[Status]) -> Status | None:
     return best if len(written) == len(members) - 1 or any(one.last == reach for one in written) else None
 
 
+def partner(me: Status, others: Others, is_overdue: bool) -> Status | None:
+    """The member with which this one may resume. `is_overdue` says that one has long been out of reach."""
+    heard = [other for other in others if other is not None]
+    leading = [other for other in heard if other.resumes_with == me.wait]
+    agreeing = [other for other in heard if is_overdue and len(heard) == 1 and _agree(me, other)]
+    return next(iter(leading + agreeing), None)
+
+
+def _agree(*pair: Status) -> bool:
+    """Logs that end in one term are the same as far as the shorter goes."""
+    (term, shorter), (other_term, _) = sorted(one.last for one in pair)
+    are_whole = all(one.state == "waiting" and one.damage is None for one in pair)
+    hold_all = all(one.committed is not None and one.committed <= shorter for one in pair)
+    return are_whole and hold_all and term == other_term and shorter > 0
+
+
 def stuck(me: Status, others: Others) -> bool:
     """All wait, and none may found."""
     waiting = [other for other in others if other is not None and other.state == "waiting"]
@@ -112,8 +139,11 @@ def adrift(me: Status, others: Others) -> bool:
     return all(one is not None and one.state not in ("verifying", "serving") for one in (me, *others))
 
 
-def deserted(me: Status, others: Others) -> bool:
-    """All the others wait, and none of them can join this one."""
-    return adrift(me, others) and all(
-        other is not None and other.state == "waiting" and other.wait != me.invites for other in others
+def deserted(me: Status, others: Others, is_overdue: bool = False) -> bool:
+    """All the others wait, and none of them can join this one. One that is overdue does not count."""
+    heard = [other for other in others if other is not None]
+    counted = heard if is_overdue and heard else others
+    awaited = me.invites, me.resumes_with
+    return adrift(me, counted) and all(
+        other is not None and other.state == "waiting" and other.wait not in awaited for other in counted
     )

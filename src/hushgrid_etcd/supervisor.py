@@ -24,7 +24,7 @@ from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.database import is_cut_short
 from hushgrid_etcd.disk import Disk, Life, last_written_at
 from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, stop_etcd
-from hushgrid_etcd.raft_log import RaftLog, commit_all
+from hushgrid_etcd.raft_log import RaftLog, commit_all, move_on
 from hushgrid_etcd.replica import Heads, Replica
 from hushgrid_etcd.rules import Others, Status
 from hushgrid_etcd.status import StatusServer, ask
@@ -32,7 +32,9 @@ from hushgrid_etcd.status import StatusServer, ask
 _LOOK_EVERY_S = 0.05
 _LOOK_WHILE_SERVING_S = 0.25
 _PATIENCE_S = 10.0
-"""How long all may be adrift, with no copy growing, before they start over. It doubles each time."""
+"""How long all may be adrift, with no copy growing, before they start over. It doubles each time.
+
+Two members wait so long for the third before they do without it."""
 _MAX_PATIENCE_S = 1800.0
 _MAX_BACKOFF_S = 5.0
 _CHANGE_S = 3.0
@@ -60,6 +62,8 @@ class Supervisor:
         self._etcd: subprocess.Popen[bytes] | None = None
         self._timeout_s = _PATIENCE_S
         self._unheard: dict[int, str] = {}
+        self._lacked_none_at = time.monotonic()
+        """When all members were last in reach, or this one last had a quorum."""
         self._said = ""
         self._life: Path | None = None
         """What to set aside if it is damaged. Never a copy that is not verified yet: those could pile up."""
@@ -83,7 +87,7 @@ class Supervisor:
             except (Unavailable, OSError) as error:
                 self._say(f"starting over: {error}")
             finally:
-                self._status = replace(self._status, state="starting", invites=None)
+                self._status = replace(self._status, state="starting", invites=None, resumes_with=None)
                 self._stop()
             self._status = replace(self._status, failures=self._status.failures + 1)
             time.sleep(min(_LOOK_EVERY_S * 2 ** min(self._status.failures, 10), _MAX_BACKOFF_S))
@@ -98,14 +102,19 @@ class Supervisor:
         me = self._begin_wait(life)
         began_at = time.monotonic()
         while True:
-            others = self._others()
+            looked_at, others = time.time(), self._others()
+            # The clock makes a new start outrank an abandoned founding, whose disk may turn up again later.
+            term = max(int(looked_at), *(one.term + 1 for one in (me, *others) if one))
             if sponsor := rules.sponsor(me, others):
                 self._verify_sources(sponsor, others)
                 self._status = replace(me, state="running")
                 return self._join(sponsor, life)
             if rules.invitee(me, others, others) and (invitee := rules.invitee(me, others, self._others())):
                 self._status = replace(me, state="running")
-                return self._found(invitee, life, [one for one in (me, *others) if one])
+                return self._found(invitee, life, [one for one in (me, *others) if one], term)
+            if life and (partner := rules.partner(me, others, self._is_one_overdue())):
+                self._status = replace(me, state="running", resumes_with=partner.wait)
+                return self._resume(partner, life, term)
             if rules.stuck(me, others):
                 self._say("the newest records may be only on damaged disks; see the runbook, under 'Damage'")
                 if self._timed_out(began_at):
@@ -125,8 +134,11 @@ class Supervisor:
             elif life and is_cut_short(life.folder):
                 self._found_damage("etcd's database is cut short, or can't be read")
         # A failed founding has lengthened the log and added no record, so the rank from before it stands.
-        if not self._founding:
-            self._status = replace(self._status, last=raft_log.last)
+        # That log may leave its member alone in a cluster, so nobody resumes with it.
+        if self._founding:
+            self._status = replace(self._status, committed=None)
+        else:
+            self._status = replace(self._status, last=raft_log.last, committed=raft_log.committed)
         wait = secrets.token_hex(16)
         heads = self._disk.heads()
         self._status = replace(self._status, state="waiting", wait=wait, term=raft_log.term, heads=heads)
@@ -170,15 +182,20 @@ class Supervisor:
         self._start(folder, [f"--initial-cluster={cluster}", "--initial-cluster-state=existing"])
         return folder
 
-    def _found(self, invitee: Status, life: Life | None, members: Sequence[Status]) -> Path:
+    def _resume(self, partner: Status, life: Life, term: int) -> Path:
+        self._say(f"this log agrees with member {partner.number}'s, so the two go on without the third")
+        move_on(life.folder, term)
+        self._start(life.folder, ["--initial-cluster-state=existing"])
+        return life.folder
+
+    def _found(self, invitee: Status, life: Life | None, members: Sequence[Status], term: int) -> Path:
         if life is None:
             self._clients.require_a_recent_list()
             self._say("every member's disk is empty: starting a new ledger")
             folder, flags = self._disk.begin_life(keep=None), [f"--initial-cluster-token={self._status.wait}"]
         else:
             self._say(f"all members are back, and this log is the most complete (entry {life.log.last[1]})")
-            # The clock makes this founding outrank an abandoned one whose disk turns up again later.
-            commit_all(life.folder, max(int(time.time()), *(one.term + 1 for one in members)))
+            commit_all(life.folder, term)
             folder, flags = life.folder, ["--force-new-cluster"]
         self._start(folder, flags, self._config.address.founding_port)
         self._verify_founding(members)
@@ -221,7 +238,7 @@ class Supervisor:
                 has_joined = True
                 with suppress(Unavailable):  # the next look shows whether the quorum is lost
                     self._serve(folder, scrub)
-                hopeful_at = time.monotonic()
+                hopeful_at = self._lacked_none_at = time.monotonic()
                 time.sleep(_LOOK_WHILE_SERVING_S)
                 continue
             if self._status.state == "serving":
@@ -231,15 +248,24 @@ class Supervisor:
             others = self._others()
             writes_before, writes = writes, [one.copy_written_at for one in (me, *others) if one]
             if founder and all(other and other.state == "serving" for other in others):
+                if not self._have_both_joined():
+                    raise Unavailable("the other members have gone on without this founding")
                 self._restart(folder)
-            elif rules.deserted(me, others):
-                raise Unavailable("the other members have both restarted")
+            elif rules.deserted(me, others, self._is_one_overdue()):
+                raise Unavailable("the other members have restarted, or are out of reach")
             elif not rules.adrift(me, others) or writes != writes_before:
                 hopeful_at = time.monotonic()
             elif self._timed_out(hopeful_at):
                 raise Unavailable("all members are up, but find no quorum; are their peer ports open?")
             time.sleep(_LOOK_EVERY_S)
         raise Unavailable("etcd exited")
+
+    def _have_both_joined(self) -> bool:
+        listed = Gateway(self._client, [self._status.client_url]).call("cluster/member/list", {})["members"]
+        return len(listed) == len(self._config.members) and self._has_quorum()
+
+    def _is_one_overdue(self) -> bool:
+        return time.monotonic() > self._lacked_none_at + _PATIENCE_S
 
     def _may_restart(self, no_news_at: float) -> bool:
         """No other member can keep a revoked key's connections open for long."""
@@ -396,6 +422,8 @@ class Supervisor:
                 except ConnectionError as error:
                     others.append(None)
                     self._unheard[number] = str(error)
+        if not self._unheard:
+            self._lacked_none_at = time.monotonic()
         self._clients.learn(serial for other in others if other for serial in other.revoked)
         return others
 

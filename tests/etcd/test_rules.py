@@ -1,4 +1,3 @@
-import pytest
 from msgspec.structs import replace
 
 from hushgrid_etcd import rules
@@ -86,6 +85,38 @@ def test_members_restart_for_a_revocation_one_at_a_time():
     assert turns(None, "serving", "serving") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a founding waits for every member")
+def resumes(me, other, third=None, is_overdue=True):
+    return rules.partner(me, [other, third], is_overdue) is other
+
+
 def test_two_members_with_whole_disks_go_on_while_the_third_is_down():
-    assert founders(member(0, last=(4, 9)), member(1, last=(4, 9)), None) == [0]
+    one, other = member(0, last=(4, 9), committed=8), member(1, last=(4, 9), committed=9)
+    assert resumes(one, other) and resumes(other, one)
+    assert resumes(replace(one, last=(4, 12), committed=9), other)  # it wrote on as its quorum went
+    assert not resumes(one, other, is_overdue=False)
+    assert not resumes(one, other, third=member(2, "starting"))
+
+
+def test_but_not_if_either_may_lack_a_confirmed_write():
+    whole = member(0, last=(4, 9), committed=8)
+    for doubtful in (
+        member(1, last=(4, 7), committed=6),
+        member(1, last=(3, 9), committed=8),
+        member(1, committed=0),
+        member(1, last=(4, 9), committed=8, damage="a flipped bit"),
+        member(1, last=(4, 9)),
+    ):
+        assert not resumes(whole, doubtful) and not resumes(doubtful, whole)
+    assert not resumes(member(0, committed=0), member(1, committed=0))
+
+
+def test_a_member_follows_one_that_has_resumed_for_its_wait():
+    first = member(0, "running", last=(4, 9), committed=8, resumes_with="wait 1")
+    second = member(1, last=(4, 9), committed=8)
+    assert resumes(second, first, is_overdue=False)
+    assert not rules.deserted(first, [second, None], is_overdue=True)
+    restarted = replace(second, wait="another")
+    assert not resumes(restarted, first)
+    assert rules.deserted(first, [restarted, None], is_overdue=True)
+    assert not rules.deserted(first, [restarted, None])
+    assert not rules.deserted(first, [None, None], is_overdue=True)
