@@ -367,8 +367,8 @@ def main() -> int:
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()
     arguments.emulators = arguments.emulators or usual_emulators(arguments)
-    if "site" in arguments.kill and arguments.sites == 1:
-        parser.error("--kill site needs --sites 3")
+    if {"site", "blackout"} & {*arguments.kill} and arguments.sites == 1:
+        parser.error("--kill site and --kill blackout need --sites 3")
     if "carrier" in arguments.kill and (
         arguments.homes < 5000 if arguments.swarm else arguments.emulators % 5
     ):

@@ -3,7 +3,8 @@
 A server is killed or frozen until the interval has its record, or for more intervals. Every broker starts
 again at once. A `site` is every server at the leader's. A `carrier` is a fifth of the emulators, or two
 fifths of the swarm's processes. Both freeze, so no connection is closed. The site then wakes up, and the
-homes all start again at once.
+homes all start again at once. A `replica` is the auditor's that signed the last record. In a `blackout` every
+server is killed, and all start again but those at the leader's site, which stay down to the end.
 """
 
 import itertools
@@ -18,7 +19,7 @@ from hushgrid_testbed.cluster.stage import read_lines
 
 VICTIMS = (
     "broker", "frozen-broker", "concentrator", "frozen-concentrator", "leader", "frozen-leader",
-    "every-broker", "site", "carrier",
+    "replica", "frozen-replica", "every-broker", "site", "blackout", "carrier",
 )  # fmt: skip
 
 _INTERVALS_AFTER = 2
@@ -43,13 +44,14 @@ class Kills:
             victim = self._due.pop(interval)
             self._done[interval] = victim, time.time()
             names = self._names(victim.removeprefix("frozen-"))
+            lost = self._names("site") if victim == "blackout" else []
             for name in names:
                 if victim in ("site", "carrier") or victim.startswith("frozen-"):
                     nodes.pause(name)
                 else:
                     nodes.kill(name, hold=True)
-            self._held += names
-            while victim == "every-broker" and self._held:
+            self._held += [name for name in names if name not in lost]
+            while victim in ("every-broker", "blackout") and self._held:
                 nodes.revive(self._held.pop())
 
     def figures(self, clearing_s: Sequence[float]) -> list[dict[str, Any]]:
@@ -88,17 +90,20 @@ class Kills:
         brokers = [f"broker-{number}" for number in range(len(self._launcher.brokers))]
         named = {"broker": brokers[-1:], "concentrator": ["concentrator-0"], "every-broker": brokers}
         launcher, sites = self._launcher, self._launcher.options.sites
+        servers = named["blackout"] = [name for name in launcher.programs if not name.startswith("host")]
         if victim == "site":
-            servers = (name for name in launcher.programs if not name.startswith("host"))
-            return [name for name in servers if site_of(name, sites) == site_of(self._leader(), sites)]
+            site = site_of(self._last_to_log("coordinator", "leading"), sites)
+            return [name for name in servers if site_of(name, sites) == site]
+        if victim == "replica":
+            return [self._last_to_log("auditor", "signed")]
         swarm = launcher.hosts - launcher.emulators
         lost = round(_CARRIERS_SHARE * swarm)
         of_the_swarm = [launcher.emulators + turn * swarm // lost for turn in range(lost)]
         named["carrier"] = [f"host-{number}" for number in of_the_swarm or range(4, launcher.hosts - 1, 5)]
-        return named.get(victim) or [self._leader()]
+        return named.get(victim) or [self._last_to_log("coordinator", "leading")]
 
-    def _leader(self) -> str:
-        names = [f"coordinator-{number}" for number in range(self._launcher.options.coordinators)]
+    def _last_to_log(self, role: str, event: str) -> str:
+        names = [name for name, program in self._launcher.programs.items() if program.role == role]
         lines = (line for name in names for line in read_lines(self._launcher.run.log(name)))
-        leader: str = max((line["at"], line["node"]) for line in lines if line["event"] == "leading")[1]
-        return leader
+        name: str = max((line["at"], line["node"]) for line in lines if line["event"] == event)[1]
+        return name

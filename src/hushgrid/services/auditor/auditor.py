@@ -1,5 +1,6 @@
 """An auditor: its state machine, wired to its log."""
 
+import logging
 from collections.abc import Callable
 from typing import Any
 
@@ -15,6 +16,8 @@ from hushgrid.protocol.messages import AuditRefusal, AuditRequest, CheckReceipts
 from hushgrid.protocol.step import Job
 from hushgrid.protocol.world import Membership, World
 from hushgrid.services.driver import Driver
+
+log = logging.getLogger(__name__)
 
 _LOOK_FOR_THE_KEY_S = 1.0
 
@@ -59,7 +62,10 @@ class Auditor(Driver):
             case jobs.ReadLog():
                 return self._log.newest()
             case jobs.AppendToLog(after, entries, end):
-                return self._log.append(after, entries, end)
+                self._log.append(after, entries, end)
+                if entries and end.head != after.end.head:
+                    log.info("signed", extra={"fields": {"interval": entries[0].interval}})
+                return None
             case jobs.ReadRecords(first, limit):
                 logged = {
                     page.interval: page.committed for page in self._log.read(first, limit) if page.committed
