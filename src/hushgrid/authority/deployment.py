@@ -359,7 +359,10 @@ class Deployment:
 
     def add_auditor(self, address: str) -> Peer:
         if self.settings.auditor_etcd is None and self.nodes("auditor"):
-            raise BadInput("a SQLite log serves one replica; for more, enrol the first with --auditor-etcd")
+            raise BadInput(
+                "a SQLite log serves one replica; for more, give `init` --auditor-etcd. "
+                "Later, move it to etcd: see the runbook, under 'From one auditor to replicas'"
+            )
         return self.register.add_server("auditor", address)
 
     def certify(self, nodes: Mapping[Peer, PublicKeys | None], days: float) -> None:

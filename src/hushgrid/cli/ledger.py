@@ -29,6 +29,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.ledger import Conflict, Damaged, Unavailable
 from hushgrid.protocol.record import Record
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.moving import move_log
 from hushgrid.services.auditor.override import give_override
 from hushgrid.services.coordinator.backed_up_posts import (
     coordinator_at,
@@ -92,6 +93,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="INTERVAL",
         help="the ledger's next interval. Any record that it or a later one has had is given up for good",
     )
+    command = action("move-log", _move_log, "copy a lone auditor's log from SQLite to etcd, for replicas")
+    command.add_argument("source", type=Path, help="the SQLite log, on the auditor's machine")
+    command.add_argument("--into", type=Path, required=True, help="the auditor's config, with its new [log]")
     command = action("verify", _verify, "walk the hash chain from the first record to the newest")
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--expect", metavar="HASH", help="fail unless a record has this hash")
@@ -177,11 +181,24 @@ def _restore(arguments: argparse.Namespace) -> None:
         print(*remarks, f"Added {added} records. The ledger now holds {_summary(ledger.head())}", sep="\n")
 
 
+def _auditor_at(config: Path) -> AuditorConfig:
+    if load_table(config, _LogFile).log is None:
+        raise BadInput(f"{config} is not an auditor's config: run this on the auditor's machine")
+    return load_config(config, AuditorConfig)
+
+
+def _move_log(arguments: argparse.Namespace) -> None:
+    try:
+        copied, reports = move_log(arguments.source, _auditor_at(arguments.into))
+    except Unavailable as error:
+        raise Unavailable(f"{error}. What was copied stays: run this again to carry on") from error
+    notes = (f"Note: {report}" for report in reports)
+    print(*notes, f"Copied {copied} intervals. Start the auditor, which serves from the next gate.", sep="\n")
+
+
 def _override(arguments: argparse.Namespace) -> None:
-    if load_table(arguments.config, _LogFile).log is None:
-        raise BadInput(f"{arguments.config} is not an auditor's config: run this on the auditor's machine")
     first = arguments.give_up_from
-    leader = give_override(load_config(arguments.config, AuditorConfig), first)
+    leader = give_override(_auditor_at(arguments.config), first)
     print(f"Coordinator {leader} will go on from interval {first}. A leader that starts later will not.")
 
 

@@ -55,7 +55,10 @@ def add_coordinator(deployment: Deployment, arguments: argparse.Namespace) -> st
 def add_auditor(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if etcd := AUDITOR_ETCD.read(arguments):
         if deployment.nodes("auditor"):
-            raise BadInput("the first replica fixed where the auditor's log is; leave out --auditor-etcd")
+            raise BadInput(
+                "the first replica fixed where the auditor's log is; leave out --auditor-etcd, "
+                "or move the log with `chain --auditor-etcd`"
+            )
         deployment.place_auditor_log(etcd)
     return _add_server(deployment, deployment.add_auditor(arguments.address), arguments)
 

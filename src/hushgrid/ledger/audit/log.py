@@ -29,6 +29,7 @@ T = TypeVar("T")
 
 _CHECKSUM_BYTES = 32
 _CHANGED = "the log has changed since it was read"
+_COPIED_AT_ONCE = 32
 
 
 class _Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -158,6 +159,30 @@ class StoredAuditLog(AuditReader):
             page = Page(newest.log.interval, _with_checksum(encoded), tuple(map(len, encoded)))
             head = _Head(head.created_at, page.interval, page.data[:_CHECKSUM_BYTES], newest.end)
         self._replace(before, _State(_with_checksum(head), newest), page)
+
+    def continue_from(self, old: AuditReader) -> int:
+        """Copies what it lacks of a log that is no longer in use. Returns how many intervals that was.
+
+        It then counts as just created, so it opens nothing more for a gate that the old log may have served.
+        """
+        if (last := old.peek()) is None:
+            raise Conflict("the old log has never been used")
+        if self._timetable and last.log:
+            _check_chain(last.log, self._timetable)
+        own, copied = self.newest().log, 0
+        if own and old.read(own.interval, 1) != [own]:
+            raise Conflict(f"the new log has an interval {own.interval} of its own, so nothing was copied")
+        head = self._head_of(self.newest())
+        if not self._swap(head, _stamped(_checked(head, _Head, "the log's head"))):
+            raise Conflict(_CHANGED)
+        first = own.interval + 1 if own else 0
+        while logs := old.read(first, _COPIED_AT_ONCE):
+            for each in logs:
+                self.append(self.newest(), [*each.entries])
+            first, copied = logs[-1].interval + 1, copied + len(logs)
+        if (newest := self.newest()).end.place < last.end.place:
+            self.append(newest, [], last.end)
+        return copied
 
     def _head_of(self, after: Newest) -> bytes:
         if self._known is None or self._known.newest != after:
