@@ -29,6 +29,7 @@ import pyarrow.parquet as pq
 
 from benchmarks.field.broker_counts import BrokerCounts
 from benchmarks.field.costs import acted_after_s, cpu_ms_by_phase
+from benchmarks.field.distance import sites_apart
 from benchmarks.field.generator import GENERATOR_LINES, generator_figures
 from benchmarks.field.kills import VICTIMS, Kills
 from benchmarks.field.last_acts import last_acts
@@ -79,6 +80,8 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Figures:
     )
     with ExitStack() as stack:
         launcher = stack.enter_context(Launcher(load_scenario(folder / "scenario"), folder / "run", options))
+        if arguments.sites_apart_ms:
+            stack.enter_context(sites_apart(launcher, arguments.sites_apart_ms / 1000))
         turnover = Turnover(launcher, arguments.joining, arguments.leaving)
         counts = BrokerCounts(launcher, arguments.homes)
         stack.enter_context(real_home(launcher))
@@ -344,6 +347,7 @@ def main() -> int:
     add("--brokers", type=int, default=0, help="by default as many as `hushgrid run` would start")
     add("--concentrators", type=int, help="by default one for each cell of homes")
     add("--sites", type=int, choices=(1, 3), default=1, help="each has a coordinator, an auditor and etcd")
+    add("--sites-apart-ms", type=float, default=0.0, help="the round trip between the sites' servers")
     add("--cell-hosts", type=int, default=Options.cell_hosts)
     add("--period-s", type=float, help="by default intervals are back to back")
     add("--far-homes", type=float, default=0.02)
@@ -369,6 +373,8 @@ def main() -> int:
     arguments.emulators = arguments.emulators or usual_emulators(arguments)
     if {"site", "blackout"} & {*arguments.kill} and arguments.sites == 1:
         parser.error("--kill site and --kill blackout need --sites 3")
+    if arguments.sites_apart_ms and arguments.sites == 1:
+        parser.error("--sites-apart-ms needs --sites 3")
     if "carrier" in arguments.kill and (
         arguments.homes < 5000 if arguments.swarm else arguments.emulators % 5
     ):
