@@ -153,6 +153,11 @@ class Directory:
         """Returns each cell's pair of brokers, if the fleet is divided."""
         return tuple(row.pair for row in self.index.cells) if self.index and self.index.is_divided else ()
 
+    @property
+    def sites(self) -> dict[str, str]:
+        """Returns them by a server's name. Without an index there are none."""
+        return dict(self.index.sites) if self.index else {}
+
     def brokers_of(self, cell: int) -> tuple[str, ...]:
         return self.brokers[self.cell_pairs[cell] if self.cell_pairs else 0] if self.brokers else ()
 

@@ -5,8 +5,10 @@ import logging
 import threading
 from concurrent.futures import Future
 
+from hushgrid.fleet.directory import Directory
 from hushgrid.ledger.audit.location import open_audit_log, open_audit_reader
 from hushgrid.ledger.mirror import Mirror
+from hushgrid.ledger.nearby_lead import drawing_the_lead
 from hushgrid.ledger.revocations import posting_revocations
 from hushgrid.protocol.auditor.log import AuditLog, Newest
 from hushgrid.protocol.ledger import Unavailable
@@ -58,9 +60,24 @@ def serve(config: AuditorConfig) -> None:
             runtime,
             mirror.read,
         )
-        runtime.every(_LOOK_EVERY_S, _Upkeep(runtime, audit_log, auditor).look)
+        upkeep = _Upkeep(runtime, audit_log, auditor)
+        runtime.every(_LOOK_EVERY_S, upkeep.look)
+
+        def wants_etcds_lead() -> bool:
+            return _replica_beside_the_leader(upkeep.newest, membership.directory) == config.number
+
+        stack.enter_context(drawing_the_lead(config.log, config.number, timetable, wants_etcds_lead))
         runtime.use_workers(keys, auditor.proofs)
         runtime.run(auditor, auditor.interval_in_progress)
+
+
+def _replica_beside_the_leader(newest: Newest | None, directory: Directory) -> int | None:
+    """Returns the first at the leader's site. It is None in mid-clearing, and if there is only one site."""
+    sites = directory.sites
+    if not (newest and newest.log and newest.log.committed and len({*sites.values()}) > 1):
+        return None
+    site, replicas = sites.get(f"coordinator-{newest.end.holder}"), range(len(directory.addresses("auditor")))
+    return next((each for each in replicas if site and sites.get(f"auditor-{each}") == site), None)
 
 
 class _Upkeep:
@@ -76,7 +93,8 @@ class _Upkeep:
         self._auditor = auditor
         self._reading: Future[Newest | None] | None = None
         self._away = False
-        self._created_at: float | None = None
+        self.newest: Newest | None = None
+        """As it was last read here."""
 
     def look(self) -> None:
         if (self._reading is None or self._reading.done()) and not self._auditor.is_serving():
@@ -92,8 +110,8 @@ class _Upkeep:
                 log.warning("the log is unavailable: %s", error)
             self._away = True
             return None
-        if self._away or newest.created_at != self._created_at:
+        if self._away or not self.newest or newest.created_at != self.newest.created_at:
             log.info("using the log", extra={"fields": {"created_at": newest.created_at}})
         self._away = False
-        self._created_at = newest.created_at
+        self.newest = newest
         return newest

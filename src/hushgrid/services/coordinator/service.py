@@ -11,10 +11,12 @@ import msgspec
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.fleet import homes_needed
 from hushgrid.ledger.location import open_ledger
+from hushgrid.ledger.nearby_lead import drawing_the_lead
 from hushgrid.ledger.posts import Posts, note_an_upgrade
 from hushgrid.ledger.revocations import posting_revocations
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.phases import LeaderPhase
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.world import Node, World
 from hushgrid.services.console_process import console_beside
@@ -79,6 +81,8 @@ def serve(
                 store,
             )
             stack.enter_context(storing_times(config.ledger, signer, node.machine.stopwatch.recent.copy))
+            is_wanted = functools.partial(_wants_etcds_lead, node, signer.directory)
+            stack.enter_context(drawing_the_lead(config.ledger, config.number, config.timetable, is_wanted))
             fleet = runtime.membership.fleet
             listed = fleet.cell(0).hosts + _HOSTS_LISTED_A_CELL * len(fleet.cells)
             every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * listed)
@@ -95,6 +99,11 @@ def serve(
         if config.http is not None and config.source is not None:
             stack.enter_context(console_beside(runtime, config.source))
         runtime.run(node)
+
+
+def _wants_etcds_lead(coordinator: CoordinatorWithUnits, directory: Callable[[], Directory]) -> bool:
+    leader = coordinator.machine.leader
+    return bool(leader and leader.phase.now is LeaderPhase.WAITING and len({*directory().sites.values()}) > 1)
 
 
 def _check_head(timetable: Timetable, head: Record) -> None:
@@ -115,7 +124,7 @@ def _warn_of_unused_gossip() -> None:
 def _sites(directory: Directory) -> dict[str, object]:
     """A cell is at the site of its usual concentrator. One that the leader runs is at none."""
     assert directory.index
-    site_of = dict(directory.index.sites)
+    site_of = directory.sites
     places = {site: place for place, site in enumerate(sorted({*site_of.values()}))}
     sites = (site_of.get(f"concentrator-{row.concentrator}", "") for row in directory.index.cells)
     return {"sites": [*places], "cell_sites": [*map(places.get, sites)]}
