@@ -118,6 +118,16 @@ def test_one_replicas_own_trouble_does_not_end_the_request(reason):
     assert link.take(m.AuditStanding) == STANDING
 
 
+@pytest.mark.parametrize("reason", ["outside_its_time", "unproved"])
+def test_a_replica_that_may_be_a_moment_behind_is_soon_asked_again_alone(reason):
+    link = asking(0, 1)
+    link.receive(0, m.AuditRefusal(1, reason))
+    link.wait(0.0)
+    assert link.sent() == []
+    link.wait(FIRST_RESEND_S / 10)
+    assert link.sent() == [0]
+
+
 def test_a_replica_that_keeps_refusing_is_sent_the_directory_once_on_each_link():
     link = asking(0)
     for _ in range(2):

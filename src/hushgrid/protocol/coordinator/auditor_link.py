@@ -29,6 +29,9 @@ _MAY_PASS: tuple[m.AuditRefusalReason, ...] = (
 ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn", "unwitnessed")
 """The auditor serves another leader, or a record may exist that this one lacks."""
 _RENEWALS_COMPARED = 16
+_A_MOMENT_BEHIND: tuple[m.AuditRefusalReason, ...] = ("outside_its_time", "unproved")
+"""Its clock may be just short of the gate, or a worker just short of the last proof."""
+_LEAST_RETRY_S = 0.005
 _ADVICE: dict[str, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
@@ -66,6 +69,8 @@ class AuditorLink:
         self._reply: m.AuditReply | None = None
         self._asked_at = context.now()
         self._again = Resend()
+        self._retry_at = math.inf
+        """When to ask the preferred replica again, unless all are asked before that."""
         self._refusal: str | None = None
         """Of the latest request, unless it has since been granted."""
         self._unanswered = False
@@ -169,6 +174,9 @@ class AuditorLink:
             self._outage = began_at, self._context.now(), self.stale_reason
         if self._context.now() >= self._again.due_at:
             self._send(self.replicas)
+        elif self._context.now() >= self._retry_at:
+            self._retry_at = math.inf
+            self._context.send([Peer("auditor", self._preferred)], self._request)
 
     def spread_directory(self) -> None:
         """It may revoke a coordinator. Only between intervals: a replica opens no pass of an older one."""
@@ -200,6 +208,11 @@ class AuditorLink:
             another_may_vouch = reply.reason == "log_in_doubt" and self._membership.auditors > 1
             is_soon = self._waited_s() < timeouts.AUDITOR_ANSWERS_WITHIN_S
             another_may_have_them = reply.reason == "unproved" and len(self.replicas) > 1 and is_soon
+            if reply.reason in _A_MOMENT_BEHIND:
+                self._retry_at = self._context.now() + max(
+                    self._context.now() - self._asked_at, _LEAST_RETRY_S
+                )
+                self._context.wake_by(self._retry_at)
             if reply.reason in _MAY_PASS or another_may_vouch or another_may_have_them:
                 return
         else:
@@ -237,4 +250,5 @@ class AuditorLink:
     def _send(self, replicas: set[int]) -> None:
         assert self._request
         self._again.sent(self._context.now())
+        self._retry_at = math.inf
         self._context.send([Peer("auditor", replica) for replica in sorted(replicas)], self._request)
