@@ -38,7 +38,7 @@ class ClearingPhase(Enum):
     """In a large fleet: a quick pass over a tenth of the cells, which only places the window."""
     SUMMING = auto()
     SAVING = auto()
-    """The sealed totals, for a successor."""
+    """The sealed totals, for a successor. The first blurred opening goes beside that."""
     OPENING = auto()
     """Blurred, and then exactly if the window has the price."""
     COUNTERSIGNING = auto()
@@ -52,7 +52,7 @@ CLEARING_MOVES: Mapping[ClearingPhase, set[ClearingPhase]] = {
     ClearingPhase.RESUMING: {ClearingPhase.OPENING, *_A_PASS_IS_DUE, *_PASS_IS_OVER},
     ClearingPhase.LOOKING: {ClearingPhase.SUMMING},
     ClearingPhase.SUMMING: {ClearingPhase.SAVING, ClearingPhase.DECIDED},
-    ClearingPhase.SAVING: {ClearingPhase.OPENING},
+    ClearingPhase.SAVING: {ClearingPhase.OPENING, *_PASS_IS_OVER},
     ClearingPhase.OPENING: {ClearingPhase.COUNTERSIGNING, *_PASS_IS_OVER},
     ClearingPhase.COUNTERSIGNING: _PASS_IS_OVER,
     ClearingPhase.DECIDED: set(),

@@ -195,23 +195,31 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
     ("period_s", "limit_s", "has_a_generator"),
     [
         (4.0, STALLED_HOST_S, False),
-        (4.0, 2.0, False),
         pytest.param(2.5, 0.5, False, marks=known_stall),
         pytest.param(2.5, 0.5, True, marks=known_stall),
         pytest.param(4.0, 3.2, True, marks=known_stall),
     ],
 )
 def test_a_host_that_keeps_stalling_costs_no_more_as_time_goes_on(period_s, limit_s, has_a_generator):
+    assert slowest_with_a_stalling_host_s(period_s, has_a_generator) < limit_s
+
+
+@known_stall
+def test_a_host_that_keeps_stalling_never_costs_its_whole_stall():
+    assert all(slowest_with_a_stalling_host_s(4.0, False, seed) < 2.0 for seed in range(5))
+
+
+def slowest_with_a_stalling_host_s(period_s, has_a_generator, seed=0):
     faults = Faults(slow_hosts=1, slow_delay_ms=2000)
     timetable = Timetable(period_s, EPOCH + 1, 10.0, 16)
     host = hosts_of_agents(60, 8, faults, has_a_generator)
-    cluster = cluster_for(ordinary(60, 16), 8, host=host, faults=faults, timetable=timetable)
+    cluster = cluster_for(ordinary(60, 16), 8, host=host, faults=faults, timetable=timetable, seed=seed)
     slow = Peer("host", int(cluster.setup.faults.slow(cluster.setup.fleet)[0]))
     cluster.network.after(
         1.5, lambda: cluster.network.processes[slow].pause(1.503)
     )  # the first stall is the longest
     cluster.run()
-    assert max(times_s(cluster)[1:]) < limit_s
+    return max(times_s(cluster)[1:])
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ can be opened exactly. So all that can be checked is checked before that, nothin
 and a new leader carries on where the old one stopped.
 """
 
+import dataclasses
 import logging
 from collections.abc import Callable
 from typing import ClassVar
@@ -13,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.consensus.gossip import USUAL_FANOUT
+from hushgrid.market.controls import AtGate
 from hushgrid.market.search import Search
 from hushgrid.proof import false_rows
 from hushgrid.protocol import messages as m
@@ -100,6 +102,13 @@ class Clearing:
         next(self._work, None)
         return self.phase.now is ClearingPhase.DECIDED
 
+    def confirm(self, operator: AtGate) -> bool:
+        """Takes the controls as they were read after the gate. Returns False if it must begin again."""
+        before = self.gate.operator
+        self.gate = dataclasses.replace(self.gate, operator=operator, is_read_ahead=False)
+        has_the_same_generators = before.generators_out == operator.generators_out
+        return has_the_same_generators and before.lacks_its_price == operator.lacks_its_price
+
     def masses(self, record: Record) -> m.Masses | None:
         """Returns what the devices add up, for the interval's record."""
         if self._sealed is None:
@@ -149,12 +158,12 @@ class Clearing:
 
     def _resume(self) -> Work[ClearingPhase]:
         reading = self._context.do(ReadNotice("sealed_totals"))
-        yield from until(lambda: reading.done)
+        yield from until(lambda: reading.done and not self.gate.is_read_ahead)
         if reading.error and self._exact_pass:
             return ClearingPhase.CONSULTING  # nothing else can serve, so try until the deadline
         sealed = None if reading.error else SealedTotals.from_bytes(reading.result())
         if sealed and self._can_resume(sealed.announce):
-            self._sealed = sealed
+            self._take_up(sealed)
             self._resumed.add(sealed.announce.pass_id)
             self.summing.passes = max(self.summing.passes, sealed.announce.number)
             return ClearingPhase.OPENING
@@ -183,11 +192,20 @@ class Clearing:
     def _sum(self) -> Work[ClearingPhase]:
         if (sealed := (yield from self.summing.run(self._standing))) is None:
             return self._decide(Verdict(self.summing.reason))
-        self._sealed = replace(sealed, operator=self.gate.operator)
-        yield from until(self._surely_leads)
+        yield from until(lambda: self._surely_leads() and not self.gate.is_read_ahead)
+        self._take_up(replace(sealed, operator=self.gate.operator))
         return ClearingPhase.SAVING
 
     def _save(self) -> Work[ClearingPhase]:
+        """A blurred opening goes beside it, since a successor can do without those totals."""
+        saving = self._leave_the_totals()
+        next(saving)
+        if self._unsealing.begins_blurred:
+            yield from self._open_once()
+        yield from saving
+        return ClearingPhase.OPENING
+
+    def _leave_the_totals(self) -> Work[None]:
         """However slow the store is, since the record would have to wait behind this anyway.
 
         It gives up in the end, since a store that can't take so much may still take the record. But it then
@@ -198,22 +216,25 @@ class Clearing:
             saving = self._context.save(Post("sealed_totals", self._sealed.to_bytes()))
             yield from until(lambda: saving.done and self._surely_leads())  # noqa: B023
             if not saving.error and saving.result():
-                return ClearingPhase.OPENING
+                return
             self._resources.election.note_failure(is_needed=False)
         self.has_failed_to_save = True
         if self._awaits_the_store:
             yield from self._resources.election.insist_on("acted", self._cells.notice_of_acts() or b"")
-        return ClearingPhase.OPENING
 
     def _open(self) -> Work[ClearingPhase]:
-        assert self._sealed
-        self._unsealing = unsealing = Unsealing(self.gate.fleet, self._sealed, self._search, self._standing)
-        while request := unsealing.next_request(self._context.nonce()):
-            unsealing.enter(request, (yield from self._auditor.answer(request, m.Opening)))
-        if unsealing.finding():
+        while (yield from self._open_once()):
+            pass
+        if self._unsealing.finding():
             return ClearingPhase.COUNTERSIGNING
         self._search.move_window()
         return self._end_pass("price_missed")
+
+    def _open_once(self) -> Work[bool]:
+        """Returns whether there was anything to ask."""
+        if request := self._unsealing.next_request(self._context.nonce()):
+            self._unsealing.enter(request, (yield from self._auditor.answer(request, m.Opening)))
+        return request is not None
 
     def _countersign(self) -> Work[ClearingPhase]:
         unsealing, nonce = self._unsealing, self._context.nonce
@@ -297,6 +318,10 @@ class Clearing:
     def _exact_pass(self) -> int | None:
         """As the auditor last said."""
         return next((each.pass_number for each in self._standing.openings if each.exact), None)
+
+    def _take_up(self, sealed: SealedTotals) -> None:
+        self._sealed = sealed
+        self._unsealing = Unsealing(self.gate.fleet, sealed, self._search, self._standing)
 
     def _look_or_sum(self) -> ClearingPhase:
         """A look comes only before this leader's first pass, and only if nobody has placed the window."""

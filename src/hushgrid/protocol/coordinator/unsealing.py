@@ -56,6 +56,10 @@ class Unsealing:
         """It is made once the blurred totals are in."""
         return self._search.crossing()
 
+    @property
+    def begins_blurred(self) -> bool:
+        return not (self._repeats or self._search.is_proven)
+
     def next_request(self, nonce: int) -> m.AskOpening | None:
         """It stops if a row has changed in memory, since the auditor lets no misled search go back."""
         if [*map(zlib.crc32, self.sealed.rows)] != self._checksums:

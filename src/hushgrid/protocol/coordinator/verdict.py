@@ -30,6 +30,8 @@ class Gate:
     inherited: bool
     """It is this leader's first, so an earlier one may have begun it."""
     operator: AtGate
+    is_read_ahead: bool = False
+    """The controls were read before the gate, so no pass may be opened and no record made with them."""
     running: Announce | None = None
     """The pass that most cells were running for an earlier leader."""
 
