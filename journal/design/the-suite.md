@@ -28,6 +28,27 @@ But the tests that start processes take only 5,100 s. The other 7,900 s are near
 The second pool keeps a file on one worker, so that its fixtures are built once, and starts the longest files first.
 No test's workload, limits or seeds changed.
 
+## Back under 20 minutes
+
+At d5361bbe a run took 1,326 s on 32 cores. The tests with processes ended after 965 s. The others used 11,200 s of CPU, and ran on for over four minutes with half of the machine idle.
+No test was large: the dearest file took 6% of them. So we sampled all workers with py-spy, and timed each kind of simulated event in two random samples of tests.
+
+| where it went | share | change | gain by itself |
+|---|---|---|---|
+| Compiling the sources in every process, since the machine sets `PYTHONDONTWRITEBYTECODE` | | `make install` compiles them | A host's imports take 0.29 s for 0.54 |
+| 73 pinned seeds | 7% | [14 stay](../tests-replaced/pinned-seeds.md) | 71% of their time |
+| Sums on the curve that a neighbour or an earlier replay had already made | 7.5% of one sample | The simulator remembers them | About that share |
+| Full collections of garbage, each 0.1 s over 11,000 collected cases | 2 to 4% | `gc.freeze` after collection | About that share |
+| Each console describing its API as it starts | 3% | It does so when asked | About that share, and a quicker start |
+| NumPy on the clocks of one to three cells, 40 times a simulated second | 3% | Plain Python | Most of that |
+| Lint before the tests | | Beside them | Its time |
+| Idle cores at the end | | 15 workers for 13. Sixteen, with ten for processes, had overloaded the machine | |
+
+Five stories drew the same numbers and events before and after, so no seed changed.
+
+**Left.** A quarter of the simulator's time is a leader's idle ticks, 20 a second at 0.3 ms, with no function over 3%. A slower tick between gates would gain most of it,
+but changes the product's timing, and was not built. Openings and batches of proofs have random weights, so they can't be remembered.
+
 ## The quick tier
 
 Leaving out the tests that start processes is not enough, since the rest take over two hours. Most of that is in tests with dozens

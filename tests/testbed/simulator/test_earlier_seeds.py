@@ -1,4 +1,4 @@
-"""Seeds that once failed, more of the first seeds, and stories whose intervals run back to back."""
+"""Seeds that reach lines which the first do not, more of the first, and stories that run back to back."""
 
 import dataclasses
 
@@ -13,17 +13,18 @@ from hushgrid_testbed.simulator.stories import draw_story
 
 pytestmark = pytest.mark.slow
 
-ONCE_FAILED = {
-    *(60, 161, 261, 281, 320, 413, 482, 531, 740, 847, 2864, 3314, 6792, 9112, 11341, 27669, 26, 77, 1352),
-    *(30359, 31748, 40660, 43105, 43262, 44804, 60102, 82220, 90699, 91680, 91799),
-    *(108, 797, 861, 1648, 1921, 1956, 2179, 2243, 2385, 2738, 3040, 3343, 4063, 4172, 4514, 4928),
-    *(3267, 20201, 100498, 101489, 104336, 91017, 91548, 100197, 503534),
-}
+FAR_REACHING = [
+    *((seed, False) for seed in (1352, 2864, 3314, 30359, 31748, 101489, 300684, 94000082, 94000249)),
+    *((seed, True) for seed in (301307, 62000163, 62000219, 62000514, 94100187)),
+]
+"""None pins a fault, so add no more: see journal/tests-replaced/pinned-seeds.md."""
 
 
-@pytest.mark.parametrize("seed", sorted({*ONCE_FAILED, *range(60, 76)}))
-def test_every_promise_is_kept(seed):
-    assert play(draw_story(seed)).findings == [], f"hushgrid simulate --seed {seed}"
+@pytest.mark.parametrize(("seed", "cells"), [*FAR_REACHING, *((seed, False) for seed in range(60, 76))])
+def test_every_promise_is_kept(seed, cells):
+    played = play(draw_story(seed, cells=cells))
+    assert played.findings == [], f"hushgrid simulate --plain --seed {seed}{' --cells' * cells}"
+    assert played.struck
 
 
 @pytest.mark.parametrize("seed", range(12))
