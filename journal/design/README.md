@@ -9,6 +9,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 |---|---|---|
 | [One prepared pass, whose total is proved](prepared-pass.md) | Seeds before the gate, three messages after it, and one equation that proves the total | |
 | [The look](the-look.md) | A blurred pass over a tenth of the cells places the window, so the fleet is summed once | |
+| [Fleets on large hosts](large-hosts.md) | One pass sums the whole grid, so a host that stalls is waited for once | |
 | [Lasting seeds, and the plan before the gate](lasting-seeds.md) | One `Prepare` and one `Ready` a home, with no new protocol | |
 | [Counted rounds](counted-rounds.md) | One rule for when a host is absent, and trees of one level | |
 | [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | in part, by [counted-rounds.md](counted-rounds.md) |

@@ -29,9 +29,9 @@ FLEETS = {
 at_the_blurs_extremes = pytest.mark.parametrize("blur", [-1, 0, 1])
 
 
-def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_BLURRED, swing=1, fall_kw=0.0):
+def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_BLURRED, swing=1, **more):
     """The answer, and each ladder's length. Blurs are `blur` times the largest, times `swing` each pass."""
-    search, lengths = Search(LIMITS, homes, last_price, fall_kw), []
+    search, lengths = Search(LIMITS, homes, last_price, **more), []
     while True:
         probes = search.ladder(left)
         assert np.isin(probes, GRID).all()
@@ -42,7 +42,7 @@ def find(homes, last_price, total_kw: Callable[[float], float], blur, left=MAX_B
             assert left >= 0 and len({*prices} & {*probes}) == len(prices)
             for price in prices:
                 search.opened_blurred(price, total_kw(price) + blur * swing ** len(lengths) * blur_kw(homes))
-        if search.is_proven:
+        if search.has_the_price:
             break
         search.move_window()
     crossing = search.crossing()
@@ -62,6 +62,16 @@ def test_a_jump_is_found_in_two_short_passes(homes, shape, blur):
         assert abs(found.price - price) <= price_tolerance(price)
         assert len(lengths) <= 2
         assert max(lengths) <= FLEETS[homes]
+
+
+@at_the_blurs_extremes
+@pytest.mark.parametrize("shape", [np.positive, np.sign], ids=["ramp", "step"])
+@pytest.mark.parametrize(("hosts", "ladders"), [(32, 1), (1000, 2)])
+def test_only_a_fleet_on_large_hosts_sums_the_whole_grid_and_never_twice(hosts, ladders, shape, blur):
+    for price in (each for each in PRICES if each != 68.0):
+        found, lengths = find(400_000, 68.0, lambda at, p=price: 1e6 * shape(p - at), blur, hosts=hosts)
+        assert abs(found.price - price) <= price_tolerance(price)
+        assert [length == len(GRID) for length in lengths] == [ladders == 1] * ladders
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a window must be wider than the blur")

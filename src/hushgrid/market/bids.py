@@ -18,6 +18,7 @@ from hushgrid.market.device_names import shared_names
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Limits, among, distinct
 
 _CELLS_AT_ONCE = 1 << 16  # keeps the rows-by-probes temporaries in cache
+_PROBES_AT_ONCE = 128
 _FEW_AGENTS = 8  # on a host with no more, one home could be told from the time that the host takes
 MAX_ROWS = 1024  # of one agent. Each is worked out at every probe, while its whole host waits
 ROUNDING_KW = 1e-6  # rows that add up to exactly a rating may come out a hair above it
@@ -161,18 +162,25 @@ class Bids:
     def net_kw(self, probes: Floats, limits: Limits) -> Floats:
         """Returns the net power of all the rows together, at each of the ascending `probes`.
 
-        For many agents it skips the rows that are level over the probes. For a few it works out every row,
-        or the time that it takes would show at which prices they respond.
+        For many agents it skips the rows that are level over each few probes. For a few it works out every
+        row, or the time that it takes would show at which prices they respond.
         """
-        level_kw, moving = self.p_max_kw, self
-        if len(distinct(self.agent)[0]) > _FEW_AGENTS:
-            below = self.price_hi < min(max(probes[0], limits[0]), limits[1])
-            above = self.price_lo > max(probes[-1], limits[0])
-            level_kw = np.where(below, self.p_min_kw, self.p_max_kw)
+        if len(distinct(self.agent)[0]) <= _FEW_AGENTS:
+            return self._less_the_drops(self.p_max_kw, probes, limits)
+        parts_kw = []
+        for some in np.split(probes, range(_PROBES_AT_ONCE, len(probes), _PROBES_AT_ONCE)):
+            below = self.price_hi < min(max(some[0], limits[0]), limits[1])
+            above = self.price_lo > max(some[-1], limits[0])
             moving = self.select(~(below | above | (self.p_max_kw <= self.p_min_kw)))
-        step = max(1, _CELLS_AT_ONCE // max(1, len(moving.agent)))
+            parts_kw.append(
+                moving._less_the_drops(np.where(below, self.p_min_kw, self.p_max_kw), some, limits)
+            )
+        return np.concatenate(parts_kw)
+
+    def _less_the_drops(self, level_kw: Floats, probes: Floats, limits: Limits) -> Floats:
+        step = max(1, _CELLS_AT_ONCE // max(1, len(self.agent)))
         drops_kw = [
-            np.einsum("pr->p", moving._drop_kw(probes[first : first + step], limits))
+            np.einsum("pr->p", self._drop_kw(probes[first : first + step], limits))
             for first in range(0, len(probes), step)
         ]
         net_kw: Floats = np.add.reduce(level_kw) - np.concatenate(drops_kw)

@@ -6,6 +6,9 @@ totals at the window's two ends prove that supply meets demand inside it. If the
 the coarse probes place the next pass's window. That one will hardly miss, so its coarse probes thin out with
 their distance from it. In a large fleet a `look` places the first window in the same way.
 
+A pass costs by the host, and not by the home. So the ladder of a large fleet on few hosts is the whole grid,
+and a window that misses costs it only more blurred totals.
+
 Places and distances are in *cells*: positions in the grid.
 journal/design/one-exact-set.md measures each width.
 """
@@ -28,6 +31,8 @@ one or two such gaps, so it is no longer than the first ladder, and needs no mor
 _LEAST_REACH = 8
 _REACH_A_KW = 400  # cells on each side of the last price, for each kW of blur a home
 _FEWEST_HOMES_FOR_A_WINDOW = 1000  # in a smaller fleet, the blur is most of all that can respond
+_GRID_FROM_HOMES, _GRID_FROM_HOMES_A_HOST = 25_000, 500
+"""A fleet with both sums the whole grid. See journal/design/large-hosts.md."""
 _MARGIN = 4.0  # blurs: one for this reading, and the rest for the next pass's proof and for churn
 _OPENINGS_FOR_A_PROOF = 2
 _OPENINGS_AT_ONCE = 2  # after a miss. Each request is a round trip
@@ -88,6 +93,7 @@ class Search:
         fall_kw: float = 0.0,
         last_kw: float = 0.0,
         connection: GridBid | None = None,
+        hosts: float = math.inf,
     ) -> None:
         """`homes` are those enrolled. `fall_kw` is how far the last record's two totals differ, or zero.
 
@@ -97,6 +103,7 @@ class Search:
         self._grid = price_grid(limits)
         self._end = len(self._grid) - 1
         self._blur_kw = blur_kw(homes)
+        self._sums_the_grid = homes >= max(_GRID_FROM_HOMES, _GRID_FROM_HOMES_A_HOST * hosts)
         guess = connection.wholesale_price if connection and last_price is None else last_price or 0.0
         self.likeliest = min(int(np.searchsorted(self._grid, guess)), self._end)
         self._kw_a_cell = fall_kw or _KW_A_HOME_A_CELL * homes
@@ -144,7 +151,7 @@ class Search:
         return self._ladder()
 
     def _ladder(self) -> Floats:
-        low, high = self.window
+        low, high = (0, self._end) if self._sums_the_grid else self.window
         coarse = np.arange(0, self._end, self.coarse_cells)
         if self.has_moved:
             below, above = coarse[coarse < low][::-1], coarse[coarse > high]
@@ -158,6 +165,7 @@ class Search:
         """A pass with this window and ladder is about to be opened. Its totals are right to `bound_kw`."""
         cells = np.searchsorted(self._grid, probes)
         self.window = window
+        self._has_every_price = len(probes) == len(self._grid)
         self._coarse = cells[
             (cells <= window.low) | (cells >= window.high) | (cells % self.coarse_cells == 0)
         ]
@@ -170,6 +178,11 @@ class Search:
     def is_proven(self) -> bool:
         """Whether supply surely meets demand inside the window."""
         return not self._unproven_ends()
+
+    @property
+    def has_the_price(self) -> bool:
+        """Whether the ladder surely has it, and so may be opened exactly."""
+        return self._has_every_price or self.is_proven
 
     def next_blurred(self, blurred_left: int) -> list[float]:
         """Returns the prices of the next request: none once the window is proven, or no more can be learnt.
@@ -207,7 +220,8 @@ class Search:
 
     def crossing(self) -> Crossing:
         """For opening exactly that part of the window which the blurred totals leave in doubt."""
-        low, high = np.clip(self._blurred.window(self._blur_kw + self._bound_kw), *self.window).tolist()
+        within = self.window if self.is_proven or not self._has_every_price else (0, self._end)
+        low, high = np.clip(self._blurred.window(self._blur_kw + self._bound_kw), *within).tolist()
         self._aim(self._blurred, self._blur_kw, Window(low, high))
         return Crossing(
             self._grid[low : high + 1],

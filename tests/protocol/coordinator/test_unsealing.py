@@ -72,6 +72,22 @@ def test_the_price_is_found_wherever_it_moves_between_passes_and_a_successor_rep
     assert (finding.price_lo, finding.price_hi) == (GRID[crossing_at - 1], GRID[crossing_at])
 
 
+@pytest.mark.parametrize("dies_after", [3, 9, 12])
+@pytest.mark.parametrize(
+    ("crossing_at", "slope"), [(1, 1000.0), (1003, 1000.0), (len(GRID) - 2, 1000.0), (300, 5.0)]
+)
+def test_a_fleet_on_large_hosts_is_summed_once_wherever_the_price_has_gone(crossing_at, slope, dies_after):
+    auditor, (search, successors) = (
+        Replica(FLEET),
+        (Search(LIMITS, 25_000, GRID[1000], hosts=50) for _ in "12"),
+    )
+    sealed = summed(auditor, search, 1, crossing_at, slope)
+    first, _ = unseal(auditor, sealed, search, dies_after)
+    second, finding = unseal(auditor, sealed, successors)
+    assert second[: len(first)] == first
+    assert (finding.price_lo, finding.price_hi) == (GRID[crossing_at - 1], GRID[crossing_at])
+
+
 def test_a_successor_finishes_the_exact_pass_although_its_own_directory_means_a_larger_blur():
     auditor, search = Replica(FLEET), new_search()
     kw_a_cell = 2.1 * blur_kw(HOMES) / (1000 - search.window.low)

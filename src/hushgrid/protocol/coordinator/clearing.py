@@ -373,4 +373,4 @@ def _search_after(gate: Gate) -> Search:
     fleet, last = gate.fleet, gate.previous
     fall_kw = last.bracket.fall_kw if last and last.bracket else 0.0
     known = (last.price, fall_kw, last.homes_kw + sum(last.generators.values())) if last else (None, 0.0, 0.0)
-    return Search(fleet.limits, fleet.home_count, *known, gate.operator.bid)
+    return Search(fleet.limits, fleet.home_count, *known, gate.operator.bid, fleet.carrying_count)

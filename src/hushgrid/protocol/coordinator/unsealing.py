@@ -155,9 +155,11 @@ class Unsealing:
 
     def _new_prices(self) -> list[float]:
         """After an exact opening it needs no proof, since a successor's blur may differ."""
-        self._is_exact |= self._search.is_proven
         if not self._is_exact:
-            return self._search.next_blurred(self._left(exact=False))
+            prices = self._search.next_blurred(self._left(exact=False))
+            if prices or not self._search.has_the_price:
+                return prices
+            self._is_exact = True
         price = self._crossing.next_price(self._left(exact=True), self._fixed_search_from)
         return [] if price is None else [price]
 
