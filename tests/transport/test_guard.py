@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.transport.guard import Trial
 from hushgrid.fleet.broker_access import QUEUE_GROUPS
-from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Reading, Totals
+from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Reading, order_due
 
 HOME = Reading(connection=1, user="home", host=7, agents=1)
 
@@ -90,21 +90,22 @@ def test_a_guard_that_was_paused_blames_no_home_whose_line_drops_each_connection
 
 
 @pytest.mark.parametrize(
-    ("since", "is_quiet"),
+    ("since", "connections", "order"),
     [
-        (Totals(1.0, 4000, 10**6, 10**6), True),
-        (Totals(1.0, 6000, 10**6, 10**6), False),
-        (Totals(1.0, 100, 100 << 18, 0), False),
-        (Totals(1.0, 100, 0, 4 << 20), False),
-        (Totals(60.0, 100_000, 0, 0), False),
-        (Totals(-1.0, 0, 0, 0), False),
-        (Totals(1.0, -500, 0, 0), False),
+        ((20_000, 10**7, 10**7), 20, None),
+        ((30_000, 10**7, 10**7), 20, "msgs_from"),
+        ((30_000, 10**9, 10**7), 20, "bytes_from"),
+        ((100, 0, 17 << 20), 20, "pending"),
+        ((40_000, 5 * 10**7, 5 * 10**7), 5000, None),
+        ((60_000, 5 * 10**7, 5 * 10**7), 5000, "msgs_from"),
+        ((-(10**7), 0, 0), 20, "msgs_from"),
     ],
-    ids=["little", "messages", "bytes", "unread", "long ago", "clock set back", "restarted"],
+    ids=["little", "messages", "bytes", "unread", "a clearing", "more than a clearing", "restarted"],
 )
-def test_a_server_is_quiet_only_if_no_one_home_can_be_over_a_limit(since, is_quiet):
-    before = Totals(1e9, 10**7, 10**10, 10**10)
-    assert Totals(*map(sum, zip(before, since, strict=True))).is_quiet_since(before) == is_quiet
+def test_a_server_is_listed_by_the_total_that_has_grown_too_much(since, connections, order):
+    before = {"msgs_from": 10**7, "bytes_from": 10**10, "pending": 10**10}
+    totals = {name: before[name] + more for name, more in zip(before, since, strict=True)}
+    assert order_due(totals, before, connections) == order
 
 
 def test_a_home_that_does_not_read_loses_that_connection_and_is_not_blamed():

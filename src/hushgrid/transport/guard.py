@@ -5,8 +5,8 @@ each connection, and says on request which have sent most. So the guard keeps a 
 and has the server revoke one whose debt passes its limit. That takes no restart, and holds at this server
 alone. The limits grow with the agents that the token names, and are far lower for an invitation's token.
 
-That list costs the server a visit to every connection. So while all its clients together keep within one
-home's limits, the guard asks for it only often enough that no reading is too old to count in full.
+That list costs the server a visit to every connection. So the guard asks for it only as the server's totals
+grow. In between it reads the last lists' connections one by one, so that their next burst counts in full.
 
 A host that does not read may be the victim of a flood, and one with many connections may be on a bad line.
 So those only lose a connection, and can dial again at once.
@@ -79,8 +79,13 @@ _BEYOND_ALL = 1 << 30
 _LOOK_EVERY_S = 0.25
 _LOOK_EVERY_S_A_CONNECTION = 1e-4  # of which the server needs about a twentieth to answer
 _LIST_LOST_AFTER_S = 10.0
-_ORDERS = ("msgs_from", "bytes_from", "pending")
-_QUIET_LIST_EVERY_S = _LIMIT_S / len(_ORDERS) - 2 * _LOOK_EVERY_S
+_READ_EVERY_S = _LIMIT_S / 2
+_ORDERS = {
+    "msgs_from": (_MESSAGES_A_SECOND * _LIMIT_S, 10),
+    "bytes_from": (_MESSAGES_A_SECOND * _LIMIT_S * _BYTES_AS_A_MESSAGE, 10 * _BYTES_AS_A_MESSAGE),
+    "pending": (_MOST_UNREAD_BYTES, 4 * _BYTES_AS_A_MESSAGE),
+}
+"""By a list's order: the limit of one home, and about what a connection adds to that total in a clearing."""
 _REPLIES = "guard"
 
 log = logging.getLogger(__name__)
@@ -164,20 +169,16 @@ class Debts:
             yield from list(account.connections)
 
 
-class Totals(NamedTuple):
-    """What a server has carried since it started."""
+def order_due(totals: dict[str, int], when_listed: dict[str, int], connections: int) -> str | None:
+    """Returns the order whose total has grown most since its last list, if that is worth another.
 
-    at: float = 0.0
-    messages_in: int = 0
-    bytes_in: int = 0
-    bytes_out: int = 0
-
-    def is_quiet_since(self, before: "Totals") -> bool:
-        """Returns whether no home can have run up a debt meanwhile, or soon have too much unread."""
-        seconds, messages, bytes_in, bytes_out = (now - then for now, then in zip(self, before, strict=True))
-        sent = messages + bytes_in / _BYTES_AS_A_MESSAGE
-        is_slow = 0 <= sent <= _MESSAGES_A_SECOND * seconds and seconds <= _LIMIT_S
-        return is_slow and bytes_out <= _MOST_UNREAD_BYTES * seconds / _LIMIT_S
+    It is once a single home could be over its limit, and a large server has carried as much as a clearing.
+    """
+    grown = {
+        order: abs(totals[order] - when_listed.get(order, 0)) / max(limit, usual * connections)
+        for order, (limit, usual) in _ORDERS.items()
+    }
+    return max(grown, key=grown.__getitem__) if max(grown.values()) >= 1 else None
 
 
 class Guard:
@@ -228,8 +229,12 @@ class Guard:
         self._ask_again_at = 0.0
         """While a list is awaited. More of them would only hold up a revocation."""
         self._orders = itertools.cycle(_ORDERS)
-        self._listed_at = 0.0
-        self._totals = Totals()
+        self._order = ""
+        """Of the last list that it asked for."""
+        self._totals_when_listed: dict[str, int] = {}
+        self._busiest: dict[str, list[int]] = {}
+        """Both are by order."""
+        self._read_at = 0.0
         self._awaits_totals = False
         self._invited: set[int] = set()
         """The connections of invitations, whose limits are too low to show in the totals."""
@@ -280,7 +285,7 @@ class Guard:
         if "data" in said:
             closing.update(self._hear_list(said["data"], now))
         if "statsz" in said:
-            self._hear_totals(said["statsz"], now)
+            self._hear_totals(said["statsz"])
         self._close(closing)
 
     def _hear_coordinator(self, subject: bytes, payload: bytes) -> None:
@@ -330,6 +335,7 @@ class Guard:
     def _hear_list(self, listed: dict[str, Any], now: float) -> Iterator[int]:
         if listed.get("limit") == _BUSIEST:
             self._connections, self._ask_again_at = listed["total"], 0.0
+            self._busiest[self._order] = [each["cid"] for each in listed.get("connections", [])]
         if listed.get("limit") == _NAMED_AT_ONCE and (end := min(listed["offset"], listed["total"])):
             # It goes from the newest to the oldest, so that none is skipped when others close meanwhile.
             self._list(offset=max(0, end - _NAMED_AT_ONCE), limit=_NAMED_AT_ONCE, auth=True)
@@ -341,31 +347,39 @@ class Guard:
                 sizes = {"sent_bytes": each["in_bytes"], "unread_bytes": each["pending_bytes"]}
                 yield from self._debts.read(reading._replace(messages=each["in_msgs"], **sizes), now)
 
-    def _hear_totals(self, stats: dict[str, Any], now: float) -> None:
-        totals = Totals(now, stats["received"]["msgs"], stats["received"]["bytes"], stats["sent"]["bytes"])
-        if not totals.is_quiet_since(self._totals):
-            self._list_the_busiest()
-        self._totals, self._awaits_totals = totals, False
+    def _hear_totals(self, stats: dict[str, Any]) -> None:
+        self._connections, self._awaits_totals = stats["connections"], False
+        carried = stats["received"]["msgs"], stats["received"]["bytes"], stats["sent"]["bytes"]
+        totals = dict(zip(_ORDERS, carried, strict=True))
+        order = order_due(totals, self._totals_when_listed, self._connections)
+        if order and self._list_the_busiest(order):
+            self._totals_when_listed[order] = totals[order]
 
     def _list(self, **wanted: Any) -> None:
         self._ask_this_server("CONNZ", wanted)
 
-    def _list_the_busiest(self) -> None:
-        if (now := time.monotonic()) >= self._ask_again_at:
-            self._listed_at, self._ask_again_at = now, now + _LIST_LOST_AFTER_S
-            self._list(sort=next(self._orders), limit=_BUSIEST)
+    def _list_the_busiest(self, order: str) -> bool:
+        """Returns False, and does nothing, while another list is awaited."""
+        if is_free := (now := time.monotonic()) >= self._ask_again_at:
+            self._order, self._ask_again_at = order, now + _LIST_LOST_AFTER_S
+            self._list(sort=order, limit=_BUSIEST)
+        return is_free
 
     def _ask_this_server(self, topic: str, wanted: dict[str, Any]) -> None:
         self._ask(f"$SYS.REQ.SERVER.PING.{topic}", wanted | {"server_name": self._name, "exact_match": True})
 
     def _look_for_floods(self) -> None:
         """A server that has not given its totals since the last look may be flooded."""
-        if self._awaits_totals or self._invited or time.monotonic() >= self._listed_at + _QUIET_LIST_EVERY_S:
-            self._list_the_busiest()
+        if self._awaits_totals or self._invited:
+            self._list_the_busiest(next(self._orders))
             self._awaits_totals = False
-        else:
-            self._ask_this_server("STATSZ", {})
-            self._awaits_totals = True
+            return
+        self._ask_this_server("STATSZ", {})
+        self._awaits_totals = True
+        if (now := time.monotonic()) >= self._read_at + _READ_EVERY_S:
+            self._read_at = now
+            for connection in filter(self._whose.get, set[int]().union(*self._busiest.values())):
+                self._list(cid=connection)
 
     def _look(self) -> None:
         if self._system.up:
