@@ -189,7 +189,6 @@ class Cell:
             ready={home.number: m.Ready(0, 0, {}, {}, 0.0, 1.5 * home.is_slow) for home in homes},
             hosts={*plan.roles},
             plan=plan,
-            seed_hashes={},
             extra_trips_s=trips_s,
             allowed_trips_s=trips_s,
             pace=Pace(1.0, 60.0, HOMES * terms.cells),

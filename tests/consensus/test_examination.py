@@ -18,7 +18,7 @@ lies = st.dictionaries(st.integers(0, HOMES - 1), st.sampled_from(["more", "less
 
 
 def examination_of(cell, tally):
-    return Examination(tally, CONTEXT, {number: hash_of(edge.seed) for number, edge in cell.edges.items()})
+    return Examination(tally, CONTEXT, lambda edge: hash_of(cell.edges[edge].seed))
 
 
 def true_claims(cell):

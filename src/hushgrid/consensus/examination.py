@@ -5,7 +5,7 @@ it was given. Each check on a host uses only what that host has sent or signed, 
 If all the checks pass, the sum of the rows is true.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from hushgrid.consensus.masks import SecretEdge, edge_number, ends_of, hash_of
 from hushgrid.consensus.tally import Tally
@@ -17,12 +17,12 @@ Given = Mapping[int, tuple[frozenset[int], Row]]
 
 
 class Examination:
-    def __init__(self, tally: Tally, context: Context, seed_hashes: Mapping[int, bytes]) -> None:
-        """`seed_hashes` are by edge, as both its ends gave them before the pass."""
+    def __init__(self, tally: Tally, context: Context, seed_hash: Callable[[int], bytes]) -> None:
+        """`seed_hash` gives that of an edge, as both its ends gave it before the pass."""
         tally.give_up_trees()
         self._tally = tally
         self._context = context
-        self._seed_hashes = seed_hashes
+        self._seed_hash = seed_hash
         self._claims: dict[int, Mapping[int, Commitment]] = {}
         """By host and edge."""
         self._given: dict[int, Given] = {}
@@ -71,7 +71,7 @@ class Examination:
     def take_seed(self, host: int, edge: int, seed: bytes) -> None:
         if edge not in self._disputed or host not in ends_of(edge):
             return
-        if hash_of(seed) != self._seed_hashes[edge]:
+        if hash_of(seed) != self._seed_hash(edge):
             self._liars.add(host)
             return
         self._disputed.remove(edge)

@@ -29,26 +29,24 @@ class Members(msgspec.Struct, frozen=True):
 
     homes: Member | None
     generators: list[Member]
-
-    @property
-    def all(self) -> list[Member]:
-        return [self.homes, *self.generators] if self.homes else self.generators
+    all: list[Member]
+    """The homes come first."""
 
 
 def members_of(fleet: Fleet, host: int, exchange_key: bytes, down: bytes = b"") -> Members:
     """Returns a host's members, without the agents in the bitmap `down`. A host with no key has none."""
-    known = {} if down else _whole.setdefault(fleet, {})
-    if (host, exchange_key) not in known:
+    known = {} if down else _whole.get(fleet) or _whole.setdefault(fleet, {})
+    if (members := known.get((host, exchange_key))) is None:
         if (key := _key_of(exchange_key)) is None:
-            return Members(None, [])
+            return Members(None, [], [])
         agents = fleet.agents_of(host)
         agents = agents[~from_bitmap(down, len(agents))]
-        homes, generators = agents[~fleet.generator[agents]], agents[fleet.generator[agents]]
-        known[host, exchange_key] = Members(
-            _member(fleet, homes, key) if len(homes) else None,
-            [_member(fleet, alone, key) for alone in generators[:, None]],
-        )
-    return known[host, exchange_key]
+        own = agents[~fleet.generator[agents]]
+        homes = _member(fleet, own, key) if len(own) else None
+        generators = [_member(fleet, alone, key) for alone in agents[fleet.generator[agents], None]]
+        members = Members(homes, generators, [homes, *generators] if homes else generators)
+        known[host, exchange_key] = members
+    return members
 
 
 def seal_of(context: Context, fleet: Fleet, member: Member, seal_key: bytes, salt: bytes = b"") -> Row:

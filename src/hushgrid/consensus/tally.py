@@ -146,21 +146,22 @@ class Tally:
 
         An island leaves whole, and shows no key. Otherwise those that stayed would unmask the others.
         """
-        groups = []
+        groups, mainland = [], set[int]()
         while near:
-            groups.append(self._group_of(min(near)))
-            near -= groups[-1]
+            groups.append(group := self._group_of(min(near), mainland))
+            mainland = group if len(group) > _LARGEST_ISLAND else mainland
+            near -= group
         islands = [each for each in groups if len(each) <= _LARGEST_ISLAND and self._in_need(each)]
         if islands and all(len(each) <= _LARGEST_ISLAND for each in groups):
             islands.remove(max(islands, key=self._in_need))
         return set().union(*islands)
 
-    def _group_of(self, host: int) -> set[int]:
+    def _group_of(self, host: int, mainland: set[int]) -> set[int]:
         """Returns the hosts that edges join it to, or enough of them to show that they are no island."""
         group, unvisited = {host}, [host]
         while unvisited and len(group) <= _LARGEST_ISLAND:
             new = self._neighbours(unvisited.pop()) - group
-            group |= new
+            group |= new if new.isdisjoint(mainland) else new | mainland
             unvisited += new
         return group
 

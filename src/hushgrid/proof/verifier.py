@@ -36,8 +36,8 @@ def verify(context: Context, proofs: Proofs) -> Verdict:
 def verify_all(context: Context, proofs: Proofs) -> dict[int, Commitment] | None:
     """Returns the inputs' commitments if every proof is true, and otherwise None.
 
-    This is for the auditor, which gets only proofs that have passed. It never searches for a false one, so a
-    concentrator can't make it slow. A member that is in the batch twice raises `Rejected`.
+    This is for the auditor, which leaves the search for a false proof to the cell. So a concentrator can't
+    make it slow. A member that is in the batch twice raises `Rejected`.
     """
     proofs = _copied(proofs)
     return _inputs(proofs) if all(batch.holds() for batch in _batches(context, proofs)) else None

@@ -56,7 +56,7 @@ class Homes:
 
 
 class MadeProofs(ProofBook):
-    """The proofs of one pass. They go to the auditor in a real cell's batches, but unchecked."""
+    """The proofs of one pass. They go to the auditor in a real cell's batches, and are never checked."""
 
     def make(
         self, kinds: list[Alike], bid_kw: Callable[[int], Floats], present: Flags, are_trusted: bool = False
@@ -71,21 +71,15 @@ class MadeProofs(ProofBook):
                 rows.append(given.row)
                 inputs.append(given.inputs)
                 for home, bid in zip(homes, given.bids, strict=True):
-                    self._bids[home.host] = bid
-                    self._unchecked.append(home.host)
-                    self._unchecked_bytes += len(bid.proofs[0])
+                    self._keep(home.host, bid)
                     if self.has_a_batch:
-                        self._send_the_batch()
+                        self._unchecked.clear()
                         yield None
-        self._send_the_batch()
+        self._send_the_unsent()
         row, point = Row.sum(self.context.probes, rows), Commitment.sum(inputs)
         yield m.CellTotal(
             to_bitmap(present), [row.data], [point.data], False, len(hosts), len(hosts), self.plan
         )
-
-    def _send_the_batch(self) -> None:
-        self._send(self._replicas, self._unchecked)
-        self._unchecked, self._unchecked_bytes = [], 0
 
 
 class StandInCell(Cell):

@@ -6,11 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market.price_grid import price_grid
 from hushgrid.proof import UNITS_PER_KW, Commitment, Row, commit, prove
+from hushgrid.proof.transcript import proof_bytes
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell import proof_book
 from hushgrid.protocol.coordinator.cells import Cells
 from tests.protocol.lies.support import claiming, flipped, lie, only, trust_every_proof, with_more
-from tests.protocol.street import A_HOME, AUDITOR, GENERATORS, HOMES, Street
+from tests.protocol.street import A_HOME, AUDITOR, GENERATORS, HOMES, NARROW_LIMITS, Street
 
 LIAR = Peer("concentrator", 1)
 ITS_HOSTS = {*range(GENERATORS + 1, GENERATORS + HOMES, 2)}
@@ -83,6 +86,13 @@ def test_one_that_lets_a_members_false_proof_through_does_not_get_it_counted(mon
     street = Street("cells", prover=only({A_HOME}, claiming(1.01)))
     assert street.outcome(*ITS_HOSTS) == (ITS_HOSTS, {})
     assert street.cluster.network.dropped["false_proof"]
+
+
+def test_a_false_proof_in_a_batch_that_went_on_unchecked_costs_only_its_own_home(monkeypatch):
+    monkeypatch.setattr(proof_book, "_BATCH_BYTES", 2 * proof_bytes(len(price_grid(NARROW_LIMITS)), 1))
+    street = Street("cells", prover=only({A_HOME}, claiming(1.01)))
+    assert street.outcome(A_HOME) == ({A_HOME}, {A_HOME: "false_power"})
+    assert street.cluster.network.dropped["false_proof"] and street.problem is None
 
 
 def test_it_cannot_spoil_another_cells_total_by_what_it_sends_the_auditor():

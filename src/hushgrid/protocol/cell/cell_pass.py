@@ -56,7 +56,6 @@ class Setting:
     hosts: set[int]
     """Those that have a role, and those that take part only with generators."""
     plan: Plan
-    seed_hashes: dict[int, bytes]
     extra_trips_s: dict[int, float]
     allowed_trips_s: dict[int, float]
     """The same, but for a patience. A long usual trip may be only a queue, which far hosts were spared."""
@@ -103,6 +102,7 @@ class CellPass:
         self._withouts = roster.withouts()
         self._debtors = Debtors(context, self._fleet, setting.pace.spare_s, self.patience, self._suspect)
         self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
+        self._has_most_bids = False
         self._owing_branch: set[int] = set()
         """The roots whose children have had their turn."""
         self._examination: Examination | None = None
@@ -147,9 +147,13 @@ class CellPass:
             if self._examination:
                 log.error("a total is false, and no host is at fault. Check the auditor, and this machine")
                 return NoTotal.FAILED
-            self._examination = Examination(self.tally, self.book.context, self.setting.seed_hashes)
+            self._examination = Examination(self.tally, self.book.context, self._seed_hash)
             self._patiences.cache_clear()
         return NoTotal.BROKEN_OFF
+
+    def _seed_hash(self, edge: int) -> bytes:
+        src, dst = ends_of(edge)
+        return self.setting.ready[src].sent.get(dst, b"")
 
     def _collect(self, hurry_at: float) -> Work[bool]:
         """Returns True once nothing is owed, or False once the pass is not worth finishing."""
@@ -157,6 +161,8 @@ class CellPass:
         while not self._are_too_many(self.lost, hurry_at):
             if has_all_bids := self.present <= self.book.members.keys():
                 self._times.reach("all_bids_s")
+            while has_all_bids and self.book.has_a_batch:
+                self._check_proofs()
             if has_all_bids or self._context.now() >= checked_at + timeouts.CHECK_PROOFS_EVERY_S:
                 checked_at = self._context.now()
                 self._check_proofs()
@@ -179,7 +185,7 @@ class CellPass:
             self._awaited = owing | self.tally.owing_branch
             while self._awaited and not lost and self._context.now() < self._debtors.next_step_at:
                 yield
-                if self.book.has_a_batch:
+                if self.book.has_a_batch and self._has_most_bids:
                     self._check_proofs()
         return False
 
@@ -234,7 +240,8 @@ class CellPass:
         tally, examination = self.tally, self._examination
         owing = self.present - self.book.members.keys()
         due: set[int] = set()
-        if turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL:
+        self._has_most_bids = turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL
+        if self._has_most_bids:
             self._times.reach("most_bids_s")
             roles = self.setting.plan.roles
             due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)

@@ -25,6 +25,7 @@ from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.pass_times import PassTimes
 from hushgrid.protocol.cell.patience import Pace, is_a_crowd
 from hushgrid.protocol.cell.planner import Planner
+from hushgrid.protocol.cell.proof_book import exchange_keys_in
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
@@ -74,21 +75,22 @@ class CellSumming:
         self._again = Resend()
         self._best: tuple[CellPass, m.CellTotal] | None = None
         """The plan of this pass that has had the most agents."""
+        keys = exchange_keys_in(membership, fleet)
         for host in fleet.carrying:  # they are kept, so no bid waits for its own
-            members_of(fleet, host, membership.exchange_key_of(fleet.host_numbers[host]))
+            members_of(fleet, host, keys[host])
 
     @property
     def is_held_up(self) -> bool:
         return self._grace.is_being_given or (self.current is not None and self.current.book.is_auditor_away)
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
-        if isinstance(message, m.Ready | m.Echo):
+        if isinstance(message, (m.Ready, m.Echo)):
             self.planner.preparation.hear(host, message)
-        if isinstance(message, m.Ready) and host in self.planner.preparation.ready:
-            self._history.still_silent.discard(self.fleet.host_numbers[host])
-        if self.current and isinstance(message, m.HandIn | m.Refusal | m.Echo):
+            if isinstance(message, m.Ready) and host in self.planner.preparation.ready:
+                self._history.still_silent.discard(self.fleet.host_numbers[host])
+        if self.current and isinstance(message, (m.HandIn, m.Refusal, m.Echo)):
             self.current.hear(host, message)
-        if self._gossip and isinstance(message, m.Estimate | m.Echo):
+        if self._gossip and isinstance(message, (m.Estimate, m.Echo)):
             self._gossip.hear(host, message)
 
     def hear_auditor(self, replica: Peer, seals: m.Seals) -> None:

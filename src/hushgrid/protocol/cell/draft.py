@@ -7,7 +7,6 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.consensus.cover import cover_in
-from hushgrid.consensus.masks import edge_number
 from hushgrid.consensus.plan import Plan, cut_off, make_plan, with_cover
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags
@@ -45,9 +44,6 @@ class Draft:
         self._edges = edges = drawn.take(is_agreed & ~is_unreliable[drawn.src] & ~is_unreliable[drawn.dst])
         self.is_bare = present & ~with_cover(edges, present, self._homes, cover_in(fleet))
         self.is_cut_off = is_unreliable | cut_off(drawn, edges, present)
-        self.seed_hashes = {
-            edge_number(src, dst): terms.ready[src].sent.get(dst, b"") for src, dst in edges.ends()
-        }
 
     @cached_property
     def with_trees(self) -> Plan:

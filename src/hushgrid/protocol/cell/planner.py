@@ -130,7 +130,6 @@ class Planner:
             ready=draft.terms.ready,
             hosts=draft.terms.ready.keys() & roster.hosts_with_generators() | plan.roles.keys(),
             plan=plan,
-            seed_hashes=draft.seed_hashes,
             extra_trips_s=draft.extra_trips_s,
             allowed_trips_s=draft.allowed_trips_s,
             pace=self._pace,

@@ -1,10 +1,12 @@
-"""The bids that a cell's hosts have handed in. It checks their proofs, and passes the true ones on.
+"""The bids that a cell's hosts have handed in. It checks their proofs, and passes them on.
 
-They go to every replica of the auditor, so any of them can open the pass. One that lacks some says so when it
-is asked for the seals, and is sent them again.
+They go to every replica of the auditor, so any of them can open the pass. A full batch goes at once, and is
+checked here when the cell has time. A replica takes no batch with a false proof. One that lacks some proofs
+says so when it is asked for the seals, and is sent the true ones again.
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -34,8 +36,14 @@ _exchange_keys: WeakKeyDictionary[Fleet, list[bytes]] = WeakKeyDictionary()
 def newest_cell(membership: Membership, number: int) -> Fleet:
     """Returns a cell's newest directory, and keeps its hosts' keys for the passes that will run under it."""
     fleet = membership.fleet.cell(number)
-    _exchange_keys[fleet] = [*map(membership.exchange_key_of, fleet.host_numbers)]
+    exchange_keys_in(membership, fleet)
     return fleet
+
+
+def exchange_keys_in(membership: Membership, cell: Fleet) -> list[bytes]:
+    if cell not in _exchange_keys:
+        _exchange_keys[cell] = [*map(membership.exchange_key_of, cell.host_numbers)]
+    return _exchange_keys[cell]
 
 
 class SealsOfASet(NamedTuple):
@@ -59,8 +67,11 @@ class ProofBook:
         self._about = announce, fleet.cell_number, self.plan
         self._replicas = [Peer("auditor", replica) for replica in range(membership.auditors)]
         self._bids: dict[int, m.Bid] = {}
-        self._unchecked: list[int] = []
-        self._unchecked_bytes = 0
+        self._keys = exchange_keys_in(membership, fleet)
+        self._unchecked: deque[list[int]] = deque()
+        """The full batches, which have been sent."""
+        self._unsent: list[int] = []
+        self._unsent_bytes = 0
         self._asks = self._first_ask = 0
         self._resend = Resend()
         self._sent_again_after: dict[Peer, int] = {}
@@ -79,35 +90,49 @@ class ProofBook:
 
     def will_be_long(self, host: int) -> bool:
         """Returns whether the proof of a host's homes has two roots for each probe."""
-        exchange_key = self._membership.exchange_key_of(self._fleet.host_numbers[host])
-        homes = members_of(self._fleet, host, exchange_key).homes
+        homes = members_of(self._fleet, host, self._keys[host]).homes
         return homes is not None and homes.roots_per_probe > 1
 
     def has_kept_its_key(self, host: int) -> bool:
         """If a newer directory may have changed that, a proof that fails shows no lie."""
-        keys, number = _exchange_keys[self._fleet], self._fleet.host_numbers[host]
-        return keys[host] == self._membership.exchange_key_of(number)
+        return self._keys[host] == self._membership.exchange_key_of(self._fleet.host_numbers[host])
 
     @property
     def has_a_batch(self) -> bool:
-        return self._unchecked_bytes >= _BATCH_BYTES
+        return bool(self._unchecked)
 
     def take(self, host: int, bid: m.Bid) -> None:
         """Raises `Rejected` unless the bid has just what its members must give."""
-        exchange_key = self._membership.exchange_key_of(self._fleet.host_numbers[host])
-        members = members_of(self._fleet, host, exchange_key, bid.down)
+        members = members_of(self._fleet, host, self._keys[host], bid.down)
         if (len(bid.proofs), len(bid.generators)) != (len(members.all), len(members.generators)):
             raise Rejected("impossible_bid")
         for generator, row in zip(members.generators, bid.generators, strict=True):
             self.generator_rows[generator.number] = Row.read(row, self.context.probes)
         self.members[host] = members
-        self._bids[host] = m.Bid(bid.down[: self._fleet.host_sizes[host] // 8 + 1], bid.proofs, salt=bid.salt)
-        self._unchecked.append(host)
-        self._unchecked_bytes += sum(map(len, bid.proofs))
+        down = bid.down and bid.down[: self._fleet.host_sizes.item(host) // 8 + 1]
+        self._keep(host, m.Bid(down, bid.proofs, salt=bid.salt))
+
+    def _keep(self, host: int, bid: m.Bid) -> None:
+        self._bids[host] = bid
+        self._unsent.append(host)
+        self._unsent_bytes += sum(map(len, bid.proofs))
+        if self._unsent_bytes >= _BATCH_BYTES:
+            self._unchecked.append(self._send_the_unsent())
+
+    def _send_the_unsent(self) -> list[int]:
+        hosts, self._unsent, self._unsent_bytes = self._unsent, [], 0
+        self._send(self._replicas, hosts)
+        return hosts
 
     def check(self) -> list[tuple[int, Member]]:
-        """Checks the proofs that have come since the last time. Returns the false ones' hosts and members."""
-        hosts, self._unchecked, self._unchecked_bytes = self._unchecked, [], 0
+        """Checks the oldest full batch, or else the rest. Returns the false proofs' hosts and members."""
+        if self._unchecked:
+            return self._check(self._unchecked.popleft())
+        false = self._check(self._unsent)
+        self._send_the_unsent()
+        return false
+
+    def _check(self, hosts: list[int]) -> list[tuple[int, Member]]:
         proofs = {
             host: [*zip(self.members[host].all, self._bids[host].proofs, strict=True)] for host in hosts
         }
@@ -118,7 +143,6 @@ class ProofBook:
         for host, _ in false:
             true = [proof if member.number in self.inputs else b"" for member, proof in proofs[host]]
             self._bids[host] = replace(self._bids[host], proofs=true)
-        self._send(self._replicas, hosts)
         return false
 
     def participants(self, members: Iterable[Member]) -> bytes:
