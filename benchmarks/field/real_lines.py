@@ -57,7 +57,8 @@ END
 def go_apart() -> None:
     """Starts this program again in a network namespace of its own, unless it is in one."""
     if _IS_APART not in os.environ:
-        again = ["unshare", "--map-root-user", "--net", *sys.orig_argv]
+        as_oneself = ["--map-current-user", "--keep-caps"] if os.getuid() else []
+        again = ["unshare", "--net", *as_oneself, *sys.orig_argv]
         os.execvpe(again[0], again, os.environ | {_IS_APART: "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
