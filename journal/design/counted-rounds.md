@@ -125,3 +125,28 @@ neighbours, and to ends that keep six others. The cell treats that edge as spent
 
 What is left is a chain. Homes die at 0.5% a second during a clearing, so about one in twenty dead homes has a neighbour that dies
 before it has shown its key. Each such link costs 0.2 to 0.5 s, and the slowest of 160 cells has two or three.
+
+## Packets that are really lost
+
+On real machines with real loss, 23 healthy homes of 10,000 were once left out, and moved the price past its tolerance. TCP sends a lost packet
+again after about 0.27 s, and a second time after 0.8 s, and holds up all that follows it. The usual patience is 0.4 s. No round shows this, since it
+strikes one connection at a time.
+
+`benchmarks.field --real-loss` was written to see it on one machine. These runs had 7,500 homes, five intervals and seed 5, on a busy machine.
+
+| signal that was tried | with injected loss only | with 3% really lost each way |
+|---|---|---|
+| How far an echo lags behind its round, at the 99th centile | Not measured apart. With 1% really lost it was about 0.5 s, mostly from homes' processes that waited for a core | about 0.7 s |
+| Hosts that answer after they were left out | up to 15 in a pass, all of them homes that stall for 2 s | the same homes, and about one other |
+| **Near misses:** ordinary hosts that answer after over a third of their patience | 1 in 27 passes | 5 to 80 in every pass |
+
+So the first would have lengthened every wait on a busy machine, and the second can't tell loss from a stall. Near misses separate the cases cleanly.
+Each now adds a quarter of a usual patience to every patience of its pass, up to 1.5 s for a home. There is no threshold, so one that comes by chance costs 0.1 s.
+Nothing is kept for the next pass, since a hiccup says little about five minutes later. A look ignores them, because it may leave anyone out.
+
+| 3% really lost, one run each | healthy homes left out, of 37,236 | the median pass |
+|---|---|---|
+| before | 38 | 4.3 s |
+| with near misses | 4 | 4.8 s |
+
+A longer patience for everyone would cost each round of repair 0.4 s or more on good lines too. The model above puts a floor of 1 s at 2.4 s an interval.

@@ -97,3 +97,39 @@ def test_and_again_whenever_one_of_those_that_an_outage_took_comes_back():
 
     after_s, _ = given_up(lambda host, now: host > 2 and now > 5, others_owe=still_away)
     assert 7.5 < after_s < 7.8
+
+
+def stragglers_left_out(stragglers, usual_s=0.4):
+    """A crowd of 200 pays at once, but for host 0, which is dead, and some whose answers are held up.
+
+    Returns who was absent before it had paid, and when host 0 was.
+    """
+    hosts, clock = {*range(200)}, Clock(0.0)
+    context = Context(clock)
+    debtors = Debtors(context, fleet_of(len(hosts)), math.inf, lambda _: Patience(0.4, 3.0), usual_s=usual_s)
+    debtors.have_been_asked([], hosts)
+    pays_at = dict.fromkeys(hosts, 0.0) | dict(enumerate([math.inf, *stragglers]))
+    owing, left_out = {*hosts}, set()
+    while 0 not in left_out:
+        clock.time += STEP_S
+        for host in [each for each in owing if pays_at[each] < clock.time]:
+            owing.remove(host)
+            debtors.hear(host, has_paid=True)
+        left_out |= debtors.review(owing, hosts).absent.keys()
+        for peers, echo in context.end_step().send:
+            for host in {peer.number for peer in peers} - owing:
+                debtors.hear_an_echo(host, echo)
+    return left_out, clock.time
+
+
+def test_hosts_that_lost_a_packet_once_win_time_for_one_that_lost_it_twice():
+    assert stragglers_left_out([0.27] * 5 + [0.8])[0] == {0}
+    assert stragglers_left_out([0.27] * 5 + [0.8], usual_s=0.0)[0] == {0, 6}
+
+
+@pytest.mark.parametrize(
+    ("stragglers", "gained_s"), [([0.1] * 11, 0.0), ([0.3], 0.1), ([0.3] * 8, 0.8), ([0.3] * 20, 1.1)]
+)
+def test_a_dead_host_is_waited_for_a_little_longer_with_each_near_miss_up_to_a_limit(stragglers, gained_s):
+    usually_s = stragglers_left_out([])[1]
+    assert stragglers_left_out(stragglers)[1] - usually_s == pytest.approx(gained_s, abs=0.06)

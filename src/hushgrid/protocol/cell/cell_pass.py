@@ -100,7 +100,8 @@ class CellPass:
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
-        self._debtors = Debtors(context, self._fleet, setting.pace.spare_s, self.patience, self._suspect)
+        spare_s, usual_s = setting.pace.spare_s, 0.0 if setting.is_a_look else setting.pace.usual_s
+        self._debtors = Debtors(context, self._fleet, spare_s, self.patience, self._suspect, usual_s)
         self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
         self._has_most_bids = False
         self._owing_branch: set[int] = set()

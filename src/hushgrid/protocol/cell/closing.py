@@ -5,9 +5,13 @@ for its time to work. Both are measured in *counted time*, which passes one tick
 nearly all of the hosts that were drawn have returned. So a broker, a line or a server that is behind costs
 time, and no host its place. Asks go by the same clock, so overload makes no retries.
 
+Lines that really lose packets hold up one host at a time, which no round shows. They cause *near misses*:
+answers that come late in a patience. Each lengthens every patience of that pass a little.
+
 journal/design/counted-rounds.md has the rules that lost.
 """
 
+import math
 from enum import IntEnum
 from typing import Literal, NamedTuple
 
@@ -97,6 +101,12 @@ def verdict(debt: Debt, patience: Patience, counted_s: float, anew_at_s: float) 
     if debt.silent_since_s is not None and now_s > max(debt.silent_since_s, anew_at_s) + patience.silence_s:
         return "silent"
     return "overdue" if now_s > max(debt.since_s, anew_at_s) + patience.work_s else None
+
+
+def is_a_near_miss(debt: Debt, patience: Patience, counted_s: float, usual_s: float) -> bool:
+    """Returns whether a host that answers now had under two thirds of a usual patience left."""
+    silent_s = -math.inf if debt.silent_since_s is None else counted_s - debt.silent_since_s
+    return patience.silence_s - silent_s < 2 / 3 * usual_s
 
 
 def begun_by(debt: Debt, latest_s: float) -> Debt:

@@ -18,6 +18,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell import closing
 from hushgrid.protocol.cell.closing import Clock, Debt, Patience, Turnout, Verdict
 from hushgrid.protocol.cell.echoes import Echoes
+from hushgrid.protocol.cell.patience import slack_s
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.timeouts import TICK_S
 
@@ -35,10 +36,12 @@ class Debtors:
         spare_s: float,
         patience: Callable[[int], Patience],
         suspect: Callable[[int], Iterable[int]] = lambda _: (),
+        usual_s: float = 0.0,
     ) -> None:
         """`spare_s` is the most that the deadline leaves for any one wait.
 
         It calls `suspect` for a host that may soon be absent, which returns those that would then owe more.
+        With the `usual_s` of a patience, it heeds near misses among the hosts that began as a crowd.
         """
         self.clock = Clock()
         self.spare_s = spare_s
@@ -49,11 +52,14 @@ class Debtors:
         self._debts: dict[int, Debt] = {}
         self._doubts: dict[int, Debt] = {}
         self._crowd: set[int] = set()
-        self._crowd_at_first = self._crowd_left = 0
+        self._whole_crowd: frozenset[int] = frozenset()
+        self._crowd_left = 0
         self._crowd_moved_at = -math.inf
         self._suspects: set[int] = set()
         """The silent hosts whose neighbours have been doubted."""
         self._absent: dict[int, Verdict] = {}
+        self._usual_s = usual_s
+        self._near_misses: set[int] = set()
         self._anew_at_s = -math.inf
         self._stepped_at = self._echoed_at = -math.inf
         self._late_s = 0.0
@@ -67,7 +73,7 @@ class Debtors:
         """Both have been told what they owe in some other way."""
         self._debts |= dict.fromkeys(hosts, self._new_debt())
         self._crowd = set(crowd)
-        self._crowd_at_first, self._crowd_left = len(self._crowd), len(self._crowd) + 1
+        self._whole_crowd, self._crowd_left = frozenset(self._crowd), len(self._crowd) + 1
 
     def expect(self, hosts: Iterable[int]) -> None:
         """They owe something that they will give unasked if they can, so they are left for a moment."""
@@ -87,6 +93,10 @@ class Debtors:
         clock, patience = self.clock, self._patience(host)
         if closing.has_come_back(debt, clock, patience) or (has_paid and host in self._absent):
             self._anew_at_s = clock.counted_s
+        if host in self._whole_crowd and closing.is_a_near_miss(
+            debt, patience, clock.counted_s, self._usual_s
+        ):
+            self._near_misses.add(host)
         if not has_paid:
             pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, patience)
             self._debts[host] = Debt(debt.since_s, None, 0, clock.counted_s + pause_s, clock.stood_s)
@@ -153,7 +163,7 @@ class Debtors:
         if len(left) < self._crowd_left:
             self._crowd_left, self._crowd_moved_at = len(left), now
         has_stopped = now > self._crowd_moved_at + min(timeouts.CROWD_S / 2, self.spare_s)
-        is_over = has_stopped or closing.turnout(len(left), self._crowd_at_first) is Turnout.NEARLY_ALL
+        is_over = has_stopped or closing.turnout(len(left), len(self._whole_crowd)) is Turnout.NEARLY_ALL
         self._crowd = set() if is_over else left
 
     def _step(self, present: Set[int]) -> Clock:
@@ -195,7 +205,8 @@ class Debtors:
         return due
 
     def _judge(self, hosts: Iterable[int]) -> dict[int, Verdict]:
-        counted_s, anew_at_s = self.clock.counted_s, self._anew_at_s
+        gained_s = min(slack_s(len(self._near_misses), self._usual_s), self.spare_s)
+        counted_s, anew_at_s = self.clock.counted_s - gained_s, self._anew_at_s
         found = ((h, closing.verdict(self._debts[h], self._patience(h), counted_s, anew_at_s)) for h in hosts)
         return {host: why for host, why in found if why}
 

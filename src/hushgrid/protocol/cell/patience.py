@@ -30,6 +30,11 @@ class Pace(NamedTuple):
     homes: int
     """Of the whole fleet."""
 
+    @property
+    def usual_s(self) -> float:
+        """The patience for one near home."""
+        return timeouts.A_HOMES_SILENCE * self.silence_s
+
     def weight(self, cell: Fleet, host: int, missed: Missed | None) -> float:
         """Much is at stake with a host of several homes, and in a fleet that can't spare a single one."""
         agents = cell.host_sizes.item(host)
@@ -53,13 +58,18 @@ class Pace(NamedTuple):
         work_s = min(timeouts.A_LARGE_HOSTS_WORK_S, self.spare_s) if is_large else timeouts.A_HOMES_WORK_S
         most_for_trips_s = max(work_s, timeouts.A_HOMES_WORK_S)
         trip_s *= trip_s + timeouts.A_HOMES_SILENCE < most_for_trips_s
-        usual_s = timeouts.A_HOMES_SILENCE * self.silence_s
+        usual_s = self.usual_s
         for_trips_s = min(min(weight * _TRIPS, _MOST_TRIPS) * trip_s, most_for_trips_s)
         sending_s = rows * probes * timeouts.SENDING_S_A_PROBE
         least_s = sending_s + max(usual_s + trip_s, min(_TRIPS * trip_s, most_for_trips_s))
         silence_s = max(least_s, for_trips_s, min(weight * usual_s, self.spare_s))
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         return Patience(silence_s, max(silence_s, work_s + usual_s + trip_s + sending_s), trip_s)
+
+
+def slack_s(near_misses: int, usual_s: float) -> float:
+    """Returns what every patience of a pass gains. Four near misses double a usual one."""
+    return usual_s * min(near_misses / 4, MUCH_AT_STAKE - 1)
 
 
 def is_a_crowd(hosts: int, among: int) -> bool:
