@@ -18,6 +18,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.identity import Identity
 from hushgrid.fleet.key_files import write_keys
 from hushgrid.fleet.names import Peer
+from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.host.config import HostConfig
 from hushgrid.system import tcp
 from hushgrid.system.addresses import parse_address
@@ -54,16 +55,24 @@ def small_fleet(hosts=3, agents=12):
     )
 
 
-def provision_small(folder, brokers=(), hosts=3, agents=12, coordinators=1, ip="127.0.0.1", **sizes):
+def provision_small(
+    folder, brokers=(), hosts=3, agents=12, coordinators=1, ip="127.0.0.1", concentrators=0, **sizes
+):
     configs = [HostConfig(number=number) for number in range(hosts)]
     configs += [BareCoordinatorConfig(number=number) for number in range(coordinators)]
+    configs += [ConcentratorConfig(number=number) for number in range(concentrators)]
     configs += [BareAuditorConfig(number=0)]
     nodes = list(zip(free_addresses(len(configs), ip), configs, strict=True))
     return provision(folder, small_fleet(hosts, agents), nodes, brokers, **sizes)
 
 
 def config_of(made, peer, **changes):
-    kind = {"host": HostConfig, "coordinator": BareCoordinatorConfig, "auditor": BareAuditorConfig}[peer.role]
+    kind = {
+        "host": HostConfig,
+        "coordinator": BareCoordinatorConfig,
+        "auditor": BareAuditorConfig,
+        "concentrator": ConcentratorConfig,
+    }[peer.role]
     config = msgspec.structs.replace(load_config(made.config_path(peer), kind), **changes)
     config.data_dir.mkdir(exist_ok=True)
     return config

@@ -127,6 +127,8 @@ class BrokerLinks:
         """`cells` are those that a coordinator or a concentrator serves, all on one pair."""
         self._loop = loop
         self._cells = cells
+        self._standing_by: Sequence[int] = ()
+        """Further cells, with whose hosts it only keeps sessions."""
         self.config = config
         self.me = config.peer
         self.membership = membership
@@ -197,18 +199,27 @@ class BrokerLinks:
     def is_behind(self) -> bool:
         return self._client.is_behind
 
-    def serve(self, cells: Sequence[int]) -> None:
+    def serve(self, cells: Sequence[int], standing_by: Sequence[int] = ()) -> None:
         """Lets go of the hosts of any others that it served."""
-        if cells == self._cells:
+        if ([*cells], [*standing_by]) == ([*self._cells], [*self._standing_by]):
             return
-        fleet, given_up = self.membership.fleet, {*self._cells} - {*cells}
+        fleet, linked = self.membership.fleet, [*cells, *standing_by]
+        given_up = {*self._linked} - {*linked}
         for peer, contact in list(self._contacts.items()):
-            if not cells or fleet.cell_of(peer.number) in given_up:
+            if not linked or fleet.cell_of(peer.number) in given_up:
                 self._forget(contact)
-        if cells:
-            self._cells, self._beacon_at, self._sparse = cells, 0.0, SparseBeacons()
+        if linked:
+            if cells != self._cells:
+                self._beacon_at, self._sparse = 0.0, SparseBeacons()
+            self._cells, self._standing_by = cells, standing_by
             self._follow_directory()
             self._subscribe()
+
+    def knock_at(self, cell: int) -> None:
+        """Has those of its hosts that have lost their sessions call again."""
+        for peer, contact in self._contacts.items():
+            if contact.answered and self.membership.fleet.cell_of(peer.number) == cell:
+                contact.speak_first()
 
     def send(self, peer: Peer, frame: bytes) -> None:
         if self._reviewed is not self.membership.directory:
@@ -266,7 +277,7 @@ class BrokerLinks:
         if not self._client.up:
             return
         self._online_at = time.monotonic()
-        now, leads = self.now(), self.leads()
+        now, leads = self.now(), self._sends_beacons
         self._tend_those_due(now)
         if leads and now >= self._beacon_at:
             self._send_beacon()
@@ -298,7 +309,7 @@ class BrokerLinks:
 
     def expects_a_call(self, peer: Peer) -> bool:
         if self.me.runs_cells:
-            return self.membership.fleet.cell_of(peer.number) in self._cells and peer not in self._hellos
+            return self.membership.fleet.cell_of(peer.number) in self._linked and peer not in self._hellos
         return peer in self._callers
 
     def take_hello(self, contact: Contact, hello: bytes) -> None:
@@ -432,7 +443,7 @@ class BrokerLinks:
             self._follow_directory()
         if self.trial.has_rested:  # its next tick may be later than this beacon allows
             self._tick_soon()
-        if not self.leads():
+        if not self._sends_beacons:
             self.trial.heard_beacon(subject, payload)
             self._choose_beacons()
         self._hears_the_market_until = time.monotonic() + self.trial.rest_s + OVERDUE_S
@@ -465,6 +476,14 @@ class BrokerLinks:
         self._hellos.discard(contact.peer)
         self.whereabouts.forget(contact.peer.number)
         del self._contacts[contact.peer], self._by_subject[self._subject_from(peer_name(contact.peer))]
+
+    @property
+    def _linked(self) -> list[int]:
+        return [*self._cells, *self._standing_by]
+
+    @property
+    def _sends_beacons(self) -> bool:
+        return bool(self._cells) and self.leads()
 
     def _send_beacon(self) -> None:
         """Its own broker is of use while most of its cells' agents are connected."""
@@ -528,7 +547,7 @@ class BrokerLinks:
         self._may_become_neighbours = None
         self._tick_soon()
         fleet, me = directory.fleet, self.me
-        served = {cell: fleet.cell(cell) for cell in self._cells} if me.runs_cells else {}
+        served = {cell: fleet.cell(cell) for cell in self._linked} if me.runs_cells else {}
         unchanged = {cell for cell, own in served.items() if self._followed.get(cell) is own}
         self._followed = served
         self.whereabouts.note_other_hosts()
@@ -560,14 +579,19 @@ class BrokerLinks:
 
     def _brokers(self) -> tuple[tuple[str, ...], int]:
         """Returns its pair, and the place of the one to dial first."""
-        brokers = brokers_of(self.config, self.membership.directory, self._cells[0])
+        brokers = brokers_of(self.config, self.membership.directory, self._linked[0])
         first = self._first_broker()
         return brokers, brokers.index(first) if first in brokers else self.me.number
 
     def _first_broker(self) -> str:
         """Returns that of most of its cells. Cell 0 has none, since its leader may be anywhere."""
         held = self.membership.directory.cells
-        firsts = [first for cell in self._cells if cell for first in held[cell].roll.brokers[:1]]
+        firsts = [
+            first
+            for cell in self._cells or self._standing_by
+            if cell
+            for first in held[cell].roll.brokers[:1]
+        ]
         return max(firsts, key=firsts.count, default="")
 
     def _first_broker_of(self, host: int) -> str:
@@ -576,7 +600,8 @@ class BrokerLinks:
         return firsts[0] if firsts else self.brokers[host % len(self.brokers)]
 
     def _hosts_served(self) -> Iterator[int]:
-        return (cell.host_numbers[host] for cell in self._followed.values() for host in cell.carrying)
+        cells = (cell for number, cell in self._followed.items() if number in self._cells)
+        return (cell.host_numbers[host] for cell in cells for host in cell.carrying)
 
     @property
     def _names_senders(self) -> bool:
@@ -587,7 +612,7 @@ class BrokerLinks:
         senders = self._senders() if self._names_senders else ["*"]
         inboxes = {b"%b %b" % (self._subject_from(sender), self._group.name) for sender in senders}
         self._hears_few = self.trial.wants_few
-        beacons = (sparse_beacon_subject if self._hears_few else beacon_subject)(self._cells[0], "*")
+        beacons = (sparse_beacon_subject if self._hears_few else beacon_subject)(self._linked[0], "*")
         self._client.subscribe_to({beacons.encode(), *inboxes})
 
     def _choose_beacons(self) -> None:

@@ -3,12 +3,15 @@
 A handshake costs as much as thirty other messages. If each were done as it was read, a crowd of callers would
 hold up the answers of the hosts that are in, which would then be asked again. So hellos wait here, one for
 each caller however often it repeats it, and get a short part of each turn of the event loop.
+
+The oldest and the newest take turns. Far hosts call last, and have the most round trips still to make.
 """
 
 import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import Callable
+from itertools import cycle
 
 from hushgrid.fleet.names import Peer
 from hushgrid.transport.contact import Contact
@@ -23,6 +26,7 @@ class Hellos:
         self._waiting: OrderedDict[Peer, tuple[Contact, bytes]] = OrderedDict()
         """In the order in which they first called."""
         self._next_turn: asyncio.Handle | None = None
+        self._takes_the_newest = cycle((False, True))
 
     def __contains__(self, peer: Peer) -> bool:
         return peer in self._waiting
@@ -43,4 +47,4 @@ class Hellos:
             if time.monotonic() > ends_at:
                 self._next_turn = self._loop.call_soon(self._take_a_turn)
                 return
-            self._answer(*self._waiting.popitem(last=False)[1])
+            self._answer(*self._waiting.popitem(last=next(self._takes_the_newest))[1])

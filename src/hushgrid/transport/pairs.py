@@ -1,6 +1,7 @@
 """The links of a node that runs cells: sessions with their hosts, through each cell's own pair of brokers."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -15,6 +16,7 @@ from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.peers import Events
 from hushgrid.transport.revocations import GuardFeed, OfferedPages
 from hushgrid.transport.route_check import RouteCheck
+from hushgrid.transport.standby import Standby
 
 _WATCH_EVERY_S_A_PAIR = 0.04  # so that a coordinator's work does not grow with the brokers
 
@@ -35,30 +37,44 @@ class Pairs:
         """Both are by pair."""
         self._pair_of: dict[Peer, int] = {}
         """By which each host last connected. One that has been moved may be on either of two."""
+        self._told: set[Peer] = set()
+        """Those of them that the node knows to be connected. The rest are of cells that it stands by for."""
+        self._standby = Standby(config.peer)
         self._watches: dict[tuple[tuple[str, ...], int], BrokerWatch] = {}
         self._watched: object = None
+        self._followed: object = None
         self._revoked = OfferedPages()
         self._stands_back = False
         self.serve([0] if config.role == "coordinator" else [])
 
     def serve(self, cells: Iterable[int], is_calm: bool = False, idle_until: float = 0.0) -> None:
         self._asked = [*cells], is_calm, idle_until
+        run, standing_by = [] if self._stands_back else self._asked[0], self._standby.cells
+        due = self._standby.review(self._membership.fleet, run, idle_until > 0, time.monotonic())
         by_pair = defaultdict(list)
-        for cell in () if self._stands_back else self._asked[0]:
+        for cell in (*run, *self._standby.cells):
             by_pair[self._pair(cell)].append(cell)
         for pair in self._links.keys() - by_pair.keys():
             self._links[pair].serve([])
             self._links.pop(pair).close()
             self._checks.pop(pair).close()
-        for pair, own in by_pair.items():
+        for pair, linked in by_pair.items():
+            own = [cell for cell in linked if cell in run]
             if pair not in self._links:
-                events = _PairEvents(self._events, self._pair_of, pair)
-                self._links[pair] = BrokerLinks(self._loop, self._config, self._membership, events, cells=own)
+                events = _PairEvents(self._events, self._pair_of, pair, self._tell)
+                self._links[pair] = BrokerLinks(
+                    self._loop, self._config, self._membership, events, cells=own or linked
+                )
                 self._links[pair].leads = lambda: self.leads()
-            self._links[pair].serve(own)
+            self._links[pair].serve(own, linked[len(own) :])
             self._links[pair].is_calm = is_calm
             self._links[pair].idle_until = idle_until
             self._check(pair)
+        if due is not None:
+            self._links[self._pair(due)].knock_at(due)
+        if standing_by != self._standby.cells:
+            for peer in [*self._pair_of]:
+                self._tell(peer)
 
     def stand_back(self, stands_back: bool) -> None:
         """While that is so it serves no cell, since it would end the sessions of a copy of this node."""
@@ -101,6 +117,10 @@ class Pairs:
     def tick(self) -> None:
         if self._config.role == "coordinator" and self._watched is not self._membership.directory:
             self._watch_every_pair()
+        if self._standby.cells and self._followed is not self._membership.directory:
+            self._followed = self._membership.directory
+            for peer in self._pair_of.keys() - self._told:  # it may have moved to a cell that is run here
+                self._tell(peer)
         for links in [*self._links.values()]:
             links.tick()
         for pair in self._links:
@@ -115,6 +135,17 @@ class Pairs:
             watch.close()
         for check in self._checks.values():
             check.close()
+
+    def _tell(self, peer: Peer) -> None:
+        """Tells the node of a host that has come or gone, or whose cell has."""
+        cell, pair = self._membership.fleet.cell_of(peer.number), self._pair_of.get(peer)
+        is_there = pair is not None and not (cell in self._standby.cells and pair == self._pair(cell))
+        if is_there and peer not in self._told:
+            self._told.add(peer)
+            self._events.connected(peer)
+        elif peer in self._told and not is_there:
+            self._told.discard(peer)
+            self._events.disconnected(peer)
 
     def _check(self, pair: int) -> RouteCheck:
         """Returns the check of a pair that it serves. That is a new one if its brokers have changed."""
@@ -157,8 +188,11 @@ class Pairs:
 class _PairEvents:
     """Passes all on, but the end of a session that a newer one through another pair has replaced."""
 
-    def __init__(self, events: Events, pair_of: dict[Peer, int], pair: int) -> None:
+    def __init__(
+        self, events: Events, pair_of: dict[Peer, int], pair: int, tell: Callable[[Peer], None]
+    ) -> None:
         self._events = events
+        self._tell = tell
         self._pair_of = pair_of
         self._pair = pair
         self.frame, self.is_back = events.frame, events.is_back
@@ -166,12 +200,12 @@ class _PairEvents:
     def connected(self, peer: Peer) -> None:
         self.disconnected(peer, self._pair_of.get(peer))
         self._pair_of[peer] = self._pair
-        self._events.connected(peer)
+        self._tell(peer)
 
     def disconnected(self, peer: Peer, pair: int | None = None) -> None:
         if self._pair_of.get(peer) == (self._pair if pair is None else pair):
             del self._pair_of[peer]
-            self._events.disconnected(peer)
+            self._tell(peer)
 
     def drop(self, reason: str, peer: Peer | None) -> None:
         self._events.drop(reason, peer)

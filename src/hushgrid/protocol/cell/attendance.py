@@ -94,6 +94,11 @@ class Attendance:
     def summon_again(self) -> None:
         self._send(self._unanswered)
 
+    def hear_an_echo(self, host: int) -> None:
+        """It may have just changed brokers, and lost its summons on the way."""
+        if summons := self._unanswered.get(host):
+            summons.resend.due_at = -math.inf
+
     def awaits(self, host: int, nonce: int | None = None) -> bool:
         summons = self._unanswered.get(host)
         return summons is not None and nonce in (None, summons.message.nonce)

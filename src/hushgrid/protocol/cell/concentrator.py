@@ -199,6 +199,8 @@ class Concentrator:
         self._attendance(number).hear_a_host()
         if type(message) not in _FOR_A_CELL:
             raise Rejected("unexpected_message")
+        if type(message) is m.Echo:
+            self._attendance(number).hear_an_echo(host)
         if cell := self.cells.get(number):
             cell.receive(host, message)  # type: ignore[arg-type]
         elif isinstance(message, m.Acted) and message.version >= self._fleet.cell(number).version:
