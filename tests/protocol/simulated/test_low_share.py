@@ -1,4 +1,4 @@
-"""A carrier takes two fifths of the homes of every cell, and nobody acts."""
+"""A carrier takes two fifths of the homes of every cell at a gate. No link is closed, and nobody acts."""
 
 import numpy as np
 import pytest
@@ -44,9 +44,9 @@ def test_the_market_goes_on_for_as_long_as_is_allowed_though_the_auditor_restart
     cluster = town(5, auditors)
     play_until(cluster, 19.99 + PERIOD_S)
     for number in AWAY:
-        cluster.kill(Peer("host", number), down_s=3 * PERIOD_S - 8, power_loss=True)
+        cluster.network.processes[Peer("host", number)].pause(3 * PERIOD_S - 8)
     agents = np.flatnonzero(np.isin(cluster.setup.fleet.host, [*AWAY])).tolist()
-    cluster.notes.append({"interval": 1, "kind": "host_kill", "agents": agents, "until": 3})
+    cluster.notes.append({"interval": 1, "kind": "host_pause", "agents": agents, "until": 3})
     for interval in 1, 2:
         play_until(cluster, 60 + interval * PERIOD_S)
         assert health(cluster).low_share.left == 2 - interval

@@ -63,6 +63,7 @@ class CellSumming:
         self._attendance = attendance
         self._history = attendance.history
         self._history.begin(interval)
+        self._given_up_before = set(self._history.given_up)
         self._grace = Grace(context, fleet, attendance)
         spare_s = max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
         pace = Pace(settings.silence_s, spare_s, membership.fleet.home_count)
@@ -239,9 +240,13 @@ class CellSumming:
         return bool(is_flawed) and self._homes_on(self.planner.expected) >= request.homes_needed
 
     def _await_a_crowd(self, hurry_at: float) -> Work[None]:
-        """If a crowd has gone, a broker or a line has probably failed, and they are dialling another."""
+        """If a crowd has gone, a broker or a line has probably failed, and they are dialling another.
+
+        One that an earlier interval has waited for in vain is in a longer outage.
+        """
         expected = self.planner.expected & self.roster.hosts()
-        if is_a_crowd(len(gone := expected - self.planner.ready()), len(expected)):
+        still_away = self._own(self._given_up_before & self._history.given_up)
+        if is_a_crowd(len(gone := expected - still_away - self.planner.ready()), len(expected)):
             yield from self._await(gone, len(gone) / 2, hurry_at)
             self.planner.expected = self.planner.ready()
 

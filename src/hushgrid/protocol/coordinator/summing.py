@@ -24,6 +24,7 @@ from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.coordinator.assignment import OWN
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.election import CLEARLY_MORE
 from hushgrid.protocol.coordinator.lateness import Lateness
@@ -392,18 +393,21 @@ class Summing:
     def _hold_if_thin(self) -> Work[bool]:
         """If a pass lacks much of the fleet, another coordinator gets a moment to take over and do better.
 
-        Returns whether this one can do better itself. That is once, and only if there is time for it. Homes
-        that an outage has already kept from the last record are not held for again.
+        Returns whether this one can do better itself. That is once, and only if there is time for it.
+        A concentrator's total counts as its whole cell, since any other coordinator would get the same.
         """
         election, now = self._resources.election, self._context.now()
         sizes = {cell: self._count(cell, total)[0] for cell, total in self.totals.items()}
+        sizes |= {
+            cell: self._fleet.cell(cell).agent_count
+            for cell in sizes
+            if self._cells.runners.get(cell, OWN) != OWN
+        }
         taken_out = len(self._gate.operator.generators_out)  # no other coordinator would have those either
         agents = election.weighted(sum(sizes.values()) + taken_out, sizes.get(0, 0) + taken_out)
         needed_s = max(timeouts.LONGEST_HOLD_S, 2 * max(self._summed[cell].took_s for cell in sizes))
         hold_s = min(timeouts.LONGEST_HOLD_S, self._gate.deadline_at - needed_s - now)
-        last = self._gate.previous
-        away = len(last.left_out) if last and 0 < last.homes < self._fleet.fewest_homes else 0
-        is_thin = agents < _HELD_BELOW_SHARE * (self._fleet.agent_count - away)
+        is_thin = agents < _HELD_BELOW_SHARE * self._fleet.agent_count
         if self._has_held or not is_thin or hold_s < timeouts.PING_ANSWER_S:
             return False
 
