@@ -11,7 +11,7 @@ from hushgrid.market.search import blur_kw
 from hushgrid.proof import UNITS_PER_KW, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.auditor import looks, rules
-from hushgrid.protocol.auditor.log import Begun, IntervalLog, SetFixed
+from hushgrid.protocol.auditor.log import Begun, IntervalLog, SetFixed, Spent
 from hushgrid.protocol.auditor.warnings import Lookout
 from hushgrid.protocol.record import pack_flags, unpack_agents
 from hushgrid_testbed.scenario.plain_sums import in_cells, plain_fleet
@@ -67,6 +67,17 @@ def test_a_set_needs_three_quarters_of_the_drawn_homes_and_the_log_names_the_res
     assert unpack_agents(look(BEGUN, without(drawn(), *absent)).look.left_out).tolist() == absent.tolist()
     assert refusal(BEGUN, without(drawn(), *absent, homes[-1])) == "too_few_homes"
     assert refusal(BEGUN, FLEET.generator) == "too_few_homes"
+
+
+def test_the_low_share_of_them_will_do_only_just_after_an_interval_that_has_had_it():
+    homes = np.flatnonzero(drawn() & FLEET.homes)
+    absent, announce = homes[: len(homes) * 55 // 100], replace(ANNOUNCE, interval=5)
+    just_after, later = (
+        IntervalLog((Begun(5, b"token", 0.0, spent=Spent(low_share=(at,))),)) for at in (4, 3)
+    )
+    assert look(just_after, without(drawn(), *absent), announce=announce).look
+    assert refusal(just_after, without(drawn(), *absent, homes[-1]), announce=announce) == "too_few_homes"
+    assert refusal(later, without(drawn(), *absent), announce=announce) == "too_few_homes"
 
 
 def test_a_fourteenth_opening_is_refused_and_a_repeat_is_free():

@@ -2,7 +2,8 @@
 
 1. A fleet of 50,000 homes or more may have one look an interval, before any other set is opened.
 2. The interval's token draws a tenth of the cells, so the operator can't aim at a home. The set holds three
-   quarters of the homes of those cells, and no other home. Any generator may be in it.
+   quarters of the homes of those cells, and no other home. Any generator may be in it. After an interval that
+   has had the `low_share`, that share of them will do.
 3. It is opened at 13 prices at most, which count apart from the other openings, and never exactly.
 4. Its homes have the whole fleet's blur. They are weighed up to stand for the fleet, and so is that blur.
 
@@ -15,7 +16,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import LOW_SHARE, Fleet
 from hushgrid.market.units import Flags
 from hushgrid.proof import Row
 from hushgrid.protocol.auditor import budgets, rules
@@ -46,9 +47,14 @@ def drawn_cells(fleet: Fleet, token: bytes) -> list[int]:
     return sorted(sorted(cells, key=lambda cell: lot(cell.to_bytes(4)))[:count])
 
 
-def fewest_homes(fleet: Fleet, cells: Sequence[int]) -> int:
+def least_share(log: IntervalLog) -> float:
+    """Rule 2. So no more looks have the low share than passes do."""
+    return LOW_SHARE if log.interval - 1 in log.begun.spent.low_share else _LEAST_SHARE
+
+
+def fewest_homes(fleet: Fleet, cells: Sequence[int], share: float) -> int:
     """Rule 2. Returns how many homes a look at these cells must hold."""
-    return max(1, int(np.ceil(_LEAST_SHARE * sum(fleet.cell(cell).home_count for cell in cells))))
+    return max(1, int(np.ceil(share * sum(fleet.cell(cell).home_count for cell in cells))))
 
 
 def open_columns(log: IntervalLog, fleet: Fleet, request: AskLook, participants: Flags) -> list[Entry]:
@@ -78,7 +84,7 @@ def _fixed(log: IntervalLog, fleet: Fleet, request: AskLook, participants: Flags
     inside = {cell: int(np.count_nonzero(participants[own])) for cell, own in drawn.items()}
     if (homes := int(np.count_nonzero(participants & fleet.homes))) > sum(inside.values()):
         raise rules.Refused("not_drawn")
-    if homes < fewest_homes(fleet, cells):
+    if homes < fewest_homes(fleet, cells, least_share(log)):
         raise rules.Refused("too_few_homes")
     if not homes <= request.stands_for <= fleet.home_count:
         raise rules.Refused("malformed")  # a lighter weight would blur the generators less

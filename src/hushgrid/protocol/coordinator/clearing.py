@@ -186,7 +186,8 @@ class Clearing:
 
     def _look(self) -> Work[ClearingPhase]:
         look = Look(self._resources, self._cells, self.gate, self._search)
-        yield from look.run(self.summing.announcement(look.ladder, self._standing))
+        announce = self.summing.announcement(look.ladder, self._standing)
+        yield from look.run(announce, self._standing.share_for_a_look)
         return ClearingPhase.SUMMING
 
     def _sum(self) -> Work[ClearingPhase]:

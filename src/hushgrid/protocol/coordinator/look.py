@@ -55,12 +55,13 @@ class Look:
         """The cells have so long, and the auditor has what they leave and as long again."""
         self._over_at = self._began_at + self._allowed_s
 
-    def run(self, announce: m.Announce) -> Work[None]:
+    def run(self, announce: m.Announce, share: float) -> Work[None]:
+        """`share` is what the auditor asks of the drawn cells' homes."""
         fleet, drawn = self._fleet, cells_to_look_at(self._fleet, announce.token)
         if not (drawn and announce.probes):
             return
-        self._ask(announce, drawn)
-        totals = yield from self._await_enough(looks.fewest_homes(fleet, drawn))
+        self._ask(announce, drawn, share)
+        totals = yield from self._await_enough(looks.fewest_homes(fleet, drawn, share))
         summed_s = self._context.now() - self._began_at
         self._over_at += self._allowed_s
         try:
@@ -78,16 +79,17 @@ class Look:
         }
         log.info("look", extra={"fields": fields})
 
-    def _ask(self, announce: m.Announce, drawn: list[int]) -> None:
+    def _ask(self, announce: m.Announce, drawn: list[int], share: float) -> None:
         """A cell with generators must give a total, drawn or not. Any other gives up if it lacks homes."""
         hurry_at, requests = self._resources.time.read() + self._left_s(), {}
         for number in self._fleet.cells:
             cell = self._fleet.cell(number)
             if _has_generators(cell) or number in drawn:
+                homes_needed = looks.fewest_homes(self._fleet, [number], share)
                 requests[number] = m.Sum(
                     announce=announce,
                     version=cell.version,
-                    homes_needed=0 if _has_generators(cell) else looks.fewest_homes(self._fleet, [number]),
+                    homes_needed=0 if _has_generators(cell) else homes_needed,
                     hurry_at=hurry_at,
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if number in drawn else to_bitmap(cell.homes),

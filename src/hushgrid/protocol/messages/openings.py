@@ -93,6 +93,8 @@ class AuditStanding(BaseMessage, frozen=True, tag="AuditStanding"):
     """The fleet is large enough for a look, and nothing has been opened in the interval."""
     may_fall: bool = False
     """The interval's sets need only the low share."""
+    share_for_a_look: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.75
+    """Of the homes of the cells that are drawn."""
 
 
 class AskCellSums(ToAuditor, frozen=True, tag="AskCellSums"):
