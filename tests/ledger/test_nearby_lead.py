@@ -1,26 +1,56 @@
-"""Moving a real etcd's lead to the member at one site."""
+"""Moving a real etcd's lead, and a client that has left its member, back to one site."""
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
-from hushgrid.ledger.etcd_store import connect
-from hushgrid.ledger.nearby_lead import draw_the_lead, drawing_the_lead
+from hushgrid.ledger.audit.location import open_audit_log
+from hushgrid.ledger.etcd import EtcdLedger
+from hushgrid.ledger.nearby_lead import drawing_the_lead
 from hushgrid.market.timetable import Timetable
-from hushgrid.protocol.ledger import Unavailable
 from tests.ledger.support import eventually
 
 pytestmark = pytest.mark.processes
 
 
-def test_the_lead_moves_only_to_a_member_that_wants_it_and_is_up(cluster):
+def test_the_lead_moves_only_to_the_member_of_a_node_that_wants_it(cluster):
     timetable, first, asked = Timetable(0.2, time.time()), cluster.etcd_leader(), []
-    wanting, other = (first + 1) % 3, (first + 2) % 3
+    wanting, other = ((first + step) % 3 for step in (1, 2))
     with (
-        drawing_the_lead(cluster.ledger, wanting, timetable, lambda: True),
-        drawing_the_lead(cluster.ledger, other, timetable, lambda: bool(asked.append(1))),
+        closing(EtcdLedger(cluster.ledger, wanting)) as one,
+        closing(EtcdLedger(cluster.ledger, other)) as another,
+        ThreadPoolExecutor(1) as thread,
+        drawing_the_lead(one, cluster.ledger, timetable, thread.submit, lambda: True),
+        drawing_the_lead(another, cluster.ledger, timetable, thread.submit, lambda: bool(asked.append(1))),
     ):
         eventually(lambda: len(asked) > 2 and cluster.etcd_leader() == wanting)
-    cluster.kill(other)
-    with connect(cluster.ledger) as client, pytest.raises(Unavailable):
-        draw_the_lead(client, cluster.ledger, other)
+
+
+def test_a_replica_goes_back_to_a_member_that_was_paused_and_not_to_one_that_has_restarted(cluster):
+    number = (cluster.etcd_leader() + 1) % 3
+    own = cluster.ledger.endpoints[number]
+    with closing(open_audit_log(cluster.ledger, number)) as log:
+
+        def has_left():
+            log.newest()
+            return log.store.come_home() != own
+
+        def is_home():
+            log.newest()
+            return log.store.come_home() == own
+
+        eventually(is_home)
+        cluster.send(signal.SIGSTOP, number)
+        eventually(has_left)
+        breaks = log.newest().breaks
+        cluster.send(signal.SIGCONT, number)
+        eventually(is_home)
+        assert log.newest().breaks == breaks
+
+        cluster.kill(number)
+        eventually(has_left)
+        cluster.heal()
+        assert log.store.come_home() != own

@@ -5,13 +5,14 @@ Outside every prefix, `hushgrid-reports/<name>` holds what an operator should se
 
 import base64
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import httpx
 
 from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_client
 from hushgrid.ledger.location import LedgerConfig
-from hushgrid.protocol.ledger import Damaged
+from hushgrid.protocol.ledger import Damaged, Unavailable
 
 T = TypeVar("T")
 
@@ -30,6 +31,7 @@ class EtcdStore:
     ) -> None:
         self._client = client
         self._gateway = Gateway(client, endpoints, first_endpoint)
+        self._own_member = self._gateway.member
         self._members = len(endpoints)
         self._prefix = prefix
         self._head_key = encoded(prefix + self.head_name)
@@ -40,6 +42,20 @@ class EtcdStore:
         request = {"key": encoded(REPORTS), "range_end": encoded(f"{REPORTS}~")}
         found = self._gateway.call("kv/range", request).get("kvs", [])
         return [report for one in found for report in value_of(one).decode(errors="replace").splitlines()]
+
+    def come_home(self) -> str:
+        """Goes back to its own member, if it has left that and may. Returns the member that it now asks."""
+        if not self._gateway.is_at_its_own:
+            with suppress(Unavailable):
+                Gateway(self._client, [self._own_member]).call(
+                    "kv/range", {"key": self._head_key}, within_s=0.4
+                )
+                if self._may_use(self._own_member):
+                    self._gateway.go_back()
+        return self._gateway.member
+
+    def _may_use(self, member: str) -> bool:
+        return True
 
     def close(self) -> None:
         self._client.close()

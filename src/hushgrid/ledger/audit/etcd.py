@@ -110,6 +110,10 @@ class EtcdAuditStore(EtcdStore):
             found = self._gateway.call("kv/range", request).get("kvs", [{}])[0]
             yield value_of(found)
 
+    def _may_use(self, member: str) -> bool:
+        """One that has restarted would break the trace, which costs the leader its term."""
+        return self._restarts.has_kept_running(member)
+
     def _note_restarts(self) -> None:
         if self._restarts.may_have_restarted():
             self._traced = None

@@ -73,6 +73,10 @@ class AuditReader:
         self._kept = kept_intervals(timetable.period_s if timetable else None)
         self._damaged: frozenset[int] = frozenset()
 
+    @property
+    def store(self) -> Store:
+        return self._store
+
     def read(self, first_interval: int, limit: int) -> list[IntervalLog]:
         """Up to `limit` intervals from `first_interval` on, in order.
 

@@ -66,7 +66,9 @@ def serve(config: AuditorConfig) -> None:
         def wants_etcds_lead() -> bool:
             return _replica_beside_the_leader(upkeep.newest, membership.directory) == config.number
 
-        stack.enter_context(drawing_the_lead(config.log, config.number, timetable, wants_etcds_lead))
+        stack.enter_context(
+            drawing_the_lead(audit_log.store, config.log, timetable, runtime.submit, wants_etcds_lead)
+        )
         runtime.use_workers(keys, auditor.proofs)
         runtime.run(auditor, auditor.interval_in_progress)
 
@@ -74,7 +76,7 @@ def serve(config: AuditorConfig) -> None:
 def _replica_beside_the_leader(newest: Newest | None, directory: Directory) -> int | None:
     """Returns the first at the leader's site. It is None in mid-clearing, and if there is only one site."""
     sites = directory.sites
-    if not (newest and newest.log and newest.log.committed and len({*sites.values()}) > 1):
+    if newest is None or (newest.log and not newest.log.committed) or len({*sites.values()}) < 2:
         return None
     site, replicas = sites.get(f"coordinator-{newest.end.holder}"), range(len(directory.addresses("auditor")))
     return next((each for each in replicas if site and sites.get(f"auditor-{each}") == site), None)

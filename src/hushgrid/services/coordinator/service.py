@@ -82,7 +82,9 @@ def serve(
             )
             stack.enter_context(storing_times(config.ledger, signer, node.machine.stopwatch.recent.copy))
             is_wanted = functools.partial(_wants_etcds_lead, node, signer.directory)
-            stack.enter_context(drawing_the_lead(config.ledger, config.number, config.timetable, is_wanted))
+            stack.enter_context(
+                drawing_the_lead(ledger, config.ledger, config.timetable, runtime.submit, is_wanted)
+            )
             fleet = runtime.membership.fleet
             listed = fleet.cell(0).hosts + _HOSTS_LISTED_A_CELL * len(fleet.cells)
             every_s = max(_HEALTH_EVERY_S, _HEALTH_EVERY_S_A_HOST * listed)
