@@ -72,6 +72,22 @@ def test_a_coordinator_goes_back_to_its_own_member_once_a_second_has_confirmed_a
         assert reader.notice() == b"new" and asked == [then_asked]
 
 
+def test_a_silent_member_is_not_asked_to_confirm_each_change():
+    asked, value = [], b""
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        asked.append(request.url.host)
+        if request.url.host == "second":
+            raise httpx.ReadTimeout("frozen")
+        return httpx.Response(200, json={"kvs": [{"value": encoded(value)}]})
+
+    members = ["http://own", "http://second", "http://third"]
+    with closing(etcd.EtcdReader(httpx.Client(transport=httpx.MockTransport(answer)), members, "")) as reader:
+        for value in (b"first", b"next"):
+            assert reader.notice() == value
+    assert asked == ["own", "second", "third", "own", "third"]
+
+
 @pytest.mark.parametrize("code", [7, 8, 9, 16])
 def test_one_members_refusal_stands_only_if_no_other_does_better(code):
     refusing = {"a"}

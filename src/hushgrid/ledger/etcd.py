@@ -140,7 +140,7 @@ class EtcdReader(EtcdStore):
         """
         before, is_its_own = self._agreed.get(key), False
         damaged: list[Any] = []
-        for _ in range(2 * self._members):
+        for turn in range(2 * self._members):
             (found,) = self._gateway.call("kv/range", {"key": key}).get("kvs", [{}])
             if found == before:
                 if damaged:
@@ -153,7 +153,7 @@ class EtcdReader(EtcdStore):
                 before, is_its_own = found, self._gateway.is_at_its_own
             else:
                 damaged.append(found)
-            self._gateway.pass_over()
+            self._gateway.pass_over(and_the_silent=not turn)  # or a lost site would hold up each gate
         if len(damaged) == 2 * self._members:
             return damaged[0]
         raise Damaged(f"etcd: the members disagree about {base64.b64decode(key)!r}")

@@ -120,6 +120,8 @@ class Gateway:
         self.endpoints = [url.rstrip("/") for url in endpoints]
         self._own = self._preferred = first % len(endpoints)
         """Its own member is the one that it asks at first, which should be at its site."""
+        self._silent: set[int] = set()
+        """The members that gave no answer when they were last asked."""
         self._write_patience_s = 0.0
         self.connection: object = None
         """The one that brought the last answer."""
@@ -155,8 +157,10 @@ class Gateway:
                     problems[url] = str(error) or type(error).__name__
                     anyone_there |= not isinstance(error, httpx.ConnectError)
                     self._preferred = (at + 1) % len(self.endpoints)
+                    self._silent.add(at)
                 else:
                     self._preferred = at
+                    self._silent.discard(at)
                     if is_write:
                         took_s = left_s - (deadline - time.monotonic())
                         self._write_patience_s = min(2 * took_s, _SLOWEST_WRITE_S)
@@ -203,9 +207,10 @@ class Gateway:
         except _FAILURES as error:
             raise _no_answer({url: str(error) or type(error).__name__}) from error
 
-    def pass_over(self) -> None:
+    def pass_over(self, and_the_silent: bool = False) -> None:
         """Asks another member next time."""
-        self._preferred = (self._preferred + 1) % len(self.endpoints)
+        others = [(self._preferred + step) % len(self.endpoints) for step in range(1, len(self.endpoints))]
+        self._preferred = min(others, key=lambda at: and_the_silent and at in self._silent, default=0)
 
     @property
     def is_at_its_own(self) -> bool:
