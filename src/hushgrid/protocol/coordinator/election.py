@@ -17,7 +17,10 @@ On direct links one more agent is clearly more, once that has lasted for longer 
 The follower must then reach every generator. Behind brokers a host that is cut off moves by itself.
 
 Hosts and auditors that are down or stalled answer nobody, so they move nothing. A follower that can't use the
-ledger can't make an offer. And a healthy cluster writes nothing and pings nobody.
+ledger can't make an offer. And a healthy cluster writes nothing and pings no host.
+
+A follower does keep pinging the concentrators. Those at a lost leader's site fall silent with it, and their
+time then runs beside the lease, and not after it.
 """
 
 import math
@@ -98,6 +101,7 @@ class Election:
             return self._keep_or_resign()
         self._failing_since, self._is_stuck = math.inf, False
         self._offer_if_better()
+        self.ping("concentrator")
         return "another coordinator leads"
 
     def resign(self) -> None:
