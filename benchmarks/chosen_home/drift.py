@@ -73,12 +73,12 @@ class Market:
             most_kw, least_kw = (np.where(is_fixed, last_kw, kw) for kw in (bids.p_max_kw, bids.p_min_kw))
             bids = replace(bids, p_max_kw=most_kw, p_min_kw=least_kw)
             curves = Curves(most_kw, least_kw, bids.price_lo, bids.price_hi)
-            price, follows = self._solve(curves), ~np.isin(bids.agent, missing)
+            price, follows = self.solve(curves), ~np.isin(bids.agent, missing)
             interval, row_kw = self.street.next_interval, dispatch_kw(curves, price)
             self.street.act(fresh_setpoints(interval, price, bids.select(follows), row_kw[follows]))
             self.prices.append(price)
 
-    def _solve(self, curves: Curves) -> float:
+    def solve(self, curves: Curves) -> float:
         optimum = solve(curves, PRICE_FLOOR, PRICE_CAP)
         if isinstance(optimum, Optimum):
             return (optimum.lowest + optimum.highest) / 2

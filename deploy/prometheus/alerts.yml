@@ -35,6 +35,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Every copy of some nominations is gone, so their periods clear without them.
+      - alert: HushgridReliefFailing
+        expr: max by (job) (hushgrid_problem{code="relief_failing"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A substation that is being relieved is over its limit, or its meter is silent.
       - alert: HushgridNoDayAhead
         expr: max by (job) (hushgrid_problem{code="no_day_ahead"}) == 1
         labels: {severity: warning}

@@ -1,4 +1,6 @@
-# Relief for one substation by a premium: not built
+# Relief for one substation by one premium: a design that lost
+
+The product [steers by steps](../../docs/relief.md) instead.
 
 ## The problem
 

@@ -28,6 +28,7 @@ ALLOWED = {
     "/api/cells/{cell}/missing": {"operator"},
     "/api/events": PEOPLE,
     "/api/nominations": PEOPLE,
+    "/api/reliefs": PEOPLE,
     "/api/days/{day}": PEOPLE,
     "/api/metered": PEOPLE,
     "/api/verify": {"operator"},
@@ -57,6 +58,7 @@ def test_every_route_serves_its_roles_and_no_others(event_site: Site) -> None:
         "/api/events/{id}",  # test_events tries its roles, with an event to name
         *("/api/plan", "/api/plan/csv", "/api/plan/offer"),  # test_plan has a ledger for these
         "/api/nominations/csv",  # test_nominations tries its roles
+        *("/api/reliefs/{id}", "/api/meter/substations/{substation}"),  # and test_reliefs theirs
         "/openadr3/auth/server",
         "/openadr3/auth/token",
     }

@@ -201,6 +201,11 @@ class Hosts:
         _require_ratings(np.array([rating_kw]))
         self._change_agents(agents, rating_kw=rating_kw)
 
+    def set_substations(self, by_agent: Index) -> None:
+        for cell in range(len(self.cells)):
+            numbers = self.cells[cell].agents["number"]
+            self.cells[cell] = self.cells[cell].with_agents(numbers, substation=by_agent[numbers])
+
     def _change_agents(self, agents: Index, **columns: object) -> None:
         for cell, own in self._agents_by_cell(agents).items():
             self.cells[cell] = self.cells[cell].with_agents(np.array(own), **columns)

@@ -40,6 +40,7 @@ AGENT = np.dtype(
         ("active", "?"),
         ("cohort", "i4"),
         ("rating_kw", "f8"),
+        ("substation", "i4"),
     ]
 )
 UNNUMBERED = 1 << 30
@@ -94,6 +95,7 @@ class Members:
         agents["active"] = roll.active
         agents["cohort"] = roll.cohort
         agents["rating_kw"] = np.inf if roll.rating_kw is None else roll.rating_kw
+        agents["substation"] = 0 if roll.substation is None else roll.substation
         hosts["joined_by"], hosts["joined_as"] = _first_joins(notes, roll, hosts["invitation"])
         limits_kw = np.full((len(agents), len(fees), 2), np.inf)
         for place, fee in enumerate(fees):
@@ -122,6 +124,7 @@ class Members:
             active=agents["active"].copy(),
             cohort=np.maximum.accumulate(agents["cohort"]),  # a host may have come from another cell
             rating_kw=agents["rating_kw"].copy(),
+            substation=agents["substation"].copy() if agents["substation"].any() else None,
             addresses=tuple(self.addresses.get(host, "") for host in hosts.tolist())
             if self.addresses
             else (),

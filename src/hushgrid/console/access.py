@@ -28,7 +28,7 @@ GRANT_S = 3600
 _GRANTS_A_CLIENT = 8
 _COOKIE_S = 30 * 86400
 _PEOPLE: tuple[Role, ...] = ("operator", "viewer")
-_ANYONE_READS = "/api/events", "/api/nominations", "/api/plan"
+_ANYONE_READS = "/api/events", "/api/nominations", "/api/plan", "/api/reliefs"
 _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
     "/api/schedule": _PEOPLE,
     "/api/history": _PEOPLE,

@@ -15,7 +15,18 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from hushgrid.console import alarm_routes, api, audit, controls, days, generators, openadr, page, stream
+from hushgrid.console import (
+    alarm_routes,
+    api,
+    audit,
+    controls,
+    days,
+    generators,
+    openadr,
+    page,
+    reliefs,
+    stream,
+)
 from hushgrid.console.access import OPEN_PATHS, Gate, Keyring, roles_for
 from hushgrid.console.board import Board
 from hushgrid.console.events.routes import routes as event_routes
@@ -52,6 +63,7 @@ def build_app(board: Board, keyring: Keyring, http: HttpConfig) -> ASGIApp:
     app.include_router(generators.routes(board))
     app.include_router(alarm_routes.routes(board))
     app.include_router(event_routes(board, archive))
+    app.include_router(reliefs.routes(board))
     app.include_router(stream.routes(board, keyring))
     app.include_router(audit.routes(board, keyring))
     feed = openadr.Feed(board.timetable, http.currency, board.records.clock.now)

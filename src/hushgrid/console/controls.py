@@ -233,26 +233,14 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
     async def post_reading(body: NewReading, request: Request) -> FiledReading:
         """The grid connection's import. The last reading before a gate counts."""
         grid = connection(board)
-        filed = []
-        began_at = time.monotonic()
-        taken_at = None if body.at is None else time_of(body.at)
-        if taken_at is None and body.at is not None:
-            raise HTTPException(400, "at: give Unix seconds or milliseconds, or a time in ISO 8601.")
+        read, filed = reading_of(board, body), []
 
         def edit(posted: Posted, head: Record | None) -> Post | None:
-            newest = head.interval if head else -1
-            interval = newest if body.interval is None else body.interval
-            if interval > newest:
-                raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
-            if is_from_before(interval, taken_at, board.timetable):
-                raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
+            reading = read(head)
             terms = terms_in_force(grid.terms, controls_to_come(board, posted, head))
-            came_at = board.records.clock.now() - (time.monotonic() - began_at)
-            dated = taken_at and min(taken_at, came_at)
-            reading = Reading(interval, body.import_kw, came_at=came_at, taken_at=dated)
             is_late = reading.is_late(board.timetable) or not reading.replaces(posted.reading)
             is_plausible = terms.is_plausible(body.import_kw)
-            filed.append(FiledReading(interval=interval, plausible=is_plausible, late=is_late))
+            filed.append(FiledReading(interval=reading.interval, plausible=is_plausible, late=is_late))
             return None if is_late else Post(reading=reading)
 
         next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
@@ -313,6 +301,27 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         return FiledPrices(
             first_interval=first, last_interval=spans[-1].end - 1, at_auditor=filed.is_at_auditor
         )
+
+
+def reading_of(board: Board, body: NewReading, substation: int = 0) -> Callable[[Record | None], Reading]:
+    """Call it as the reading comes. What it returns dates the reading by the newest record."""
+    began_at = time.monotonic()
+    taken_at = None if body.at is None else time_of(body.at)
+    if taken_at is None and body.at is not None:
+        raise HTTPException(400, "at: give Unix seconds or milliseconds, or a time in ISO 8601.")
+
+    def read(head: Record | None) -> Reading:
+        newest = head.interval if head else -1
+        interval = newest if body.interval is None else body.interval
+        if interval > newest:
+            raise HTTPException(400, f"interval: {interval} has no record yet. The newest is {newest}.")
+        if is_from_before(interval, taken_at, board.timetable):
+            raise HTTPException(400, f"at: this reading is from before the gate of interval {interval}.")
+        came_at = board.records.clock.now() - (time.monotonic() - began_at)
+        dated = taken_at and min(taken_at, came_at)
+        return Reading(interval, body.import_kw, came_at=came_at, taken_at=dated, substation=substation)
+
+    return read
 
 
 def check_not_far_ahead(board: Board, end: int, head: Record | None) -> None:

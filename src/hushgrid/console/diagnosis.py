@@ -40,6 +40,7 @@ def diagnose(
         if live and state and head.status == "fresh" and (waited_s := slow_for_s(recent, timetable, now)):
             problems += schedule.waiting_for_homes(head, waited_s, live, state)
         problems += market.grid_problems(head, live.meter_problem if live else None)
+        problems += market.relief_problems(head)
         problems += market.forecast_problems(head, live.health.day_ahead if live else "")
         problems += market.participation_problems(
             head,

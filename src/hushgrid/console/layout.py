@@ -24,6 +24,8 @@ class Layout:
     price_range: float = math.inf
     """From the floor to the cap."""
     currency: str = ""
+    substations: dict[int, int] = field(default_factory=dict)
+    """How many homes each has."""
 
 
 @lru_cache(maxsize=1)
@@ -32,8 +34,13 @@ def layout_of(directory: Directory) -> Layout:
     for roll in (cell.roll for cell in directory.cells.values() if cell.generators):
         agents, places = roll.agents[roll.generator], roll.host[roll.generator]
         hosts |= zip(agents.tolist(), roll.hosts[places].tolist(), strict=True)
-    charter = directory.charter
-    return Layout(hosts, charter.price_cap - charter.price_floor, charter.currency)
+    charter, homes = directory.charter, Counter[int]()
+    for roll in (cell.roll for cell in directory.cells.values()):
+        if roll.substation is not None:
+            homes.update(roll.substation[roll.active & (roll.substation > 0)].tolist())
+    return Layout(
+        hosts, charter.price_cap - charter.price_floor, charter.currency, dict(sorted(homes.items()))
+    )
 
 
 def missing_hosts(cell: int, roll: Roll, recent: Recent, report: Report | None) -> list[MissingHost]:

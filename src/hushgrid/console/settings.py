@@ -24,7 +24,7 @@ Role = Literal["operator", "viewer", "meter", "metrics", "openadr"]
 """An operator may do everything. A viewer only looks, and is not told which homes are away. A meter posts
 readings and prices. The others reach one feed each."""
 _NAMED = re.compile(
-    r"market|(generator|host|cell|concentrator|auditor|coordinator)-(0|[1-9][0-9]*)|\S+:[0-9]+"
+    r"market|(generator|host|cell|concentrator|auditor|coordinator|substation)-(0|[1-9][0-9]*)|\S+:[0-9]+"
 )
 _Url = Annotated[str, msgspec.Meta(pattern=r"^[!-~]{1,2000}\Z")]
 _Kilowatts = Annotated[float, msgspec.Meta(ge=0, le=MAX_AGENT_KW)]
@@ -108,7 +108,7 @@ class HttpConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
         if odd := [key for key in self.names if not _NAMED.fullmatch(key)]:
             raise BadInput(
                 f"[http.names] can't name {odd[0]!r}; write market, a broker's HOST:PORT, or generator-N, "
-                "host-N, cell-N, concentrator-N, auditor-N or coordinator-N"
+                "substation-N, host-N, cell-N, concentrator-N, auditor-N or coordinator-N"
             )
 
     @property

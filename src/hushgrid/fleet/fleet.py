@@ -88,6 +88,8 @@ class Fleet:
     """A fresh interval needs this share of the enrolled homes, as well as `min_homes`."""
     rating_kw: Floats | None = None
     """The most that each agent may bid, either way: infinite where it has no rating. None if nobody has."""
+    substation: Index | None = None
+    """The one that each agent is behind, or 0. None if the board has signed none."""
     host_cell: Index | None = None
     """By host, in a whole fleet of several cells."""
     cell_versions: tuple[int, ...] = ()
@@ -247,6 +249,13 @@ class Fleet:
             return np.full(len(agent_numbers), np.inf)
         return self.rating_kw.take(np.searchsorted(self.agent_numbers, agent_numbers), mode="clip")
 
+    def are_behind(self, substation: int, agent_numbers: Index) -> Flags:
+        """Meaningless for an agent that is not enrolled here, like `rating_of`."""
+        if self.substation is None:
+            return np.zeros(len(agent_numbers), np.bool_)
+        own = self.substation.take(np.searchsorted(self.agent_numbers, agent_numbers), mode="clip")
+        return np.equal(own, substation)
+
     def terms_at(self, interval: int) -> HomeTerms:
         return next((each for each in reversed(self.terms) if each.first_interval <= interval), NO_TERMS)
 
@@ -285,6 +294,7 @@ class Fleet:
                 active=self.active[agents],
                 cohort=self.cohort[agents],
                 rating_kw=None if self.rating_kw is None else self.rating_kw[agents],
+                substation=None if self.substation is None else self.substation[agents],
                 host_cell=None,
                 cell_versions=(),
                 cell_concentrators=(),

@@ -91,6 +91,12 @@ class JoinedFleet(Fleet):
         return self._joined(np.inf, lambda cell: np.inf if cell.rating_kw is None else cell.rating_kw)
 
     @cached_property
+    def substation(self) -> Index | None:
+        if all(self.cell(number).substation is None for number in self.cells):
+            return None
+        return self._joined(np.int32(0), lambda cell: 0 if cell.substation is None else cell.substation)
+
+    @cached_property
     def terms(self) -> tuple[HomeTerms, ...]:
         by_cell = (self.cell(number).terms for number in self.cells)
         return tuple(map(_joined_terms, zip(*by_cell, strict=True)))

@@ -19,6 +19,7 @@ from typing import Annotated, Any, Literal, Self
 
 import msgspec
 
+from hushgrid.market import reliefs
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, coarse_kw, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
@@ -26,6 +27,7 @@ from hushgrid.market.events import Call, Event, Shed, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
 from hushgrid.market.outages import Outage
 from hushgrid.market.price_marks import PriceMark, PricePosts
+from hushgrid.market.reliefs import ReliefCall, Reliefs
 from hushgrid.market.requests import Followed, Listing
 from hushgrid.market.shaping import NO_RAMP, Nomination, Planned, Ramp, RampKeys, Shape, next_shape
 from hushgrid.market.timetable import Timetable
@@ -72,6 +74,7 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     """Those keys of the config's `Ramp` that the operator has replaced."""
     outages: tuple[Outage, ...] = ()
     sheds: Sheds = ()
+    reliefs: Reliefs = ()
 
     @property
     def number(self) -> int:
@@ -108,6 +111,9 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
     first_interval: int = 0
     """It starts at this interval's gate. No earlier record lists it, however late that is written."""
     outage: Outage | None = None
+    relief: ReliefCall | None = None
+    end_relief: int | None = None
+    """The first interval of the relief to end."""
 
     @property
     def agents(self) -> set[int]:
@@ -134,6 +140,10 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             parts.append(self.call.describe())
         if self.shed:
             parts.append(f"to shed {self.shed.shed_kw:.12g} kW against the plan")
+        if self.relief:
+            parts.append(self.relief.describe())
+        if self.end_relief is not None:
+            parts.append(f"relief {self.end_relief} ended")
         if self.listing:
             parts.append("a new list of events")
         return ", ".join(parts)
@@ -146,11 +156,12 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
         step = old = _step_of(before)
         outages = before.outages if before else ()
         sheds = before.sheds if before else ()
+        listed = before.reliefs if before else ()
         try:
             if self.outage and self.outage.agent in out:
                 raise ValueError("it is out already")
             after = self._terms_after(terms, ramp, in_force), self._events_after(step, in_force, gate)
-            (terms, ramp), step = after
+            ((terms, ramp), step), listed = after, self._reliefs_after(listed, step.events, gate)
         except (ValueError, TypeError) as error:
             what = f"{REFUSED}{self.describe()}, as {error}"
         else:
@@ -162,8 +173,13 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             sheds = self._sheds_after(sheds, step.events)
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
         return Controls(
-            (change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages, sheds
+            (change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages, sheds, listed
         )
+
+    def _reliefs_after(self, listed: Reliefs, events: Events, gate: Gate) -> Reliefs:
+        if self.relief:
+            return reliefs.called(listed, self.relief, gate.interval, gate.rules, events, gate.recorded)
+        return listed if self.end_relief is None else reliefs.ended(listed, self.end_relief, gate.interval)
 
     def _sheds_after(self, sheds: Sheds, events: Events) -> Sheds:
         others = (each for each in sheds if self.call is None or each.first != self.call.first)
@@ -197,6 +213,8 @@ class Reading(msgspec.Struct, frozen=True):
     came_at: float | None = None
     taken_at: float | None = None
     """Both are Unix seconds. This one is by the meter's clock, if the meter gave it."""
+    substation: int = 0
+    """Zero is the grid connection."""
 
     def replaces(self, earlier: "Reading | None") -> bool:
         """Returns whether it takes the place of one that was posted before it. An older one does not."""
@@ -273,6 +291,8 @@ class Posted(msgspec.Struct, frozen=True):
     nomination_posts: PricePosts = PricePosts((), 0)
     plan: tuple[Planned, ...] = ()
     """In order, by the half hour."""
+    substation_reading: Reading | None = None
+    """Only one substation is relieved at a time."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:
@@ -315,6 +335,10 @@ class Posted(msgspec.Struct, frozen=True):
 
     def nomination(self, interval: int) -> Nomination | None:
         return next((each for each in self.nominations if each.first <= interval < each.end), None)
+
+    def load_kw(self, substation: int, interval: int) -> float | None:
+        read = self.substation_reading
+        return read.import_kw if read and (read.substation, read.interval) == (substation, interval) else None
 
     def waiting(self, recorded: Controls | None, interval: int) -> list[Order]:
         """`recorded` are the newest record's controls, and `interval` is the next."""
@@ -374,7 +398,7 @@ class Posted(msgspec.Struct, frozen=True):
     ) -> Gate:
         """Returns the gate of interval `first`, as one more order would find it."""
         controls, gate = _applied(self.starts(recorded, interval), recorded, configured, rules)
-        return gate.moved_to(first, _step_of(controls))
+        return _moved(gate, first, controls)
 
     def at_gate(
         self,
@@ -393,6 +417,10 @@ class Posted(msgspec.Struct, frozen=True):
         If the fleet `is_private`, the bands show no more of the meter's reading than a coarse residual does.
         """
         controls = self.controls_after(last.controls, terms, interval, rules)
+        if controls and controls.reliefs:
+            listed = (each for each in controls.reliefs if each.is_listed_in(interval, rules))
+            steered = (each.steered(interval, self.load_kw(each.substation, interval - 1)) for each in listed)
+            controls = msgspec.structs.replace(controls, reliefs=tuple(steered))
         if terms is None:
             return AtGate(None, controls)
         price, events = self.wholesale_price(interval), controls.events_at(interval) if controls else ()
@@ -440,12 +468,17 @@ def _applied(
     controls, gate = recorded, Gate(rules)
     changes: tuple[Change, ...] = ()
     for interval, order in starts:
-        gate = gate.moved_to(interval, _step_of(controls))
+        gate = _moved(gate, interval, controls)
         controls = order.applied_to(controls, configured, gate)
         changes += controls.changes
         if order.event is not None:
             gate = gate._replace(base=_step_of(controls))
     return msgspec.structs.replace(controls, changes=changes) if controls and changes else recorded, gate
+
+
+def _moved(gate: Gate, interval: int, controls: Controls | None) -> Gate:
+    rules = reliefs.counting(gate.rules, controls.reliefs if controls else ())
+    return gate.moved_to(interval, _step_of(controls))._replace(rules=rules)
 
 
 def _step_of(controls: Controls | None) -> Step:

@@ -34,6 +34,8 @@ class EventRules(NamedTuple):
     programme: Programme | None = None
     timetable: Timetable = Timetable()
     calendar: Calendar = Calendar()
+    reliefs: tuple[int, ...] = ()
+    """The first interval of each relief of a substation, which counts as an event of its month."""
 
     @property
     def period_s(self) -> float:
@@ -52,7 +54,13 @@ class EventRules(NamedTuple):
     def count_in_month_of(self, events: Events, interval: int) -> int:
         month, before = self.month_of(interval), self.programme.used_before if self.programme else None
         in_earlier_chains = before[1] if before and before[0] == month else 0
-        return in_earlier_chains + sum(self.month_of(event.first) == month for event in events)
+        firsts = (*(event.first for event in events), *self.reliefs)
+        return in_earlier_chains + sum(self.month_of(first) == month for first in firsts)
+
+    def check_month(self, others: Events, first: int) -> None:
+        """Rule 2."""
+        if self.count_in_month_of(others, first) >= (most := self.signed().events_a_month):
+            raise ValueError(f"the programme allows {most} a month, and {self.month_of(first)} has them")
 
     def called(self, events: Events, call: Call, interval: int) -> Events:
         """Returns the list for that interval's record. Calling the same hours again sets the two limits."""
@@ -151,7 +159,7 @@ class EventRules(NamedTuple):
         return interval < event.guarded.stop or self.month_of(event.first) >= self.month_of(interval)
 
     def _new(self, events: Events, call: Call, interval: int) -> Event:
-        programme = self._signed()
+        programme = self.signed()
         if not interval <= call.first <= interval + MOST_DAYS_AHEAD * DAY:
             raise ValueError(f"an event must start at a gate to come, within {MOST_DAYS_AHEAD} days")
         event = Event(*call, float(programme.premium), interval)
@@ -166,7 +174,7 @@ class EventRules(NamedTuple):
 
     def _check_among(self, others: Events, event: Event) -> None:
         """Rules 1 and 2."""
-        programme = self._signed()
+        programme = self.signed()
         hours, rest = divmod(event.end - event.first, HOUR)
         if rest:
             raise ValueError("an event must last whole hours")
@@ -175,11 +183,9 @@ class EventRules(NamedTuple):
         taken = (other.intervals for other in others if other.intervals)
         if any(other.start < event.end + HOUR and event.first < other.stop + HOUR for other in taken):
             raise ValueError("there must be an hour between two events")
-        if self.count_in_month_of(others, event.first) >= programme.events_a_month:
-            month = self.month_of(event.first)
-            raise ValueError(f"the programme allows {programme.events_a_month} a month, and {month} has them")
+        self.check_month(others, event.first)
 
-    def _signed(self) -> Programme:
+    def signed(self) -> Programme:
         if self.programme is None:
             raise ValueError("the board has signed no programme of events")
         return self.programme

@@ -4,7 +4,7 @@ A post is never rewritten, so it keeps the signature of the coordinator that too
 from the series alone, so an old post that turns up again undoes no later one.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby, pairwise
 from typing import TypeVar
 
@@ -29,6 +29,7 @@ class Post(msgspec.Struct, frozen=True, omit_defaults=True):
     reading: Reading | None = None
     nominations: tuple[Nomination, ...] = ()
     plan: tuple[Planned, ...] = ()
+    substation_reading: Reading | None = None
 
     @property
     def kind(self) -> Kind:
@@ -51,19 +52,17 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
     by_time = {post.order.at: (place, post.order) for place, post in enumerate(posts) if post.order}
     orders = dict(by_time[at] for at in sorted(by_time)[-MOST_CHANGES:])
     ends = {order.at: posts[place].last_interval for place, order in orders.items()}
-    read: list[int] = []
-    for place, post in enumerate(posts):
-        if post.reading and post.reading.replaces(posts[read[0]].reading if read else None):
-            read = [place]
+    read, loads = _newest(post.reading for post in posts), _newest(post.substation_reading for post in posts)
     posted = Posted(
         orders=tuple(orders.values()),
-        reading=posts[read[0]].reading if read else None,
+        reading=next(iter(read.values()), None),
         wholesale=tuple(span for _, span in prices),
         last_intervals={at: last for at, last in ends.items() if last is not None},
         nominations=tuple(each for _, each in nominations if each.import_kw is not None),
         plan=tuple(each for _, each in plan),
+        substation_reading=next(iter(loads.values()), None),
     )
-    return posted, {*(place for place, _ in prices + nominations + plan), *orders, *read}
+    return posted, {*(place for place, _ in prices + nominations + plan), *orders, *read, *loads}
 
 
 def posts_in(posted: Posted) -> list[Post]:
@@ -72,6 +71,15 @@ def posts_in(posted: Posted) -> list[Post]:
     orders = [Post(order=each, last_interval=posted.last_intervals.get(each.at)) for each in posted.orders]
     nominations = [Post(nominations=posted.nominations)] if posted.nominations else []
     return prices + nominations + orders + ([Post(reading=posted.reading)] if posted.reading else [])
+
+
+def _newest(readings: Iterable[Reading | None]) -> dict[int, Reading]:
+    """Returns the one that stands, if any, by its place."""
+    newest: dict[int, Reading] = {}
+    for place, reading in enumerate(readings):
+        if reading and all(map(reading.replaces, newest.values())):
+            newest = {place: reading}
+    return newest
 
 
 def _uncovered(posts: Sequence[Sequence[Period]], next_interval: int) -> Iterator[tuple[int, Period]]:

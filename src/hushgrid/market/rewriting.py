@@ -57,8 +57,12 @@ def room_beside_base(bids: Bids, rating_kw: Floats) -> tuple[Floats, Floats]:
 
 def is_base(bids: Bids) -> Flags:
     """By row: load that is only metered, which an envelope does not count. A home may have several such."""
-    names = (name.strip().lower() for name in bids.names)
-    return np.array([name == "base" or name.startswith("base (") for name in names], np.bool_)[bids.device]
+    return are_base(bids.names)[bids.device]
+
+
+def are_base(device_names: tuple[str, ...]) -> Flags:
+    names = (name.strip().lower() for name in device_names)
+    return np.array([name == "base" or name.startswith("base (") for name in names], np.bool_)
 
 
 def _is_on_or_off(bids: Bids) -> Flags:

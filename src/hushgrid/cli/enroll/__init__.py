@@ -23,6 +23,7 @@ from hushgrid.cli.enroll import (
     overview,
     programme,
     rules,
+    substations,
     terms,
     upgrades,
     upkeep,
@@ -78,6 +79,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     inventory.add_argument("file", type=Path, metavar="FILE", help="see docs/inventory.md")
     change_terms = action("terms", terms.change, "change the fee or the envelopes, from midnight")
     terms.add_arguments(change_terms)
+    substations.add_arguments(
+        action("substations", substations.change, "say which one each home is behind, for reliefs")
+    )
     currency.add_arguments(action("currency", currency.change, "name the currency that members see"))
     zone.add_arguments(action("zone", zone.change, "name the time zone of events, terms and pay"))
     change_chain = action("chain", chain.change, "change the deadline, or move the ledger or the log")

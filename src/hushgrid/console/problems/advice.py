@@ -15,6 +15,7 @@ ProblemCode = Literal[
     "meter_stale",
     "prices_missing",
     "nominations_lost",
+    "relief_failing",
     "no_day_ahead",
     "posts_damaged",
     "posts_revoked",
@@ -115,6 +116,11 @@ ADVICE: dict[ProblemCode, Advice] = {
         "Schedule lost",
         "Those periods clear with no nomination, or with an older one.",
         "Post the schedule again, or withdraw it.",
+    ),
+    "relief_failing": Advice(
+        "Substation not relieved",
+        "It may be overloaded. While its meter is silent, its homes give up all that the premium is worth.",
+        "Check its meter, and whatever posts its readings. If it stays over, relieve it another way.",
     ),
     "no_day_ahead": Advice(
         "No day-ahead prices",

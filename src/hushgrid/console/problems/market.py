@@ -12,6 +12,7 @@ from hushgrid.protocol.messages import Allowance
 from hushgrid.protocol.record import Record
 
 _MOST_FAILURES_SHOWN = 5
+_KEPT_WITHIN = 1.02  # times a substation's limit
 _MANY_LEFT_OUT = 0.05  # of the homes
 _SURE_TO_TAKE_PART = 0.9  # of the connected homes
 
@@ -58,6 +59,20 @@ def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> 
     if failed:
         message = f"A change was accepted but is not in force ({'; '.join(failed)})."
         yield problem(code="control_failed", severity="critical", message=message, about=failed)
+
+
+def relief_problems(head: Record) -> Iterator[Problem]:
+    """A record has the reading of the interval before it. A relief has three in which to reach its limit."""
+    for relief in (each for each in head.reliefs if head.interval in each.intervals):
+        if relief.metered_kw is None:
+            kind, what = "silent", f"gave no reading in interval {head.interval - 1}"
+        elif head.interval > relief.first + 2 and relief.metered_kw > _KEPT_WITHIN * relief.limit_kw:
+            over_kw = relief.metered_kw - relief.limit_kw
+            kind, what = "over", f"is {power_text(over_kw)} over its limit of {power_text(relief.limit_kw)}"
+        else:
+            continue
+        message = f"Substation {relief.substation} {what}."
+        yield problem(code="relief_failing", severity="critical", message=message, about=[kind])
 
 
 def ven_problems(failures: list[str]) -> Iterator[Problem]:

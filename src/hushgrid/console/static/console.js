@@ -9,6 +9,7 @@ import { showEvents } from "./events.js";
 import { showHistory } from "./history.js";
 import { showHosts } from "./hosts.js";
 import { showPlan } from "./plan.js";
+import { showReliefs } from "./reliefs.js";
 import { showSchedule } from "./schedule.js";
 import { showServices } from "./services.js";
 import { byId, clock, dated, number, power, seconds, showFailure } from "./text.js";
@@ -143,7 +144,7 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
-  const parts = [showCharts, showTimes, showAlarmList, showEvents, showSchedule, showPlan, showUnits, () => showControls(schedule, health)];
+  const parts = [showCharts, showTimes, showAlarmList, showEvents, showReliefs, showSchedule, showPlan, showUnits, () => showControls(schedule, health)];
   const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));
   const failure = outcomes.find((outcome) => outcome.reason)?.reason;

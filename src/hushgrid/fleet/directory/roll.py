@@ -62,13 +62,14 @@ class Roll:
     """None if the fleet is not divided. Its hosts and its agents are then numbered from 0, with no gaps."""
     hosts: Index
     agents: Index
-    """Both ascend, and are numbers in the whole fleet. The next five are by place in `agents`."""
+    """Both ascend, and are numbers in the whole fleet. The next six are by place in `agents`."""
     host: Index
     """A place in `hosts`."""
     generator: Flags
     active: Flags
     cohort: Index
     rating_kw: Floats | None
+    substation: Index | None = None
     addresses: tuple[str, ...] = ()
     """By place in `hosts`. Empty if none has an address."""
     brokers: tuple[str, ...] = ()
@@ -89,7 +90,7 @@ class Roll:
     each other were once in force together, and the higher of their versions tells which two they are."""
 
     def __post_init__(self) -> None:
-        by_agent = self.host, self.generator, self.active, self.cohort, self.rating_kw
+        by_agent = self.host, self.generator, self.active, self.cohort, self.rating_kw, self.substation
         if any(column is not None and len(column) != len(self.agents) for column in by_agent):
             raise ValueError("a roll needs one entry for each agent in every column")
         if self.addresses and len(self.addresses) != len(self.hosts):
@@ -143,6 +144,7 @@ class Roll:
             cohort=self.cohort,
             links=self.links,
             rating_kw=self.rating_kw,
+            substation=self.substation,
             part=None if is_whole else Part(self.number, self.hosts, self.agents),
             terms=tuple(
                 HomeTerms(
@@ -177,7 +179,7 @@ class Keys(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
         )
 
 
-class _Body(msgspec.Struct, array_like=True):
+class _Body(msgspec.Struct, array_like=True, omit_defaults=True):
     format: int
     cell: Annotated[int, msgspec.Meta(ge=0, lt=MAX_CELLS)] | None
     version: Count
@@ -199,6 +201,7 @@ class _Body(msgspec.Struct, array_like=True):
     links: tuple[Annotated[int, msgspec.Meta(ge=0, le=MAX_LINKS)], bytes] | None
     revoked: tuple[tuple[Count, int], ...]
     revoked_before: tuple[tuple[Count, int], ...]
+    substation: bytes | None = None
 
 
 def sign_roll(roll: Roll, authority: Ed25519PrivateKey) -> bytes:
@@ -224,6 +227,7 @@ def sign_roll(roll: Roll, authority: Ed25519PrivateKey) -> bytes:
         links=None if roll.links is None else (len(roll.links), pack(roll.links)),
         revoked=roll.revoked,
         revoked_before=roll.revoked_before,
+        substation=None if roll.substation is None else pack(roll.substation),
     )
     return parts.sign(b"roll", body, authority)
 
@@ -251,6 +255,7 @@ def open_roll(signed: bytes, authority: Ed25519PublicKey) -> Roll:
             links=unpack(body.links[1], 2 * body.links[0]).reshape(-1, 2) if body.links else None,
             revoked=body.revoked,
             revoked_before=body.revoked_before,
+            substation=None if body.substation is None else unpack(body.substation, agents),
         )
 
 

@@ -105,6 +105,7 @@ def _cell(
         active=fleet.active,
         cohort=fleet.cohort,
         rating_kw=fleet.rating_kw,
+        substation=fleet.substation,
         addresses=tuple(flat.hosts[place] for place in places),
         brokers=first_in_front(flat.brokers_of(number), first_broker),
         protocols=fleet.protocols,

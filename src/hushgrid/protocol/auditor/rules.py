@@ -33,6 +33,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hushgrid.fleet.fleet import Fleet
+from hushgrid.market import reliefs
 from hushgrid.market.connection import curve_kw
 from hushgrid.market.event_rules import EventRules, Events
 from hushgrid.market.events import premiums
@@ -386,7 +387,8 @@ def next_outlook(log: IntervalLog, day_ahead: DayAhead, events: Events = ()) -> 
 
 def check_events(record: Record, last: Record | None, fleet: Fleet, timetable: Timetable) -> None:
     """Rule 6. An event changes the forecast, so the operator may call only what the board has allowed."""
-    before = last.events if last else ()
-    rules = EventRules(fleet.programme, timetable, fleet.calendar)
-    if not rules.allows(before, record.events, record.interval):
+    events, listed = (last.events, last.reliefs) if last else ((), ())
+    rules = reliefs.counting(EventRules(fleet.programme, timetable, fleet.calendar), record.reliefs)
+    may_relieve = reliefs.allows(listed, record.reliefs, record.interval, rules, events)
+    if not (may_relieve and rules.allows(events, record.events, record.interval)):
         raise Refused("outside_the_programme")

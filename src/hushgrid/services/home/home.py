@@ -370,7 +370,13 @@ class _Home:
             unused_choices=self._choices.unused,
             followed_choices=self._followed_choices,
             market_price=record.price if record and not fault and self._is_live(record) else None,
+            is_relieving=bool(record and self._is_relieving(record)),
         )
+
+    def _is_relieving(self, record: Record) -> bool:
+        running = (each for each in record.reliefs if record.interval in each.intervals)
+        fleet, agents = self._membership.fleet, self.host.device.agents
+        return any(fleet.are_behind(each.substation, agents).any() for each in running)
 
     def _is_live(self, record: Record) -> bool:
         return freshness.is_live(record, self._timetable, self.world.wall())

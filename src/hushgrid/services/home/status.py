@@ -23,6 +23,10 @@ MOVED = (
     "a peak event that you opted out of was cancelled, and there is one at other hours. "
     "Your home takes part in that, unless you opt out again"
 )
+RELIEVING = (
+    "Your substation is being relieved for a few hours, so devices may use less than the price suggests. "
+    "The limits and times that you set still come first"
+)
 
 SmartControl = Literal["paused", "on", "opted out", "waiting"]
 
@@ -72,6 +76,8 @@ class HomeStatus(msgspec.Struct, frozen=True):
     is_counting: bool = True
     """It is false while `costs` stands still, for want of a reading or a price."""
     file_problem: str | None = None
+    is_relieving: bool = False
+    """Its substation is being relieved."""
 
     @property
     def tariff(self) -> Tariff:
@@ -146,6 +152,7 @@ def describe(status: HomeStatus) -> str:
         if device.problem:
             lines.append(f"  {'':<12} PROBLEM: {device.problem}")
         lines += [f"  {'':<12} NOTE: {note}" for note in device.notes]
+    lines += [f"  NOTE: {RELIEVING}"] * status.is_relieving
     lines += [f"  PROBLEM: {warning}" for warning in warnings(status)]
     sent = status.traffic.last
     lines.append(f"Left the house: {sent.messages} messages, {sent.bytes / 1000:.1f} kB")

@@ -9,21 +9,29 @@
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
   The log names those that pass their envelopes at any price, but none of their figures.
+- While its substation is relieved, and for some hours after, a home's bid is a fixed load. A host sits out
+  if it would have bid another, had the record before the gate come in time.
 - A full disk keeps a host out of new passes.
 """
 
 import logging
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import SignedOutlook
+from hushgrid.market.reliefs import Relief, fixing
+from hushgrid.market.relieving import relieved
 from hushgrid.market.rewriting import under_terms, within_ratings
+from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
 from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.frozen import Frozen, past
@@ -53,6 +61,13 @@ _OTHER_OUTLOOK = (
     "its bid came from another outlook, fee or envelope than the one announced. That happens once if it has "
     "had no record for an hour; if it goes on, tell the board"
 )
+
+
+class _Shown(NamedTuple):
+    """What a record tells a host of its homes' relief in one interval."""
+
+    interval: int
+    has_the_step: bool
 
 
 def _note_of(announce: Announce | None, frozen: Frozen, agents: Index) -> NotedPass:
@@ -89,6 +104,8 @@ class Bidding:
         self._joined: dict[int, list[NotedPass]] = {}
         """By recent interval that this life has noted: all its passes, of which the disk may lack some."""
         self._past_envelopes: set[int] = set()
+        self._shown: _Shown | None = None
+        """What the newest bids that it has frozen were told of a relief."""
 
     @property
     def save_at(self) -> float:
@@ -135,14 +152,18 @@ class Bidding:
                 return None
             if self.passes(interval):
                 raise OSError("the bids that went into an earlier pass are lost")
-            frozen = self._read(interval, agents, self._outlook_for(interval, head))
+            frozen = self._read(interval, agents, self._outlook_for(interval, head), head)
+            self._shown = self._shown_by(head, interval, agents)
         elif len(newcomers := self._not_read(agents, frozen)):
-            bids = frozen.whole.joined(self._read(interval, newcomers, frozen.outlook).whole)
+            bids = frozen.whole.joined(self._read(interval, newcomers, frozen.outlook, head).whole)
             enrolled_below = max(frozen.enrolled_below, past(agents))
             frozen = Frozen.of(interval, bids, enrolled_below, frozen.outlook, frozen.terms)
         self._frozen = frozen
         if not self.newest_gate or self.newest_gate.interval <= interval:
             self.newest_gate = frozen
+        if self._shown_by(head, interval, agents) not in (None, self._shown):
+            log.warning("this host sits out interval %d: its bids lack the last record's relief", interval)
+            return None
         return frozen.for_a_pass(frozen.sound.of(agents))
 
     def note(self, announce: Announce, agents: Index, fleet: Fleet) -> bool:
@@ -195,7 +216,7 @@ class Bidding:
             return self.newest_gate
         gate = max(0, interval)
         try:
-            return replace(self._read(gate, agents, self._outlook_for(gate, head)), interval=interval)
+            return replace(self._read(gate, agents, self._outlook_for(gate, head), head), interval=interval)
         except Exception as error:  # equipment can be anyone's code
             log.error("the bids can't be read, so setpoints are held within the last known limits: %r", error)
             return Frozen(interval, Bids.from_rows([]), Bids.from_rows([]), agents, past(agents))
@@ -241,14 +262,47 @@ class Bidding:
     def _outlook_for(self, interval: int, head: Record | None) -> SignedOutlook | None:
         return outlook_for(interval, head, self._membership) if self._take_outlook else None
 
-    def _read(self, interval: int, agents: Index, outlook: SignedOutlook | None) -> Frozen:
+    def _relief_of(self, head: Record | None, interval: int, agents: Index) -> Relief | None:
+        """Returns the one that fixes the bid of any of those agents."""
+        relief = fixing(head.reliefs, interval) if head else None
+        return (
+            relief if relief and self._membership.fleet.are_behind(relief.substation, agents).any() else None
+        )
+
+    def _shown_by(self, head: Record | None, interval: int, agents: Index) -> _Shown | None:
+        if not (head and (relief := self._relief_of(head, interval, agents))):
+            return None
+        return _Shown(interval, interval in relief.intervals and head.interval == interval - 1)
+
+    def _relieving(self, head: Record | None, interval: int, agents: Index) -> Callable[[Bids], Bids]:
+        """Returns how a relief rewrites the bids. With no step for that interval, its homes take none."""
+        if not (head and (relief := self._relief_of(head, interval, agents))):
+            return lambda bids: bids
+        if head.interval != interval - 1:
+            relief = msgspec.structs.replace(relief, step_kw=0.0 if interval in relief.intervals else None)
+        fleet, last = (
+            self._membership.fleet,
+            self._entries.load("setpoints", head.interval, Setpoints.from_bytes),
+        )
+        return lambda bids: relieved(
+            bids,
+            fleet.are_behind(relief.substation, bids.agent),
+            relief,
+            head.price or 0.0,
+            last,
+            fleet.limits,
+        )
+
+    def _read(
+        self, interval: int, agents: Index, outlook: SignedOutlook | None, head: Record | None
+    ) -> Frozen:
         """They are worked out twice, since until they are frozen nothing else shows a fault in memory."""
         fleet = self._membership.fleet
         terms = fleet.terms_at(interval)
         if outlook and self._take_outlook:
             self._take_outlook(outlook, terms)
         read = self._equipment.bids(interval, agents)
-        checksum = read.checksum()
+        checksum, relieving = read.checksum(), self._relieving(head, interval, agents)
 
         def rewritten() -> Bids:
             """A bid that is too long, or can't be cut to its rating, is made nonsense to stay refused."""
@@ -256,7 +310,7 @@ class Bidding:
             if fleet.rating_kw is not None:
                 bids = within_ratings(bids, fleet.rating_of, fleet.generator_numbers, fleet.limits)
                 bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
-            return under_terms(bids, terms, fleet.generator_numbers, fleet.limits)
+            return relieving(under_terms(bids, terms, fleet.generator_numbers, fleet.limits))
 
         frozen, again = Frozen.of(interval, rewritten(), past(agents), outlook, terms.version), rewritten()
         sound = again.select(~among(again.agent, frozen.unsound))

@@ -12,7 +12,7 @@ from hushgrid.services.home.page.costs import costs_card
 from hushgrid.services.home.page.devices import device_alert, device_card, switch
 from hushgrid.services.home.page.events import events_card
 from hushgrid.services.home.page.privacy import check_line, privacy_card
-from hushgrid.services.home.status import HomeStatus, warnings
+from hushgrid.services.home.status import RELIEVING, HomeStatus, warnings
 from hushgrid.services.web.document import card, details, document, live, local_clock, paragraph, zone_note
 
 _TITLE = "Your home"
@@ -71,6 +71,7 @@ def _overview(status: HomeStatus, ports: Mapping[str, Port]) -> str:
         title, style = "Smart control is on", "well"
         parts = [
             paragraph("Your devices use power when it is cheap, within the limits that you set"),
+            *[paragraph(RELIEVING)] * status.is_relieving,
             details(
                 "what-if", "What if the internet goes down?", _without_a_price(status.holds_until, alone)
             ),

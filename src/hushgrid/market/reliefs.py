@@ -1,0 +1,178 @@
+"""Relief for one substation: some hours in which its homes keep its load under a limit.
+
+Reliefs are among the controls, so every record lists them. Each record of a running relief has a *step*: how
+far each of those homes may move in the next interval. `relieving` is what a home does with it.
+
+1. A relief is called at least one gate ahead, and lasts no longer than the programme lets an event.
+2. It counts as one of its month's events, since both show the same of a home at the substation's meter.
+3. Homes that bid a fixed load hide nobody, so only one substation's do at a time.
+4. Its limit can always change. Once it has begun it can be cut short, and still counts.
+"""
+
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from hushgrid.market.event_rules import MOST_DAYS_AHEAD, MOST_LISTED, EventRules, Events
+from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
+
+MAX_SUBSTATION = 65_535
+FIXED_AFTER = 12 * HOUR
+"""For so long after a relief its homes' stores are emptier than others', which their bids would show."""
+_SHARE_THAT_MOVES = 0.6
+"""Of a substation's homes, at a step. The loop is stable for any true share under twice this."""
+_WHOLE_PREMIUM_KW = -MAX_AGENT_KW
+_LISTED_FOR_S = 32 * 86_400  # so until its month is over, in any time zone
+
+_Count = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
+_Kw = Annotated[float, msgspec.Meta(ge=-MAX_AGENT_KW, le=MAX_AGENT_KW)]
+
+
+class ReliefCall(NamedTuple):
+    """What the operator chooses of a relief, and how many homes the directory gives its substation."""
+
+    substation: int
+    homes: int
+    first: int
+    end: int
+    limit_kw: float
+
+    def describe(self) -> str:
+        limit = f"a limit of {self.limit_kw:.12g} kW at substation {self.substation}"
+        return f"relief {self.first}, through interval {self.end - 1}, with {limit}"
+
+
+class Relief(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """It runs from interval `first` up to, but not including, `end`."""
+
+    substation: Annotated[int, msgspec.Meta(ge=1, le=MAX_SUBSTATION)]
+    homes: Annotated[int, msgspec.Meta(ge=1, lt=2**31)]
+    first: _Count
+    end: _Count
+    limit_kw: _Kw
+    premium: Annotated[float, msgspec.Meta(gt=0, le=MAX_PRICE)]
+    """No home gives up power that is worth more to it than the price and this, per MWh."""
+    metered_kw: _Kw | None = None
+    """The substation's load in the interval before the record's, to three digits."""
+    step_kw: _Kw | None = None
+    """For each home, in the interval after the record's. It is None unless the relief runs then."""
+
+    @property
+    def intervals(self) -> range:
+        return range(self.first, self.end)
+
+    @property
+    def fixed(self) -> range:
+        """Returns the intervals in which its homes bid a fixed load."""
+        return range(self.first, self.end + FIXED_AFTER)
+
+    @property
+    def identity(self) -> tuple[int, int, int, float]:
+        """Returns what the auditor holds the operator to."""
+        return self.substation, self.first, self.end, self.premium
+
+    def steered(self, interval: int, read_kw: float | None) -> "Relief":
+        """Returns it for that interval's record, from the record before and the meter's reading since.
+
+        That reading does not yet show the last step, so the gap to the limit is taken less what that will do.
+        One missing reading holds the homes where they are. Further ones cost them the whole premium.
+        """
+        is_read = read_kw is not None and self.first - 1 <= interval <= self.end
+        metered_kw = float(f"{read_kw:.3g}") if is_read else None
+        if interval + 1 not in self.intervals:
+            return replace(self, metered_kw=metered_kw, step_kw=None)
+        if metered_kw is None:
+            step_kw = _WHOLE_PREMIUM_KW if self.metered_kw is None else 0.0
+        else:
+            gap_kw = (self.limit_kw - metered_kw) / (_SHARE_THAT_MOVES * self.homes)
+            step_kw = sorted([0.0, gap_kw - (self.step_kw or 0.0), gap_kw])[1]
+        step_kw = min(max(step_kw, -MAX_AGENT_KW), MAX_AGENT_KW)
+        return replace(self, metered_kw=metered_kw, step_kw=step_kw)
+
+    def is_listed_in(self, interval: int, rules: EventRules) -> bool:
+        return interval < self.fixed.stop or (interval - self.first) * rules.period_s < _LISTED_FOR_S
+
+
+Reliefs = Annotated[tuple[Relief, ...], msgspec.Meta(max_length=MOST_LISTED)]
+
+
+def counting(rules: EventRules, reliefs: Reliefs) -> EventRules:
+    """Returns rules under which those reliefs use up their months' events."""
+    return rules._replace(reliefs=tuple(each.first for each in reliefs))
+
+
+def fixing(reliefs: Reliefs, interval: int) -> Relief | None:
+    """Returns the relief under which homes bid a fixed load in that interval. Of two, it is the later."""
+    found = (each for each in reliefs if interval in each.fixed)
+    return max(found, key=lambda each: each.first, default=None)
+
+
+def next_of(reliefs: Reliefs, interval: int) -> Relief | None:
+    """Returns the relief that runs in that interval, or else the next."""
+    return min((each for each in reliefs if interval < each.end), key=lambda each: each.first, default=None)
+
+
+def called(reliefs: Reliefs, call: ReliefCall, interval: int, rules: EventRules, *events: Events) -> Reliefs:
+    """Returns the list for that interval's record, or raises `ValueError`.
+
+    Calling the same hours again sets the limit. The month must have room beside each of the lists of events.
+    """
+    if not 0 < call.limit_kw <= MAX_AGENT_KW:
+        raise ValueError(f"the limit must be above 0, and at most {MAX_AGENT_KW:g} kW")
+    for old in reliefs:
+        if old.identity[:3] == (call.substation, call.first, call.end) and interval < old.end:
+            return tuple(
+                replace(old, limit_kw=float(call.limit_kw)) if each == old else each for each in reliefs
+            )
+    programme = rules.signed()
+    new = Relief(*call[:4], float(call.limit_kw), float(programme.premium))
+    if not interval < new.first <= interval + MOST_DAYS_AHEAD * DAY:
+        raise ValueError(f"a relief must start after the next gate, and within {MOST_DAYS_AHEAD} days")
+    if not 0 < new.end - new.first <= programme.most_hours * HOUR:
+        raise ValueError(f"a relief must end after it starts, and within {programme.most_hours} hours")
+    for old in reliefs:
+        if old.substation == new.substation and _overlap(old.intervals, new.intervals):
+            raise ValueError("that substation has another relief then, so end it first")
+        if old.substation != new.substation and _overlap(old.fixed, new.fixed):
+            raise ValueError(
+                f"there must be 12 hours between it and the relief of substation {old.substation}"
+            )
+    for each in events:
+        counting(rules, reliefs).check_month(each, new.first)
+    if len(reliefs) >= MOST_LISTED:
+        raise ValueError(f"a record can list {MOST_LISTED} reliefs at most")
+    return (*reliefs, new)
+
+
+def ended(reliefs: Reliefs, first: int, interval: int) -> Reliefs:
+    """Returns the list for that interval's record, whose own bids have been made. It may change nothing."""
+    kept = (each for each in reliefs if each.first != first or each.first <= interval)
+    return tuple(
+        replace(each, end=min(each.end, interval + 1)) if each.first == first else each for each in kept
+    )
+
+
+def allows(before: Reliefs, after: Reliefs, interval: int, rules: EventRules, events: Events) -> bool:
+    """Returns whether orders at that gate could have turned the one list into the other.
+
+    `events` are those of the record before. Any new event must have room beside the second list.
+    """
+    listed, reliefs = [each.identity for each in after], before
+    for old in before:
+        if old.identity not in listed:
+            others = tuple(each for each in reliefs if each != old)
+            reliefs = ended(reliefs, old.first, interval) if old.is_listed_in(interval, rules) else others
+    known = {each.identity for each in reliefs}
+    try:
+        for new in (each for each in after if each.identity not in known):
+            call = ReliefCall(new.substation, new.homes, new.first, new.end, new.limit_kw)
+            reliefs = called(reliefs, call, interval, rules, events)
+    except ValueError:
+        return False
+    return sorted(listed) == sorted(each.identity for each in reliefs)
+
+
+def _overlap(one: range, other: range) -> bool:
+    return one.start < other.stop and other.start < one.stop

@@ -1,0 +1,124 @@
+"""A substation's relief on virtual machines: the leader's loop, the auditor's check and the homes' bids."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hushgrid.fleet.names import Peer
+from hushgrid.market import reliefs
+from hushgrid.market.bids import Bids, Row
+from hushgrid.market.connection import Terms
+from hushgrid.market.controls import Posted, Reading
+from hushgrid.market.events import Programme
+from hushgrid.market.reliefs import ReliefCall
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.device.frozen import Frozen
+from hushgrid.services.coordinator import coordinator
+from hushgrid_testbed.scenario.grid import Grid
+from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.grid import order
+from tests.protocol.simulated.support import cluster_for, leader_of
+
+HOMES, BEHIND, PERIOD_S = 12, 5, 30.0
+CALL = ReliefCall(substation=7, homes=BEHIND, first=2, end=6, limit_kw=11.0)
+VICTIM = Peer("host", 0)
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    """Each home has a host, and draws 1 kW. All but homes 3 and 4 want 4 kW more at the price of 60."""
+    monkeypatch.setattr(reliefs, "FIXED_AFTER", 2)
+    rows = [Row(home, "base", 1, 1, 0, 0) for home in range(HOMES)]
+    rows += [Row(home, "car", 4, 0, 100, 300) for home in range(HOMES) if home not in (3, 4)]
+    fleet = {"programme": Programme(400.0, 1), "substation": np.where(np.arange(HOMES) < BEHIND, 7, 0)}
+    made = cluster_for(
+        Market(("home",) * HOMES, [rows] * 10),
+        hosts=HOMES,
+        grid=Grid(Terms(1e3, 1e3), np.full(10, 60.0), np.zeros(10)),
+        coordinators=2,
+        timetable=Timetable(PERIOD_S, EPOCH + PERIOD_S, 25.0, 10),
+        fleet=fleet,
+    )
+    order(made, relief=CALL)
+    return made
+
+
+def play(cluster, intervals: range, is_metered: bool = True) -> list[float]:
+    """Returns the substation's load in each."""
+    loads_kw = []
+    for at in intervals:
+        cluster.network.run_until(lambda: False, PERIOD_S * (at + 2) - 2)
+        told = {int(each.setpoints.agent[0]): each.setpoints.setpoint_kw.sum() for each in cluster.acts}
+        loads_kw.append(round(sum(told[home] for home in range(BEHIND)), 2))
+        if is_metered:
+            posted = Posted.from_bytes(cluster.ledger.notices.get("grid", b""))
+            reading = Reading(at, float(loads_kw[-1]), substation=7)
+            cluster.ledger.notices["grid"] = replace(posted, substation_reading=reading).to_bytes()
+    return loads_kw
+
+
+def bids_of(cluster, home: int, interval: int) -> Bids:
+    return Frozen.from_bytes(interval, cluster.disks[Peer("host", home)].read("bids", interval)).whole
+
+
+def responds(bids: Bids) -> bool:
+    return bool((bids.p_max_kw > bids.p_min_kw).any())
+
+
+def test_the_substation_meets_its_limit_through_a_change_of_leader_and_no_other_home_moves(cluster):
+    assert play(cluster, range(4)) == [17, 17, 11, 11]
+    cluster.kill(leader_of(cluster), 1e4)
+    assert play(cluster, range(4, 10)) == [11, 11, 17, 17, 17, 17]
+    records = cluster.ledger.records
+    assert [(each.status, each.homes) for each in records] == [("fresh", HOMES)] * 10
+    assert [each.homes_kw for each in records] == pytest.approx([52] * 2 + [46] * 4 + [52] * 4, abs=0.01)
+
+
+def test_its_homes_respond_to_no_price_until_some_hours_after_it(cluster):
+    play(cluster, range(10))
+    assert [at for at in range(10) if not responds(bids_of(cluster, 0, at))] == [2, 3, 4, 5, 6, 7]
+    assert all(responds(bids_of(cluster, BEHIND, at)) for at in range(10))
+
+
+def test_a_silent_meter_holds_the_homes_for_one_interval_and_then_costs_them_the_whole_premium(cluster):
+    assert play(cluster, range(2)) + play(cluster, range(2, 7), is_metered=False) == [
+        17,
+        17,
+        11,
+        11,
+        11,
+        5,
+        17,
+    ]
+
+
+def test_a_home_that_restarts_goes_on_from_what_it_last_drew(cluster):
+    play(cluster, range(3))
+    cluster.kill(VICTIM, 0.1)
+    assert play(cluster, range(3, 6)) == [11, 11, 11]
+    assert not len(cluster.ledger.records[4].left_out)
+
+
+@pytest.mark.parametrize("home", [0, 3], ids=["flexible", "inflexible"])
+@pytest.mark.parametrize("missed", [range(2), range(3, 4)], ids=["every record of it", "one step"])
+def test_a_home_that_lacked_the_last_record_at_the_gate_is_not_counted_whatever_it_bids(
+    cluster, home, missed
+):
+    host, gate_s = Peer("host", home), PERIOD_S * (missed.stop + 1)
+    play(cluster, range(missed.start))
+    paths = [(peer, host) for peer in cluster.nodes if peer != host]
+    cluster.network.cut(paths, gate_s + 0.001 - cluster.network.now)
+    cluster.network.run_until(lambda: False, gate_s + 2 * PERIOD_S - 2)
+    lacking, later = cluster.ledger.records[missed.stop :]
+    assert (lacking.status, lacking.left_out.tolist(), later.left_out.tolist()) == ("fresh", [home], [])
+
+
+def test_the_auditor_signs_no_relief_that_the_programme_lacks_room_for(cluster, monkeypatch):
+    rules = coordinator.EventRules
+    monkeypatch.setattr(coordinator, "EventRules", lambda _, *rest: rules(Programme(400.0, 9), *rest))
+    play(cluster, range(1))
+    order(cluster, relief=CALL._replace(first=7, end=9))
+    cluster.network.run_until(lambda: False, 4 * PERIOD_S)
+    assert {len(record.reliefs) for record in cluster.ledger.records} == {1}
+    assert [record.status for record in cluster.ledger.records].count("fresh") == 1
