@@ -99,6 +99,8 @@ class CellProofs:
         """Both have the members with a true proof."""
         self._inputs: dict[int, Commitment] = {}
         self._homes_seal = Row.sum(self._context.probes, [])
+        self._own_seals: dict[int, tuple[Row, Commitment]] = {}
+        """By generator. On a long ladder their commitments take longer than all the rest of a set."""
         self._salts: dict[int, bytes] = {}
         """By the number of a member that has homes."""
         self._salted = Row.sum(self._context.probes, [])
@@ -124,10 +126,11 @@ class CellProofs:
         self._generators += generators
         self._inputs |= inputs
         self._homes_seal += self._seal_of_homes(homes)
+        for number, seal in self._generators_seals(generators).items():
+            self._own_seals[number] = seal, commit_sealed(seal)
         self._salts |= {member.number: bids[host].salt for host, member in homes if bids[host].salt}
         self._salted += self._salted_part_of(homes)
-        for host, _ in homes:
-            self._note_traits(host, bids[host].salt)
+        self._note_traits({host: bids[host].salt for host, _ in homes})
 
     def lacking(self, participants: bytes) -> list[int]:
         """Returns the hosts whose agents in this set are not just those of some of their proved members."""
@@ -145,18 +148,18 @@ class CellProofs:
         homes = [member for _, member in self._homes if member.number in wanted]
         absent = [each for each in self._homes if each[1].number not in wanted]
         generators = [each for each in self._generators if each[1].number in wanted]
-        own_seals = self._generators_seals(generators)
-        seals = [self._homes_seal - self._seal_of_homes(absent), *own_seals.values()]
+        own_seals = {number: self._own_seals[number] for number in sorted(wanted & self._own_seals.keys())}
+        of_homes = self._homes_seal - self._seal_of_homes(absent)
         inputs = [Commitment.sum([self._inputs[member.number] for member in homes])]
         inputs += [self._inputs[number] for number in own_seals]
         rounding_kw = _most_rounding_kw(homes + [member for _, member in generators])
         salted = self._salted - self._salted_part_of(absent)
-        points = [commit_sealed(row).data for row in (seals[0] + salted, *seals[1:])]
+        seals = [(of_homes, commit_sealed(of_homes + salted)), *own_seals.values()]
         self._last = ProvedSet(
             participants=participants,
             generators=[*own_seals],
-            seals=[row.data for row in seals],
-            sum=m.CellSum([each.data for each in inputs], points, rounding_kw),
+            seals=[row.data for row, _ in seals],
+            sum=m.CellSum([each.data for each in inputs], [point.data for _, point in seals], rounding_kw),
             salts=salted.data if self._salts else b"",
             said=self._said.astype("<i2").tobytes(),
         )
@@ -202,11 +205,13 @@ class CellProofs:
         ]
         return Row.sum(self._context.probes, parts)
 
-    def _note_traits(self, host: int, salt: bytes) -> None:
+    def _note_traits(self, salts: dict[int, bytes]) -> None:
         """Homes that share a host have none, or that host could stop the market by dying."""
-        if self._fleet.host_sizes[host] == 1:
-            traits = traits_in(self._context, salt, self._keys_of(host).seal_key)
-            self._said[self._fleet.agents_of(host)] = UNSAID if traits is None else traits
+        fleet = self._fleet
+        alone = [host for host in salts if fleet.host_sizes.item(host) == 1]
+        said = (traits_in(self._context, salts[host], self._keys_of(host).seal_key) for host in alone)
+        agents = fleet.by_host[fleet.host_sizes.cumsum()[alone] - 1]
+        self._said[agents] = [UNSAID if traits is None else traits for traits in said]
 
     def _sure_seal(self, host: int, member: Member) -> Row:
         """Draws it until two draws agree, since a member is blamed if its own seal does not fit its row."""
