@@ -5,6 +5,7 @@ and starts it again every few homes, so that a lost message leaves few to ask fo
 """
 
 from collections.abc import Callable, Iterator, Mapping
+from functools import lru_cache
 
 from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.names import Peer
@@ -47,8 +48,13 @@ class MassesToSpread:
 
     def _send_their_sum(self, masses: m.Masses, hosts: list[int]) -> None:
         if hosts:
-            whole = m.Masses(masses.pass_id, [Mass.sum(map(Mass.read, masses.cells)).to_bytes()])
+            whole = m.Masses(masses.pass_id, [_sum_of(*masses.cells)])
             self._context.send([Peer("host", host) for host in hosts], whole)
+
+
+@lru_cache(maxsize=1)  # under overload every host asks for it
+def _sum_of(*masses: bytes) -> bytes:
+    return Mass.sum(map(Mass.read, masses)).to_bytes()
 
 
 def heads_of(chains: Chains) -> Iterator[int]:
