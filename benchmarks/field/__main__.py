@@ -48,7 +48,7 @@ from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.summary import Summary
 from hushgrid_testbed.field.faults import handicaps
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
-from hushgrid_testbed.scenario.recipe import PRODUCTS_SHARE, Recipe
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE, PRODUCTS_SHARE, Recipe
 from hushgrid_testbed.scenario.scenario import load_scenario
 
 Figures = dict[str, Any]
@@ -367,6 +367,7 @@ def main() -> int:
     add("--starve", action="store_true", help="give each process of homes a tenth of a core")
     add("--kill", nargs="+", choices=VICTIMS, default=[], help="they take the last intervals, in turn")
     add("--down-for", type=int, default=1, help="intervals, for each victim; two more follow")
+    add("--min-share", type=float, default=DEFAULT_MIN_SHARE, help="0.45 lets a small fleet lose a carrier")
     add("--out", type=Path, help="keep the scenario and the run in this new folder")
     add("--save", type=Path, help="append the figures to this JSON-lines file")
     arguments = parser.parse_args()

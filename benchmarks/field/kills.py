@@ -5,6 +5,7 @@ again at once. A `site` is every server at the leader's. A `carrier` is a fifth 
 fifths of the swarm's processes. Both freeze, so no connection is closed. The site then wakes up, and the
 homes all start again at once. A `replica` is the auditor's that signed the last record. In a `blackout` every
 server is killed, and all start again but those at the leader's site, which stay down to the end.
+With `cpu`, the servers have a third of the cores that they need.
 """
 
 import itertools
@@ -13,13 +14,14 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
+from benchmarks.field.squeezing import Squeeze
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.provision import site_of
 from hushgrid_testbed.cluster.stage import read_lines
 
 VICTIMS = (
     "broker", "frozen-broker", "concentrator", "frozen-concentrator", "leader", "frozen-leader",
-    "replica", "frozen-replica", "every-broker", "site", "blackout", "carrier",
+    "replica", "frozen-replica", "every-broker", "site", "blackout", "carrier", "cpu",
 )  # fmt: skip
 
 _INTERVALS_AFTER = 2
@@ -33,9 +35,14 @@ class Kills:
         self._due = {self.first + self._every * turn: victim for turn, victim in enumerate(victims)}
         self._done: dict[int, tuple[str, float]] = {}
         self._held: list[str] = []
+        self._squeeze = Squeeze(launcher)
 
     def tend(self) -> None:
         interval, nodes = len(self._launcher.records), self._launcher.nodes
+        if self._due.get(interval + 1) == "cpu":
+            self._squeeze.read()
+        if self._squeeze.is_on and interval >= max(self._done) + self._down_for:
+            self._squeeze.end()
         while self._held and interval >= max(self._done) + self._down_for:
             if (name := self._held.pop()).startswith("host"):
                 nodes.kill(name)
@@ -43,6 +50,8 @@ class Kills:
         if interval in self._due and self._is_mid_clearing(interval):
             victim = self._due.pop(interval)
             self._done[interval] = victim, time.time()
+            if victim == "cpu":
+                return self._squeeze.begin(self._launcher.records[-1])
             names = self._names(victim.removeprefix("frozen-"))
             lost = self._names("site") if victim == "blackout" else []
             for name in names:
@@ -66,7 +75,7 @@ class Kills:
         usual_s = {passes: round(statistics.median(s for _, s in own), 1) for passes, own in by_passes}
         return [
             {
-                "victim": victim,
+                "victim": self._squeeze.what if victim == "cpu" else victim,
                 "after_gate_s": round(at - records[interval].gate_closed_at, 1),
                 "status": records[interval].status,
                 "clearing_s": round(clearing_s[interval], 1),

@@ -13,7 +13,7 @@ from benchmarks.field.real_home import REAL_HOME, with_the_real_home
 from hushgrid.market.bids import Bids, Row
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
 from hushgrid_testbed.scenario.placement import spread
-from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE, PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
 from hushgrid_testbed.scenario.scenario import Settings, write_scenario
 
 MARKETS = ("usual", "inelastic", "shortage", "flat")
@@ -41,7 +41,7 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
         intervals=recipe.intervals,
         price_floor=PRICE_FLOOR,
         price_cap=PRICE_CAP,
-        min_share=DEFAULT_MIN_SHARE,
+        min_share=arguments.min_share,
         faults=faults,
     )
     numbers = np.arange(homes + recipe.generators, dtype=np.int32)
