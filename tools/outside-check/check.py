@@ -257,8 +257,7 @@ class Judge:
             reissues = [each for each in shown if each.get("reissued") or each.get("hash", "") is None]
             for each in reissues:
                 self.reissue(t, node, path, each)
-            reissues_by_now = t > self.h.get("installed_at", 0)  # the release before did not
-            if route == "/api/schedule" and reissues_by_now and not any(self.clock_errors(node, t, 5)):
+            if route == "/api/schedule" and not any(self.clock_errors(node, t, 5)):
                 on_time = t < self.gate(shown[0]["interval"] + 1) + self.deadline + 3
                 self.hold("D20", on_time, "a schedule is reissued at the deadline", t, f"{node}: {text[:60]}")
             shown = [each for each in shown if each not in reissues]

@@ -29,6 +29,7 @@ from clients import ETCD, HTTP, MQTT, Clients
 
 PORT, NATS = 22500, 22200
 NO_TLS = "behind_tls_proxy = true\n"  # only the check's own clients are on its network
+UNCHECKED = "unchecked = true\n"
 USUAL_GENERATOR_KW = 10_000  # the rating that `enroll` gives
 HOME = """host = "node.toml"
 [mqtt]
@@ -428,6 +429,7 @@ class Rig:
                 node.disk.sync()
             node.start()
 
+    is_old = property(lambda self: not self.bin.startswith(f"{self.repo}/.venv/"))
     everyone = property(lambda self: self.M + self.E + self.B + self.W + self.A + self.C + self.K + self.H)
 
     def _etcd(self, role, ips, flag):
@@ -467,9 +469,8 @@ class Rig:
         else:  # The gateway is another machine, so its file outlives this one's disk.
             (host.dir / "bids").mkdir(exist_ok=True)
             (host.dir / "bids/bids.csv").symlink_to(self.out / "feeds" / f"{host.name}.csv")
-            if not host.seals:
-                config = host.dir / "node.toml"
-                config.write_text("unchecked = true\n" + config.read_text())
+            if not (host.seals or self.is_old):
+                host.config.write_text(UNCHECKED + host.config.read_text())
         self.history["hosts"][i] = {
             "homes": host.homes,
             "gens": host.gens,

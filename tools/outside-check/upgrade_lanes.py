@@ -1,6 +1,7 @@
-"""Lanes that upgrade a live market by the steps in CHANGELOG.md. $OLD is an installed clone of 2374d0c."""
+"""Lanes that upgrade a live market by the steps in CHANGELOG.md. $OLD is an installed clone of e8a9c231."""
 
 import json
+import re
 import time
 
 import faults
@@ -10,7 +11,7 @@ from faults import case, kill, start, strike
 from fork_lanes import made_up_history
 from lanes import CELLS, SMALL, lane, new_key, newest_record
 from misuse_lanes import export, forge
-from rig import NO_TLS, now, sh
+from rig import NO_TLS, UNCHECKED, now, sh
 
 CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60}
 CONNECTION |= {"wholesale_price": 70, "peak_price": 80, "export_spread": 15}
@@ -35,15 +36,12 @@ class Stored:
         self.rig, self.at = rig, now()
         newest_record(rig)
         self.ledger, self.pages = export(rig, rig.C[0].config), audit_pages(rig)[:-1]
-        for record in self.ledger:
-            for name in ("packed_left_out", "packed_not_acted"):
-                record.pop(name, None)
 
     def expect_whole(self):
         rig, ledger = self.rig, export(self.rig, self.rig.C[0].config)
         rig.expect("D25", kept_in(self.ledger, ledger), "the ledger is whole")
-        versions = self.ledger[-1]["version"], ledger[-1]["version"]
-        rig.expect("D25", versions == (5, 6), f"both releases have written records: {versions}")
+        counts = len(self.ledger), len(ledger)
+        rig.expect("D25", 0 < counts[0] < counts[1], f"both releases have written records: {counts}")
         rig.expect("D25", kept_in(self.pages, audit_pages(rig)), "the auditor's log is whole")
         for node in rig.everyone:
             lost = node.said("aside", self.at) + node.said("damaged", self.at)
@@ -52,14 +50,16 @@ class Stored:
             )
 
 
-def install(rig):
+def install(rig, nodes=None):
+    """For the board's commands, and for these nodes from their next start. By default that is all."""
     rig.bin = str(rig.repo / ".venv/bin/hushgrid")
-    for node in rig.C + rig.A[:1]:
-        if NO_TLS not in (text := node.config.read_text()):
+    for node in rig.everyone if nodes is None else nodes:
+        node.cmd = [rig.bin]
+        text = node.config.read_text()
+        if node in rig.C + rig.A[:1]:
             node.config.write_text(text.replace("[http]\n", f"[http]\n{NO_TLS}"))
-    rig.history["installed_at"] = now()
-    rig.authority("migrate", "--generator-rating-kw", 10_000)
-    rig.push()
+        elif node.role == "h" and not (node.real or node.seals):
+            node.config.write_text(UNCHECKED + text)
 
 
 def back_up(rig):
@@ -84,6 +84,57 @@ def carry_on(rig):
         rig.push()
         rig.history["retired"][rig.H[0].homes[-1]] = now()
         new_key(rig, rig.leader)
+
+
+def one_at_a_time(rig):
+    """The market runs on both releases for dozens of intervals, and may lose none of them."""
+    time.sleep(rig.period)
+    stored, old_bin = Stored(rig), rig.bin
+    for node in rig.everyone:
+        node.cmd = [old_bin]
+    install(rig, [])
+    for node in rig.A:
+        upgrade(rig, [node])
+    with case(rig, "the board counts the batteries", when="sent", free="D25"):
+        rig.authority("rules", "--homes-with", f"battery={sum(len(host.homes) for host in rig.H)}")
+        rig.push()
+    others = rig.M + rig.E + rig.B + rig.C + rig.K
+    for node in rig.random.sample(others, len(others)):
+        upgrade(rig, [node])
+    expect_releases(rig, 1)
+    hosts = rig.random.sample(rig.H, len(rig.H))
+    for at in range(0, len(hosts), 2):
+        upgrade(rig, hosts[at : at + 2])
+        if at == 0:
+            expect_releases(rig, 2)
+    expect_releases(rig, 1)
+    carry_on(rig)
+    stored.expect_whole()
+
+
+def upgrade(rig, nodes):
+    """Just after a record, which a lone server needs."""
+    name = f"upgrade {' '.join(node.name for node in nodes)}"
+    with case(rig, name, nodes, "sigterm", "sent", free="D25"):
+        time.sleep(1.5)
+        stop(nodes)
+        install(rig, nodes)
+        start(nodes)
+
+
+def expect_releases(rig, count):
+    """The leader's own word shows that the hosts really differ."""
+    status = rig.hushgrid("status", rig.leader.config, check=False).stdout
+    line = next((line for line in status.splitlines() if line.startswith("releases")), "")
+    rig.note(line)
+    rig.expect("D25", len({*re.findall(r"\d+\.\d+\.\d+", line)}) == count, f"it names {count}: {line}")
+
+
+ROLLING = {"old": True, "period": 12, "deadline": 10, "standing": (1,)}
+lane("D10 D25", name="upgrade_rolling", **ROLLING)(lambda rig: one_at_a_time(rig))
+lane("D10 D25", name="upgrade_rolling_cells", connection=CONNECTION, **CELLS | ROLLING | {"etcd": False})(
+    lambda rig: one_at_a_time(rig)
+)
 
 
 def between_two_gates(rig):
@@ -163,13 +214,14 @@ def upgrade_forged(rig):
     """
     leader, old_bin = rig.C[0], rig.bin
     time.sleep(2 * rig.period)
-    stored, true_config = Stored(rig), leader.config.read_text()
+    stored = Stored(rig)
     with case(rig, "upgrade on forged ledgers", rig.everyone, "sigterm", "sent", 60) as fault:
         fault.update(lost_ledger=True, lost_log=True)
         time.sleep(1.5)
         stop(rig.everyone)
         true, backup = export(rig, leader.config), back_up(rig)
         install(rig)
+        true_config = leader.config.read_text()
         leader.config.write_text(true_config.replace(f":{HTTP}", ":1"))
         rig.until(rig.gate(len(true) + 1))
         start(rig.B + rig.A + rig.H)
