@@ -10,13 +10,16 @@ import subprocess
 import sys
 import tomllib
 from pathlib import Path
+from typing import Annotated, TypeVar
 
 import msgspec
 
-from benchmarks.machines.layout import COORDINATORS, Kills, Layout, read_layout
+from benchmarks.machines.layout import COORDINATORS, Kills, Layout, Strike, read_layout
 from hushgrid.fleet.directory import CELL_HOSTS
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.errors import BadInput
+
+T = TypeVar("T")
 
 _FIELD_LINES = {
     "delay_ms": 30.0,
@@ -31,7 +34,7 @@ def provision(given: argparse.Namespace) -> int:
     from benchmarks.field import real_lines
     from benchmarks.machines import placing
     from benchmarks.machines.provision import provision
-    from hushgrid.authority.inventory import read_inventory
+    from hushgrid.authority.inventory import Role, read_inventory
     from hushgrid.protocol.coordinator.tuning import Tuning
     from hushgrid_testbed.cluster.prepare import Options
     from hushgrid_testbed.scenario.generate import STANDARD_FAULTS, Recipe
@@ -50,7 +53,8 @@ def provision(given: argparse.Namespace) -> int:
         cell_hosts=given.cell_hosts,
         sites=len(placing.sites_of(inventory)),
     )
-    machines = placing.place_servers(inventory, given.cell_hosts, given.field)
+    held = _parsed("--held", dict(given.held), dict[Role, Annotated[int, msgspec.Meta(ge=0)]])
+    machines = placing.place_servers(inventory, given.cell_hosts, given.field, held)
     for_homes, kills = placing.with_role(inventory, "homes"), None
     hosts = len(for_homes)
     if not 0 <= given.kill_hosts < hosts:
@@ -73,9 +77,27 @@ def provision(given: argparse.Namespace) -> int:
     }
     recipe = Recipe(inventory.homes, given.generators, given.intervals, **fleet)
     timetable = Timetable(given.period_s, 0.0, given.deadline_s, given.intervals)
-    layout = Layout(machines, given.port, recipe, timetable, kills)
+    layout = Layout(machines, given.port, recipe, timetable, kills, _strikes(given))
     provision(given.folder, given.kits / f"{given.folder.name}.kit", inventory, layout, options)
     return 0
+
+
+def _strikes(given: argparse.Namespace) -> list[Strike]:
+    strikes = _parsed("--strike", given.strike, list[Strike])
+    if strikes and not (given.swarm and given.period_s):
+        raise BadInput("--strike needs --swarm and --period-s")
+    if not all(0 < strike.first < strike.until < given.intervals for strike in strikes):
+        raise BadInput(f"--strike takes two intervals from 1 to {given.intervals - 1}, the earlier one first")
+    if bool(given.held) != any(strike.kind == "cores" for strike in strikes):
+        raise BadInput("--held and --strike cores need each other")
+    return strikes
+
+
+def _parsed(flag: str, words: object, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(words, kind, strict=False)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"{flag}: {error}") from error
 
 
 def unpack(given: argparse.Namespace) -> int:
@@ -196,6 +218,10 @@ def make_parser() -> argparse.ArgumentParser:
         help="and, before it, so many hosts, or brokers and concentrators",
     )
     add("--down-s", type=float, default=30.0, help="how long the killed stay down")
+    strike = "freeze the leader's `site` or a `carrier`, or hold the servers' `cores`, between two intervals"
+    add("--strike", nargs=3, action="append", default=[], metavar=("WHAT", "FIRST", "UNTIL"), help=strike)
+    held = "what that leaves a role on each of its machines"
+    add("--held", nargs=2, action="append", default=[], metavar=("ROLE", "CORES"), help=held)
     for action, summary in (
         (unpack, "make this machine's keys and bids, which `play` would otherwise do first"),
         (play, "run this machine's nodes, then pack"),

@@ -54,7 +54,8 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
     if not bodies:
         raise BadInput(f"none of {len(parcels)} parcels holds a record; see {run.logs}")
     records = [parse_record(body) for body in bodies]
-    outages, field = Outages(run, records, deaths, cuts), run.read_plan().field
+    pauses = [*cuts, *(pause for own in lives.values() for parcel in own for pause in parcel.pauses)]
+    outages, field = Outages(run, records, deaths, pauses), run.read_plan().field
     host = np.array(field.emulator) if field else load_scenario(folder / "scenario").host
     kept = [parcel for own in lives.values() for parcel in own]
     programs = [Program("host", n, [], np.flatnonzero(host == n).tolist()) for n in range(layout.hosts)]
@@ -129,6 +130,7 @@ def _field_figures(run: RunFolder, parcels: Sequence[Parcel], records: Sequence[
     connected_at = {stay.node: stay.at for stay in stays}
     cpu_s = sum((Counter(each["cpu_s"]) for each in used), Counter())
     return {
+        "frozen": dict(Counter(pause.name.rpartition("-")[0] for each in parcels for pause in each.pauses)),
         "agents_connected": len(connected_at),
         "all_connected_after_s": round(max(connected_at.values(), default=math.nan) - began_at, 1),
         "first_gate_after_s": round(records[0].gate_closed_at - began_at, 1),

@@ -1,14 +1,15 @@
 """Measures how far each coordinator's clock is from this machine's, as NTP does.
 
 Clocks that are tens of milliseconds apart would show devices acting before their record was committed. A
-reading is wrong by at most half its round trip. Asking the time also tells a coordinator's machine who is up.
+reading is wrong by at most half its round trip. Asking the time also tells a coordinator's machine who is up,
+and the answer says if that coordinator leads.
 """
 
 import socket
 import struct
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,12 +20,12 @@ from hushgrid.system.tcp import default_listen
 Reading = tuple[int, float, float, float]
 """The coordinator, this machine's time, how far the coordinator is ahead of it, and the round trip."""
 
-_QUESTION, _ANSWER = struct.Struct("<iid"), struct.Struct("<iidd")
+_QUESTION, _ANSWER = struct.Struct("<iid"), struct.Struct("<iidd?")
 _FIRST_ASKS, _FIRST_EVERY_S, _LATER_EVERY_S = 10, 0.5, 5.0
 _DRIFT = 1e-4
 
 
-def tell_time(layout: Layout, index: int) -> set[int]:
+def tell_time(layout: Layout, index: int, is_leading: Callable[[], bool]) -> set[int]:
     """Answers until the process ends. The result fills with the machines that have asked."""
     udp, askers = socket.socket(type=socket.SOCK_DGRAM), set()
     udp.bind(default_listen(f"{layout.machines[index].address}:{layout.port + CLOCK_PORT}"))
@@ -34,7 +35,7 @@ def tell_time(layout: Layout, index: int) -> set[int]:
             with suppress(OSError, struct.error):
                 question, asker = udp.recvfrom(_QUESTION.size)
                 fields = _QUESTION.unpack(question)
-                udp.sendto(_ANSWER.pack(*fields, time.time()), asker)
+                udp.sendto(_ANSWER.pack(*fields, time.time(), is_leading()), asker)
                 if 0 <= fields[0] < len(layout.machines):
                     askers.add(fields[0])
 
@@ -42,7 +43,7 @@ def tell_time(layout: Layout, index: int) -> set[int]:
     return askers
 
 
-def ask_time(layout: Layout, index: int, readings: Path) -> None:
+def ask_time(layout: Layout, index: int, readings: Path, hear_of_a_leader: Callable[[int], None]) -> None:
     """Asks until the process ends: often until each coordinator's machine has answered, and then seldom."""
     udp, answers = socket.socket(type=socket.SOCK_DGRAM), [0] * COORDINATORS
     udp.bind(("", 0))
@@ -58,10 +59,12 @@ def ask_time(layout: Layout, index: int, readings: Path) -> None:
     def listen() -> None:
         while True:
             with suppress(OSError, struct.error, IndexError):
-                _, number, asked_at, told = _ANSWER.unpack(udp.recv(_ANSWER.size))
+                _, number, asked_at, told, is_leading = _ANSWER.unpack(udp.recv(_ANSWER.size))
                 now = time.time()
                 answers[number] += 1
                 append(readings, (number, now, told - (asked_at + now) / 2, now - asked_at))
+                if is_leading:
+                    hear_of_a_leader(number)
 
     for work in (ask, listen):
         threading.Thread(target=work, daemon=True).start()

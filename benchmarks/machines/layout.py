@@ -1,6 +1,7 @@
 """What every machine is told about a run: who is where, whose bids are played, and who is to be killed."""
 
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -30,6 +31,14 @@ class Kills(msgspec.Struct, frozen=True):
     down_s: float
 
 
+class Strike(msgspec.Struct, frozen=True, array_like=True):
+    """It begins in the interval `first`, and ends in the interval `until`. See `strikes`."""
+
+    kind: Literal["site", "carrier", "cores"]
+    first: int
+    until: int
+
+
 class Machine(msgspec.Struct, frozen=True):
     address: str
     site: str
@@ -41,11 +50,15 @@ class Machine(msgspec.Struct, frozen=True):
     host: int | None = None
     emulators: tuple[int, ...] = ()
     """The swarm's processes are among them."""
+    carriers: tuple[int, ...] = ()
+    """Those of the swarm's processes that a carrier's outage takes."""
     brokers: tuple[int, ...] = ()
     concentrators: tuple[int, ...] = ()
     workers: tuple[int, ...] = ()
     replica: int | None = None
     """The auditor whose workers those are."""
+    held_cores: int = 0
+    """What a strike at the cores leaves its servers."""
 
     @property
     def hosts(self) -> tuple[int, ...]:
@@ -76,6 +89,7 @@ class Layout(msgspec.Struct, frozen=True):
     recipe: Recipe
     timetable: Timetable
     kills: Kills | None
+    strikes: list[Strike]
 
     @property
     def hosts(self) -> int:

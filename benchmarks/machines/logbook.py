@@ -23,6 +23,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
 class Logbook:
     def __init__(self, work: Path) -> None:
         self.acts, self.clock, self.deaths = work / "acts", work / "clock", work / "deaths"
+        self.pauses = work / "pauses"
         self.seen = work / "seen"
         """Each record, when this machine first read it from the ledger."""
         self.ending = work / "ending"

@@ -48,6 +48,15 @@ class Measured:
         role = name.rpartition("-")[0]
         return "swarm" if name in self._swarm else "emulator" if role == "host" else role
 
+    def strike_in(self, interval: int) -> str:
+        held = f"{sum(machine.held_cores for machine in self.layout.machines)} cores"
+        for kind, first, until in map(msgspec.structs.astuple, self.layout.strikes):
+            if first <= interval < until:
+                return held if kind == "cores" else f"{kind} lost"
+            if interval == until and kind != "cores":
+                return f"{kind} back"
+        return ""
+
     def kind_of(self, home: int, interval: int) -> str:
         """Returns what the scenario did to it."""
         kinds = ["crashed"] if home in self._crashed[interval] else []

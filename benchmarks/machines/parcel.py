@@ -22,7 +22,7 @@ from hushgrid.services.host.journal import FileJournal, record_in
 from hushgrid.transport.broker_links import CONNECTED
 from hushgrid_testbed.cluster.disks import HostDisk, journalled_rows
 from hushgrid_testbed.cluster.run_folder import RunFolder
-from hushgrid_testbed.cluster.supervisor import Death
+from hushgrid_testbed.cluster.supervisor import Death, Pause
 
 SUFFIX = ".parcel"
 _LOG_TAIL_BYTES = {
@@ -50,6 +50,7 @@ class Parcel(msgspec.Struct, kw_only=True):
     machine: int
     packed_at: float
     deaths: list[Death]
+    pauses: list[Pause]
     struck_at: float | None
     files: dict[str, bytes]
     """Logs and the testbed's notes, by their paths in a run's folder."""
@@ -76,6 +77,7 @@ def pack(work: Path, index: int, path: Path) -> None:
         machine=index,
         packed_at=time.time(),
         deaths=entries(book.deaths),
+        pauses=entries(book.pauses),
         struck_at=book.struck.stat().st_mtime if book.struck.exists() else None,
         files={
             str(file.relative_to(work)): _tail(file, logs[file]) if file in logs else file.read_bytes()

@@ -6,7 +6,7 @@ Otherwise they stay at its site, if they can.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import chain
 
 import numpy as np
@@ -19,6 +19,8 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.cluster.run_folder import Field
 from hushgrid_testbed.cluster.swarm import with_the_swarm
+
+_CARRIERS_SHARE = 0.4
 
 
 def with_role(inventory: Inventory, role: Role) -> list[int]:
@@ -41,8 +43,13 @@ def sites_of(inventory: Inventory) -> list[str]:
     return sites
 
 
-def place_servers(inventory: Inventory, cell_hosts: int, field: bool) -> list[Machine]:
-    """Outside the field there are no cells, and each machine for homes has one host of many agents."""
+def place_servers(
+    inventory: Inventory, cell_hosts: int, field: bool, held: Mapping[Role, int]
+) -> list[Machine]:
+    """Outside the field there are no cells, and each machine for homes has one host of many agents.
+
+    `held` has the cores that a strike leaves to each role, on each of its machines.
+    """
     servers = grown(the_centre(inventory), inventory, cell_hosts) if field else the_centre(inventory)
     by_kind = {kind: [*map(inventory.machine_of, own)] for kind, own in servers.by_kind().items()}
     by_kind["host"] = [] if field else inventory.with_role("homes")
@@ -59,6 +66,9 @@ def place_servers(inventory: Inventory, cell_hosts: int, field: bool) -> list[Ma
                 concentrators=own["concentrator"],
                 workers=own["worker"],
                 replica=replicas[own["worker"][0]] if own["worker"] else None,
+                held_cores=min(
+                    each.cores, sum(held.get(role, each.cores) for role in each.roles - {"homes"})
+                ),
             )
         )
     return machines
@@ -80,7 +90,10 @@ def beside_their_brokers(
 def with_homes(
     inventory: Inventory, machines: Sequence[Machine], fleet: Fleet, at_broker: Sequence[int], swarm: bool
 ) -> tuple[list[Machine], Field]:
-    """The generators have process 0. Each cell has one of the swarm's, and each machine its emulators."""
+    """The generators have process 0. Each machine has its emulators, and each cell two of the swarm's.
+
+    The second of those has the homes of one carrier.
+    """
     for_homes, generator = with_role(inventory, "homes"), fleet.generator
     cell = np.array([*map(fleet.cell_of, range(fleet.hosts))], np.int32)
     home_cells, at_home = np.unique(cell[~generator]).tolist(), list[int]()
@@ -99,14 +112,20 @@ def with_homes(
         emulators = 1 if swarm else min(machines[n].cores, len(homes))
         process[homes] = len(placed) + np.arange(len(homes)) % emulators
         placed += [n] * emulators
-    first_of_the_swarm = len(placed)
+    first_of_the_swarm, lot = len(placed), np.random.default_rng(0)
     for each, n in zip(home_cells, at_home, strict=True) if swarm else ():
-        process[is_swarms & (cell == each)] = len(placed)
-        placed.append(n)
+        homes = np.flatnonzero(is_swarms & (cell == each))
+        is_the_carriers = lot.permutation(len(homes)) < _CARRIERS_SHARE * np.count_nonzero(cell == each)
+        process[homes] = len(placed) + is_the_carriers
+        placed += [n, n]
     field = Field(
         process.tolist(), np.flatnonzero(generator).tolist(), [*range(first_of_the_swarm, len(placed))]
     )
-    return [replace(machine, emulators=_on(n, placed)) for n, machine in enumerate(machines)], field
+    carriers = field.swarm[1::2]
+    return [
+        replace(machine, emulators=_on(n, placed), carriers=tuple(p for p in carriers if placed[p] == n))
+        for n, machine in enumerate(machines)
+    ], field
 
 
 def _emptiest(machines: Sequence[Machine], among: Sequence[int], placed: Sequence[int]) -> int:

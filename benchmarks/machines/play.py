@@ -21,6 +21,7 @@ from benchmarks.machines import clocks
 from benchmarks.machines.layout import STORE_PORTS, Layout
 from benchmarks.machines.logbook import Logbook, append, entries
 from benchmarks.machines.samples import keep_sampling
+from benchmarks.machines.strikes import Strikes
 from hushgrid.fleet.broker_servers import SERVER_CONFIG_FILE
 from hushgrid.ledger.audit.location import open_audit_reader
 from hushgrid.ledger.location import LedgerConfig, LedgerFile, open_reader
@@ -74,6 +75,8 @@ class Player:
         self._deaths_noted = 0
         self._back_at: float | None = None
         self._omen = self._omen_of_death()
+        self._strikes = Strikes(layout, self._machine, self._nodes)
+        self._is_leading = False
 
     def play(self) -> None:
         if self._book.alive.exists():
@@ -82,9 +85,10 @@ class Player:
             self._nodes.kill(f"coordinator-{self._machine.coordinator}", hold=True)
         allow_open_files()
         self._nodes.start()
+        self._strikes.start()
         if self._layout.field:
             keep_sampling(self._book.samples, self._nodes.names, self._nodes.pid)
-            clocks.ask_time(self._layout, self._index, self._book.clock)
+            clocks.ask_time(self._layout, self._index, self._book.clock, self._strikes.hear_of_a_leader)
         try:
             if self._machine.is_central:
                 self._serve()
@@ -94,13 +98,15 @@ class Player:
                 self._wait(self._deserted)
         finally:
             self._nodes.close()
+            for pause in self._nodes.pauses:
+                append(self._book.pauses, pause)
             meter = self._nodes.meter
             used = {"cpu_s": meter.cpu_s(0, time.time()), "memory_bytes": meter.peak_memory_bytes()}
             append(self._book.processes, {"started_at": self._nodes.started_at, **used})
 
     def _host(self, number: int) -> None:
         self._wait(self._run.starts(number).exists)
-        clocks.ask_time(self._layout, self._index, self._book.clock)
+        clocks.ask_time(self._layout, self._index, self._book.clock, self._strikes.hear_of_a_leader)
         journal, last = FileJournal(self._run.journal(number), None), self._layout.recipe.intervals - 1
         self._wait(lambda: journal.load("setpoints", last) is not None or self._deserted())
         self._wait(lambda: False, _LINGER_S / 3 + self._vigil_s())
@@ -119,7 +125,7 @@ class Player:
     def _serve(self) -> None:
         number, layout = self._machine.coordinator, self._layout
         if number is not None:
-            askers = clocks.tell_time(layout, self._index)
+            askers = clocks.tell_time(layout, self._index, lambda: self._is_leading)
             if not (layout.timetabled or layout.field or self._book.seen.exists()):
                 self._await_hosts(askers)
             self._nodes.revive(f"coordinator-{number}")
@@ -180,6 +186,7 @@ class Player:
         records: list[Record] = []
         while first + len(records) < self._layout.recipe.intervals:
             self._wait(lambda: False, _LEDGER_EVERY_S)
+            self._is_leading = bool(self._layout.strikes and self._health().get("leading"))
             with suppress(Unavailable):
                 for record in reader.read(first + len(records), 256):
                     each(record)

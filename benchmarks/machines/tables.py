@@ -29,8 +29,10 @@ class _Phase(NamedTuple):
 
 
 def tables(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
-    """With no `intervals`, the details are of the median one and the slowest."""
-    ranked = np.argsort(run.clearing_s).tolist()
+    """With no `intervals`, the details are of the median one and the slowest, before any strike."""
+    ranked = np.argsort(
+        run.clearing_s[: min((each.first for each in run.layout.strikes), default=None)]
+    ).tolist()
     yield from _every_interval(run)
     for interval in intervals or dict.fromkeys([ranked[(len(ranked) - 1) // 2], ranked[-1]]):
         yield f"## Interval {interval}, which took {run.clearing_s[interval]:.2f} s\n"
@@ -48,11 +50,22 @@ def _every_interval(run: Measured) -> Iterator[str]:
         after_s = run.acts(interval)[1]
         busy_s = [_busy_ms(run, n, interval, 0, took_s) / 1000 for n in run.samples]
         cores = [run.layout.machines[n].cores for n in run.samples]
-        yield from (interval, record.status, record.passes, record.committed_at - record.gate_closed_at)
+        yield from (interval, run.strike_in(interval), record.status, record.passes, len(record.left_out))
+        yield (record.committed_at - record.gate_closed_at)
         yield from np.quantile(after_s, [0.5, 0.99]) if len(after_s) else ("", "")
         yield from (took_s, round(sum(busy_s)), sum(busy_s) / sum(cores), max(np.divide(busy_s, cores)))
 
-    titles = "interval", "record", "passes", "commit", "typical home", "slowest 1%", "last home"
+    titles = (
+        "interval",
+        "strike",
+        "record",
+        "passes",
+        "left out",
+        "commit",
+        "typical home",
+        "slowest 1%",
+        "last home",
+    )
     costs = "core-seconds", "over all cores", "on the busiest machine"
     return _table((*titles, *costs), map(row, range(len(run.records))))
 

@@ -114,3 +114,8 @@ A host that does not answer a record now counts as silent.
 
 **What is left** is mostly CPU: about 3.4 ms in the emulator for each home and pass, spread thinly over dozens of functions, and nearly as much again in brokers and tunnels. Native code for the busiest was worth 3%.
 We would next end a step as soon as the hurried have answered, which we put at 1.5 s a pass, and give slow machines fewer homes.
+
+## Homes on machines of their own
+
+**The question.** With the homes apart from their brokers, 50,000 took 44 s, and the tunnels dropped packets. Is that only a short queue, which a setting on the
+machines can lengthen, or does the product send bursts that no real line would carry? One machine can't say, since its loopback drops nothing.

@@ -1,0 +1,83 @@
+"""Carries out this machine's part in a run's strikes, by the timetable.
+
+A `site` is every server at the leader's, and a `carrier` is two fifths of the swarm's homes in every cell. Both
+freeze in mid-clearing, so no connection is closed. In a later clearing the site wakes up, and the homes all start
+again at once. `cores` holds the servers to their machine's first cores, and any homes there to the others.
+"""
+
+import os
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from benchmarks.machines.layout import Layout, Machine, Strike
+from hushgrid_testbed.cluster.meter import children
+from hushgrid_testbed.cluster.supervisor import Supervisor
+
+_MID_CLEARING_S = 2.0
+_BEFORE_THE_GATE_S = 1.0
+
+
+class Strikes:
+    def __init__(self, layout: Layout, machine: Machine, nodes: Supervisor) -> None:
+        self._layout, self._machine, self._nodes = layout, machine, nodes
+        self._leader = 0
+        self._homes = [name for name in machine.names if name.startswith("host")]
+        self._servers = [name for name in machine.names if name not in self._homes]
+        self._due: list[tuple[float, Iterator[None]]] = []
+        for strike in layout.strikes:
+            steps = {"site": self._lose_a_site, "carrier": self._lose_a_carrier, "cores": self._hold}[
+                strike.kind
+            ]()
+            self._due += [(at, steps) for at in self._times_of(strike)]
+        self._due.sort(key=lambda each: each[0])
+
+    def start(self) -> None:
+        threading.Thread(target=self._strike_on_time, daemon=True).start()
+
+    def hear_of_a_leader(self, coordinator: int) -> None:
+        self._leader = coordinator
+
+    def _strike_on_time(self) -> None:
+        for at, steps in self._due:
+            time.sleep(max(0.0, at - time.time()))
+            next(steps, None)
+
+    def _times_of(self, strike: Strike) -> list[float]:
+        after_s = -_BEFORE_THE_GATE_S if strike.kind == "cores" else _MID_CLEARING_S
+        return [
+            self._layout.timetable.gate_at(interval) + after_s for interval in (strike.first, strike.until)
+        ]
+
+    def _lose_a_site(self) -> Iterator[None]:
+        is_lost = self._machine.site == self._layout.coordinators[self._leader].site
+        for name in self._servers if is_lost else ():
+            self._nodes.pause(name)
+        yield
+        for name in self._servers:
+            self._nodes.revive(name)
+
+    def _lose_a_carrier(self) -> Iterator[None]:
+        names = [f"host-{number}" for number in self._machine.carriers]
+        for name in names:
+            self._nodes.pause(name)
+        yield
+        for name in names:
+            self._nodes.kill(name)
+
+    def _hold(self) -> Iterator[None]:
+        cores, held = sorted(os.sched_getaffinity(0)), self._machine.held_cores
+        self._pin(self._servers, cores[:held] or cores)
+        self._pin(self._homes, cores[held:] or cores)
+        yield
+        self._pin(self._machine.names, cores)
+
+    def _pin(self, names: list[str], cores: list[int]) -> None:
+        for pid in filter(None, map(self._nodes.pid, names)):
+            for thread in (
+                thread for each in (pid, *children(pid)) for thread in Path(f"/proc/{each}/task").glob("*")
+            ):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
