@@ -1,0 +1,1 @@
+"""Whether any process grows over thousands of intervals."""
