@@ -1,8 +1,8 @@
 """Plays thousands of short intervals on real processes, and says which of them grow.
 
-    python -m benchmarks.growth FOLDER [--intervals 2000] [--homes 1000] [--period-s S]
+    python -m benchmarks.growth FOLDER [--intervals 2000] [--homes 60] [--period-s S] [--sites 3]
 
-The fleet has two cells, brokers, both etcds, three sites and a real `hushgrid home`. Homes crash and messages
+The fleet has two cells, brokers, etcd and a real `hushgrid home`. Homes crash and messages
 are lost, as in the standard faults, but nothing is slow. It prints what each role used in each fifth of the
 run, and any objects that kept growing. It exits 1 if a promise is broken, a node dies, or a role's memory,
 open files or threads were over a tenth higher in the last fifth than in the third.
@@ -30,7 +30,7 @@ from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.cluster.stage import append_line, read_lines
 from hushgrid_testbed.scenario.generate import STANDARD_FAULTS
-from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE, PRICE_CAP, PRICE_FLOOR, Recipe, sample_bids
+from hushgrid_testbed.scenario.recipe import DEFAULT_MIN_SHARE, Recipe, sample_bids
 from hushgrid_testbed.scenario.scenario import Settings, load_scenario, write_scenario
 
 _PARTS, _SAMPLES_A_PART = 5, 20
@@ -38,7 +38,8 @@ _MOST_GROWTH = 1.1
 _LEVELS = "memory_mb", "open_files", "threads"
 _LEAST_BYTES_SHOWN = 2000
 _GENERATORS = 4
-_SILENCE_S = 0.25  # or the wait for dead homes would be most of an interval
+_FLOOR, _CAP = 50.0, 100.0  # a small fleet bids on the whole grid, which this keeps to 400 prices
+_SILENCE_S = 0.4  # or the wait for dead homes would be most of an interval
 
 Samples = dict[str, list[Use]]
 """By role. Its processes are added up."""
@@ -49,8 +50,8 @@ def write_market(folder: Path, homes: int, intervals: int) -> None:
     settings = Settings(
         name="growth",
         intervals=intervals,
-        price_floor=PRICE_FLOOR,
-        price_cap=PRICE_CAP,
+        price_floor=_FLOOR,
+        price_cap=_CAP,
         min_share=DEFAULT_MIN_SHARE,
         faults=replace(STANDARD_FAULTS, slow_hosts=0),
     )
@@ -70,7 +71,7 @@ def play(launcher: Launcher) -> Samples:
         program, file = launcher.programs[name], str(_census_file(launcher, name))
         after = program.argv.index("-m") + 1
         program.argv[after:after] = "benchmarks.growth.counted", file
-        program.env = program.env | {"PYTHONPATH": str(Path(__file__).parents[2])}
+        program.env = program.env | {"PYTHONPATH": os.pathsep.join(sys.path)}
     launcher.start()
     samples, turns = defaultdict[str, list[Use]](list), _PARTS * _SAMPLES_A_PART
     for turn in range(1, turns + 1):
@@ -111,7 +112,8 @@ def describe(launcher: Launcher, figures: dict[str, dict[str, np.ndarray]]) -> I
     for role, own in sorted(figures.items()):
         yield f"{role}: " + "; ".join(f"{key} {_listed(values)}" for key, values in own.items())
     took_s = [record.committed_at - record.gate_closed_at for record in launcher.records]
-    yield f"Median ms until the commit: {_listed(1000 * np.median(s) for s in np.array_split(took_s, _PARTS))}"
+    medians_ms = (1000 * np.median(part) for part in np.array_split(took_s, _PARTS))
+    yield f"Median ms until the commit: {_listed(medians_ms)}"
     for name in launcher.programs:
         counts = [*map(Counter, read_lines(_census_file(launcher, name)))]
         if len(counts) == _PARTS:
@@ -129,9 +131,9 @@ def main() -> int:
     )
     parser.add_argument("folder", type=Path, help="a new one, which keeps the run")
     parser.add_argument("--intervals", type=int, default=2000)
-    parser.add_argument("--homes", type=int, default=1000)
+    parser.add_argument("--homes", type=int, default=60)
     parser.add_argument("--period-s", type=float, help="by default intervals are back to back")
-    parser.add_argument("--sites", type=int, choices=(1, 3), default=3)
+    parser.add_argument("--sites", type=int, choices=(1, 3), default=1)
     given = parser.parse_args()
     scenario, run = given.folder / "scenario", given.folder / "run"
     write_market(scenario, given.homes, given.intervals)

@@ -2,8 +2,7 @@
 
     python -m benchmarks.growth.simulated [INTERVALS]
 
-It prints each role's size five times, and then what grew. Unlike the run on real processes, it counts exactly, and
-leaves out the links, the disks and the ledger.
+It prints each role's size five times, and then what grew. It leaves out the links, the disks and the ledger.
 """
 
 import sys

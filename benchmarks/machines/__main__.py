@@ -86,8 +86,8 @@ def _strikes(given: argparse.Namespace) -> list[Strike]:
     strikes = _parsed("--strike", given.strike, list[Strike])
     if strikes and not (given.swarm and given.period_s):
         raise BadInput("--strike needs --swarm and --period-s")
-    if not all(0 < strike.first < strike.until < given.intervals for strike in strikes):
-        raise BadInput(f"--strike takes two intervals from 1 to {given.intervals - 1}, the earlier one first")
+    if not all(0 < strike.first < strike.until <= given.intervals for strike in strikes):
+        raise BadInput(f"--strike takes two intervals from 1 to {given.intervals}, the earlier one first")
     if bool(given.held) != any(strike.kind == "cores" for strike in strikes):
         raise BadInput("--held and --strike cores need each other")
     return strikes

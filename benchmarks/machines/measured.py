@@ -66,8 +66,9 @@ class Measured:
     def answers(self, interval: int) -> list[list[Reply]]:
         """Returns, for each time that the cells were asked for their sums, the answers."""
         record, by_turn = self.records[interval], defaultdict[int, list[Reply]](list)
+        began_at = max([record.gate_closed_at, *(each.committed_at for each in self.records[:interval])])
         for reply in self._replies:
-            if reply.times and record.gate_closed_at < reply.at < record.committed_at:
+            if reply.times and began_at < reply.at < record.committed_at:
                 by_turn[reply.turn].append(reply)
         return [*by_turn.values()]
 

@@ -1,8 +1,8 @@
 """Carries out this machine's part in a run's strikes, by the timetable.
 
-A `site` is every server at the leader's, and a `carrier` is two fifths of the swarm's homes in every cell. Both
-freeze in mid-clearing, so no connection is closed. In a later clearing the site wakes up, and the homes all start
-again at once. `cores` holds the servers to their machine's first cores, and any homes there to the others.
+A `site` is every server at the leader's, and a `carrier` is two fifths of the homes in every cell. Both
+freeze in mid-clearing, so no connection is closed. In a later clearing the site wakes up, and the homes all
+start again at once. `cores` holds the servers to their machine's first cores, and any homes to the others.
 """
 
 import os
@@ -35,12 +35,12 @@ class Strikes:
         self._due.sort(key=lambda each: each[0])
 
     def start(self) -> None:
-        threading.Thread(target=self._strike_on_time, daemon=True).start()
+        threading.Thread(target=self.strike_on_time, daemon=True).start()
 
     def hear_of_a_leader(self, coordinator: int) -> None:
         self._leader = coordinator
 
-    def _strike_on_time(self) -> None:
+    def strike_on_time(self) -> None:
         for at, steps in self._due:
             time.sleep(max(0.0, at - time.time()))
             next(steps, None)

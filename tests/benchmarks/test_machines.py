@@ -15,6 +15,7 @@ from benchmarks.machines.__main__ import make_parser, provision
 from benchmarks.machines.clocks import ahead_s
 from benchmarks.machines.layout import AUTHORITY_KEY_FILE, read_layout
 from benchmarks.machines.parcel import unpack
+from benchmarks.machines.strikes import Strikes
 from benchmarks.machines.unpacking import unpack as unpack_kit
 from hushgrid.fleet.directory import files
 from hushgrid.fleet.identity import read_key
@@ -124,6 +125,32 @@ def test_servers_are_at_their_sites_and_a_cell_is_on_its_first_brokers_machine(t
         homes = {f"host-{field.emulator[home]}" for home in directory.fleet.cell(cell).agent_numbers}
         places = {machine_of[name].address for name in (*homes, f"concentrator-{concentrator}")}
         assert len(places | {address.partition(":")[0] for address in addresses}) == 1
+
+
+class _Nodes(list):
+    def __getattr__(self, action: str):
+        return lambda name: self.append((action, name))
+
+
+def test_a_strike_takes_the_leaders_servers_or_two_fifths_of_every_cell(tmp_path: Path) -> None:
+    listed = inventory(tmp_path, 240, CENTRE + ["cells homes"] * 3, sites="abc")
+    strikes = "--intervals 3 --period-s 9 --strike carrier 1 2 --strike site 2 3"
+    run = provision_here(tmp_path, listed, f"--swarm --cell-hosts 40 --generators 2 {strikes}")
+    layout, field, nodes = read_layout(run.setup), run.read_plan().field, _Nodes()
+    for machine in layout.machines:
+        striking = Strikes(layout, machine, nodes)
+        striking.hear_of_a_leader(1)
+        striking.strike_on_time()  # the first gate was in 1970
+    frozen = {name for action, name in nodes if action == "pause"}
+    hosts = {name for name in frozen if name.startswith("host")}
+    at_b = {name for machine in layout.machines if machine.site == "b" for name in machine.names}
+    assert frozen - hosts == {name for name in at_b if not name.startswith("host")} > {"coordinator-1"}
+    assert hosts == {name for action, name in nodes if action == "kill"}
+    authority = read_key(run.setup / AUTHORITY_KEY_FILE).public_key()
+    fleet = files.read_directory(run.setup / DIRECTORY_FILE, authority).fleet
+    for cell in fleet.cells[1:]:
+        is_lost = [f"host-{field.emulator[home]}" in hosts for home in fleet.cell(cell).agent_numbers]
+        assert sum(is_lost) / len(is_lost) == pytest.approx(0.4, abs=0.03)
 
 
 def test_an_inventory_that_lacks_a_role_is_refused_by_name(tmp_path: Path) -> None:

@@ -10,6 +10,12 @@ from hushgrid.protocol.messages import Announce
 _context = lru_cache(maxsize=256)(Context)  # hosts that share a process hash it once
 
 
+@lru_cache(maxsize=4)
+def _shared(prices: tuple[float, ...]) -> tuple[float, ...]:
+    """Returns an equal ladder. A small fleet's is the whole grid, and 256 copies would cost a home 16 MB."""
+    return prices
+
+
 def of_the_fleet(announce: Announce) -> Context:
     """Returns the context of a pass's seals and openings."""
     return Context(announce.digest, tuple(announce.probes), announce.token, b"")
@@ -17,4 +23,6 @@ def of_the_fleet(announce: Announce) -> Context:
 
 def of_a_plan(announce: Announce, cell: Fleet, plan: int) -> Context:
     """Returns the context of one cell's proofs and masks. Its seals are those of the fleet's."""
-    return _context(announce.digest, tuple(announce.probes), announce.token, name_of_plan(cell, plan))
+    return _context(
+        announce.digest, _shared(tuple(announce.probes)), announce.token, name_of_plan(cell, plan)
+    )

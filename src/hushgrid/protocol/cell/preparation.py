@@ -21,6 +21,7 @@ from hushgrid.protocol.cell.lasting_seeds import Agreement
 from hushgrid.protocol.cell.patience import MUCH_AT_STAKE, Pace
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
+from hushgrid.system.weak import weakly
 
 
 class Preparation:
@@ -52,7 +53,7 @@ class Preparation:
         self._context = context
         self._fleet = fleet
         self._pace = pace
-        self._debtors = Debtors(context, fleet, pace.spare_s, cache(self._patience))
+        self._debtors = Debtors(context, fleet, pace.spare_s, cache(weakly(self._patience)))
         self._absent: set[int] = set()
         self._absent_asked_at = self._tick_at = -math.inf
         self._trips = history.trips
