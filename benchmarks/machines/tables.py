@@ -34,6 +34,7 @@ def tables(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
         run.clearing_s[: min((each.first for each in run.layout.strikes), default=None)]
     ).tolist()
     yield from _every_interval(run)
+    yield from _steps(run, ranked)
     for interval in intervals or dict.fromkeys([ranked[(len(ranked) - 1) // 2], ranked[-1]]):
         yield f"## Interval {interval}, which took {run.clearing_s[interval]:.2f} s\n"
         if times := run.times.get(interval):
@@ -47,13 +48,18 @@ def tables(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
 def _every_interval(run: Measured) -> Iterator[str]:
     def row(interval: int) -> Iterable[object]:
         record, took_s = run.records[interval], run.clearing_s[interval]
-        after_s = run.acts(interval)[1]
+        agents, after_s = run.acts(interval)
         busy_s = [_busy_ms(run, n, interval, 0, took_s) / 1000 for n in run.samples]
         cores = [run.layout.machines[n].cores for n in run.samples]
         yield from (interval, run.strike_in(interval), record.status, record.passes, len(record.left_out))
         yield (record.committed_at - record.gate_closed_at)
         yield from np.quantile(after_s, [0.5, 0.99]) if len(after_s) else ("", "")
         yield from (took_s, round(sum(busy_s)), sum(busy_s) / sum(cores), max(np.divide(busy_s, cores)))
+        last_cells = [max(each, key=lambda reply: reply.at) for each in run.answers(interval)[-1:]]
+        of_the_cell = [f"concentrator-{reply.concentrator}" for reply in last_cells]
+        of_the_home = [f"host-{run.process[agents[after_s.argmax()]]}"] if len(agents) else []
+        for names in (of_the_cell, of_the_home):
+            yield "".join(_machine(run, run.machine_of[name], interval) for name in names)
 
     titles = (
         "interval",
@@ -66,8 +72,23 @@ def _every_interval(run: Measured) -> Iterator[str]:
         "slowest 1%",
         "last home",
     )
-    costs = "core-seconds", "over all cores", "on the busiest machine"
+    costs = "core-seconds", "over all cores", "on the busiest machine", "last cell on", "last home on"
     return _table((*titles, *costs), map(row, range(len(run.records))))
+
+
+def _steps(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
+    took_s = defaultdict[str, Counter[int]](Counter)
+    for interval in run.times.keys() & {*intervals}:
+        for step in run.times[interval].steps:
+            took_s[step.name][interval] += step.took_s
+    rows = ((name, len(own), *np.quantile([*own.values()], [0, 0.5, 1])) for name, own in took_s.items())
+    return _table(("the leader's step", "intervals", "least", "median", "most"), rows)
+
+
+def _machine(run: Measured, number: int, interval: int) -> str:
+    took_s = run.clearing_s[interval]
+    stolen_s = run.used(number, "machine stolen_ms", interval, 0, took_s) / 1000
+    return f"machine {number} ({stolen_s / took_s / run.layout.machines[number].cores:.0%} stolen)"
 
 
 def _phases(run: Measured, interval: int) -> Iterator[str]:
@@ -122,10 +143,6 @@ def _shares(run: Measured, machines: Sequence[int], interval: int, *span_s: floa
 def _the_last(run: Measured, interval: int) -> Iterator[str]:
     took_s, record = run.clearing_s[interval], run.records[interval]
 
-    def machine(n: int) -> str:
-        stolen_ms = run.used(n, "machine stolen_ms", interval, 0, took_s)
-        return f"machine {n} ({stolen_ms / 1000 / took_s / run.layout.machines[n].cores:.0%} stolen)"
-
     for replies in run.answers(interval):
         last = sorted(replies, key=lambda reply: reply.at)[int(_MOST * len(replies)) :]
         usual_ms = np.median(
@@ -135,7 +152,7 @@ def _the_last(run: Measured, interval: int) -> Iterator[str]:
         reasons = Counter(_waited_for(run, interval, reply) for reply in last)
         yield (
             f"- The longest waits of the last tenth of {len(replies)} cells: {_counted(reasons)}."
-            f" The very last was on {machine(run.machine_of[name])}, and took"
+            f" The very last was on {_machine(run, run.machine_of[name], interval)}, and took"
             f" {run.cpu_ms(name, interval, 0, took_s) / max(1, usual_ms):.1f} times the median CPU."
             f" It waited longest for {_waited_for(run, interval, last[-1])}."
         )
@@ -144,7 +161,7 @@ def _the_last(run: Measured, interval: int) -> Iterator[str]:
         last_homes = agents[np.argsort(-after_s)[:count]].tolist()
         kinds = Counter(run.kind_of(home, interval) for home in last_homes)
         places = Counter(run.machine_of[f"host-{process}"] for process in run.process[last_homes])
-        places = Counter({machine(n): count for n, count in places.items()})
+        places = Counter({_machine(run, n, interval): count for n, count in places.items()})
         yield f"- The last {title} to act: {_counted(kinds)}. Most were on {_counted(places)}."
     yield f"- {len(record.left_out):,} agents were left out.\n"
 

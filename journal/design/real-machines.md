@@ -126,12 +126,12 @@ with the same seed, on the same machines. The fleet is too small for a look, so 
 | | packets dropped by the brokers' machines | seconds for each interval |
 |---|---|---|
 | a queue of 2,000 packets, as the machines came | 0.9% | 10.5, 6.2, 13.5, 13.1, 12.2 |
-| a queue of 32,000 | 4 of 7.8 million, before the run | 10.1, 4.9, 7.5, 8.7, 10.7 |
+| a queue of 32,000 | 5 of 7.8 million | 10.1, 4.9, 7.5, 8.7, 10.7 |
 | each cell's homes on its broker's machine | they cross no network | 11.4, 5.4, 12.2 |
 
 So it was the queue, and homes can have machines of their own. Even with the short queue 99.99% of the healthy homes took part, and we did not see 44 s again.
 That run had over 8,000 homes on each broker's machine, and this one 5,000.
 
-**The product does not pace.** A concentrator's one thread already spreads a cell's 2,500 packets over a tenth of a second or so. The queue that overflowed
-is in front of a tunnel that is slower than any server's own line. A home's line gets one packet of the burst. Pacing would add its whole length to every pass,
+**The product does not pace.** The queue that overflowed is in front of a tunnel, which is far slower than a server's own line, and a home's line gets
+only one packet of a burst. Pacing would add its whole length to every pass,
 to spare a queue that one setting lengthens. Paths between a data centre and a carrier were not measured.
