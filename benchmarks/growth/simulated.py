@@ -22,7 +22,7 @@ from hushgrid_testbed.simulator.directories import Authority
 from hushgrid_testbed.simulator.machines import EPOCH
 
 _HOMES, _CELLS, _PERIOD_S = 20, 2, 10.0
-_NEW_DIRECTORY_EVERY = 10
+_NEW_DIRECTORY_EVERY, _DIRECTORIES_KEPT = 10, 3
 _PARTS = 5
 _LEAST_BYTES_SHOWN = 100
 
@@ -55,6 +55,8 @@ class Market:
             if next_one % _NEW_DIRECTORY_EVERY == 1:
                 self._authority.publish()
                 self._authority.copy_to([*cluster.coordinators, *cluster.auditors])
+                published = self._authority.published  # or it would keep alive what nodes know of old ones
+                published[:-_DIRECTORIES_KEPT] = published[:1] * len(published[:-_DIRECTORIES_KEPT])
             cluster.network.run_until(lambda: False, (next_one + 1) * _PERIOD_S + 2.5)
 
     def held(self) -> dict[str, Counter[str]]:
@@ -74,7 +76,10 @@ class Market:
 
 def _is_the_simulators(each: object) -> bool:
     is_code = isinstance(each, ModuleType | type) or (isinstance(each, dict) and "__builtins__" in each)
-    return is_code or str(type(each).__module__).startswith("hushgrid_testbed.simulator")
+    is_the_note_on_disk = getattr(each, "__qualname__", "") == "dict.update"
+    return (
+        is_code or is_the_note_on_disk or str(type(each).__module__).startswith("hushgrid_testbed.simulator")
+    )
 
 
 def main(intervals: int) -> None:
