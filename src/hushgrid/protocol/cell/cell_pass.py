@@ -34,6 +34,7 @@ from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work
 from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
+from hushgrid.system.weak import weakly
 
 log = logging.getLogger(__name__)
 
@@ -90,7 +91,7 @@ class CellPass:
         """The hosts whose homes are out because their last cover was lost."""
         self.book = ProofBook(context, membership, roster.fleet, setting.announce)
         self.tally = Tally(setting.plan, self.book.context)
-        self._patiences = cache(self._patience)
+        self._patiences = cache(weakly(self._patience))
         self._context = context
         self._membership = membership
         self._roster = roster
@@ -101,7 +102,9 @@ class CellPass:
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
         spare_s, usual_s = setting.pace.spare_s, 0.0 if setting.is_a_look else setting.pace.usual_s
-        self._debtors = Debtors(context, self._fleet, spare_s, self.patience, self._suspect, usual_s)
+        self._debtors = Debtors(
+            context, self._fleet, spare_s, weakly(self.patience), weakly(self._suspect), usual_s
+        )
         self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
         self._has_most_bids = False
         self._owing_branch: set[int] = set()
