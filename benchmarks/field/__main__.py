@@ -348,6 +348,7 @@ def main() -> int:
     add("--concentrators", type=int, help="by default one for each cell of homes")
     add("--sites", type=int, choices=(1, 3), default=1, help="each has a coordinator, an auditor and etcd")
     add("--sites-apart-ms", type=float, default=0.0, help="the round trip between the sites' servers")
+    add("--spare-servers", action="store_true", help="add the homes' 30 ms to no message between servers")
     add("--cell-hosts", type=int, default=Options.cell_hosts)
     add("--period-s", type=float, help="by default intervals are back to back")
     add("--far-homes", type=float, default=0.02)

@@ -32,6 +32,8 @@ def write_town(folder: Path, arguments: argparse.Namespace) -> None:
         slow_hosts=arguments.slow_hosts,
         churn_over=arguments.churn_over,
     )
+    if arguments.spare_servers:
+        faults = msgspec.structs.replace(faults, spare_servers=True)
     if arguments.real_loss is not None:
         faults = msgspec.structs.replace(faults, **real_lines.FAULTS)
     homes = arguments.homes + arguments.joining * (arguments.intervals - 1)

@@ -68,6 +68,8 @@ def provision(given: argparse.Namespace) -> int:
         kills = Kills(given.kill_in, victims, given.down_s)
     lines = (_FIELD_LINES if given.field else {}) | (real_lines.FAULTS if given.real_lines else {})
     faults = msgspec.structs.replace(STANDARD_FAULTS, seed=given.seed, churn_over=given.churn_over, **lines)
+    if given.spare_servers:
+        faults = msgspec.structs.replace(faults, spare_servers=True)
     fleet = {
         "seed": given.seed,
         "hosts": None if given.field else hosts,
@@ -203,6 +205,7 @@ def make_parser() -> argparse.ArgumentParser:
         help="the first of a machine's; give runs that follow each other their own",
     )
     add("--field", action="store_true", help="every home on its own line, with 60 ms round trips and jitter")
+    add("--spare-servers", action="store_true", help="inject no delay between servers: sites have their own")
     add("--real-lines", action="store_true", help="inject no usual delay or loss: the network has its own")
     add("--churn-over", choices=("clearing", "period"), default="clearing", help="when homes crash")
     add("--swarm", action="store_true", help="in the field: the load generator plays all but 1%% of them")

@@ -60,6 +60,8 @@ class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     late_ms: float = 3000.0
     delay_ms: float = 0.0
     jitter_ms: float = 0.0
+    spare_servers: bool | msgspec.UnsetType = msgspec.UNSET
+    """Those two are not added to a message between servers, whose lines have a delay of their own."""
     slow_hosts: int = 0
     slow_delay_ms: float = 0.0
     far_homes: float = 0.0
@@ -171,6 +173,15 @@ class _SlowWire(Relay):
         return max(1e-4, self._queue[0][0] - self.now()) if self._queue else np.inf
 
 
+class _SlowWireToHosts(_SlowWire):
+    def send(self, peers: Iterable[Peer], message: m.Message) -> None:
+        peers = [*peers]
+        if servers := [peer for peer in peers if peer.role != "host"]:
+            self.world.send(servers, message)
+        if len(servers) < len(peers):
+            super().send([peer for peer in peers if peer.role == "host"], message)
+
+
 class _Dice:
     """Draws whether a message meets a fault, and counts those that do."""
 
@@ -279,7 +290,8 @@ class FaultyCoordinator:
     """A coordinator or a concentrator, with the scenario's faults on what it sends."""
 
     def __init__(self, world: World, faults: Faults, number: int, build: Callable[[World], Node]) -> None:
-        self._slow_wire = _SlowWire(world, faults, faults.generator(3))
+        wire = _SlowWireToHosts if faults.spare_servers else _SlowWire
+        self._slow_wire = wire(world, faults, faults.generator(3))
         self.hits: Counter[str] = Counter()
         """By key of `Faults`: how many messages it has met."""
         dice = _Dice(faults, faults.generator(6, number), self.hits)

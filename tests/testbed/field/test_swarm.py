@@ -50,6 +50,7 @@ def test_its_homes_follow_a_new_directory_by_which_some_join_and_others_leave(tm
         slow_hosts=0,
         churn_over="clearing",
         real_loss=None,
+        spare_servers=False,
         min_share=0.75,
     )
     write_town(scenario := tmp_path / "scenario", town)
