@@ -205,7 +205,7 @@ class Debtors:
         return due
 
     def _judge(self, hosts: Iterable[int]) -> dict[int, Verdict]:
-        gained_s = min(slack_s(len(self._near_misses), self._usual_s), self.spare_s)
+        gained_s = min(slack_s(len(self._near_misses), self._usual_s), max(0.0, self.spare_s))
         counted_s, anew_at_s = self.clock.counted_s - gained_s, self._anew_at_s
         found = ((h, closing.verdict(self._debts[h], self._patience(h), counted_s, anew_at_s)) for h in hosts)
         return {host: why for host, why in found if why}
