@@ -141,7 +141,8 @@ strikes one connection at a time.
 | **Near misses:** ordinary hosts that answer after over a third of their patience | 1 in 27 passes | 5 to 80 in every pass |
 
 So the first would have lengthened every wait on a busy machine, and the second can't tell loss from a stall. Near misses separate the cases cleanly.
-Each now adds a quarter of a usual patience to every patience of its pass, up to 1.5 s for a home. There is no threshold, so one that comes by chance costs 0.1 s.
+Each now adds a quarter of a usual patience to every patience of its pass, up to 1.5 s for a home. The first counts for nothing, so that no one home can slow a pass.
+It still counted in the runs below, until a test of a dawdling home failed.
 Nothing is kept for the next pass, since a hiccup says little about five minutes later. A look ignores them, because it may leave anyone out.
 
 | 3% really lost, one run each | healthy homes left out, of 37,236 | the median pass |

@@ -128,7 +128,7 @@ def test_hosts_that_lost_a_packet_once_win_time_for_one_that_lost_it_twice():
 
 
 @pytest.mark.parametrize(
-    ("stragglers", "gained_s"), [([0.1] * 11, 0.0), ([0.3], 0.1), ([0.3] * 8, 0.8), ([0.3] * 20, 1.1)]
+    ("stragglers", "gained_s"), [([0.1] * 11, 0.0), ([0.3], 0.0), ([0.3] * 8, 0.7), ([0.3] * 20, 1.1)]
 )
 def test_a_dead_host_is_waited_for_a_little_longer_with_each_near_miss_up_to_a_limit(stragglers, gained_s):
     usually_s = stragglers_left_out([])[1]

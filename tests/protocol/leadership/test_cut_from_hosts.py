@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from hushgrid.transport.route_check import Returns
+from hushgrid.transport.whereabouts import Whereabouts
 from hushgrid_testbed.chaos.storms import LEADER, Blow, of_role
 from hushgrid_testbed.cluster.prepare import Options
 from hushgrid_testbed.simulator.cluster import LEDGER
@@ -123,7 +124,9 @@ def test_a_leader_that_loses_every_broker_gives_way_and_every_host_acts(moment, 
 
     def lose_the_brokers():
         leader = story.network.processes[story.leaders[0]]
-        returns = Returns(["a", "b"], leader.now())
+        returns = Returns(
+            ["a", "b"], leader.now(), Whereabouts(lambda: range(len(story.hosts)), lambda _: "a")
+        )
         leader.node.node.concentrator.route_to = lambda _: returns.route(leader.now())
         story.cut(leader.peer, story.hosts)
 

@@ -89,7 +89,8 @@ def test_one_that_lets_a_members_false_proof_through_does_not_get_it_counted(mon
 
 
 def test_a_false_proof_in_a_batch_that_went_on_unchecked_costs_only_its_own_home(monkeypatch):
-    monkeypatch.setattr(proof_book, "_BATCH_BYTES", 2 * proof_bytes(len(price_grid(NARROW_LIMITS)), 1))
+    """Its cell has fifteen homes, so each is in a full batch of three."""
+    monkeypatch.setattr(proof_book, "_BATCH_BYTES", 3 * proof_bytes(len(price_grid(NARROW_LIMITS)), 1))
     street = Street("cells", prover=only({A_HOME}, claiming(1.01)))
     assert street.outcome(A_HOME) == ({A_HOME}, {A_HOME: "false_power"})
     assert street.cluster.network.dropped["false_proof"] and street.problem is None

@@ -45,7 +45,7 @@ def _example(kind, numbers):
         case inspect.IntType():
             return min(next(numbers), kind.le or 2**31)
         case inspect.FloatType():
-            return next(numbers) + 0.5
+            return min(next(numbers) + 0.5, kind.le or 2**31)
         case inspect.BoolType():
             return next(numbers) % 2 == 1
     raise TypeError(f"the outer layer may not hold {kind}")

@@ -6,7 +6,7 @@ nearly all of the hosts that were drawn have returned. So a broker, a line or a 
 time, and no host its place. Asks go by the same clock, so overload makes no retries.
 
 Lines that really lose packets hold up one host at a time, which no round shows. They cause *near misses*:
-answers that come late in a patience. Each lengthens every patience of that pass a little.
+answers that come late in a patience. Each but the first lengthens every patience of that pass a little.
 
 journal/design/counted-rounds.md has the rules that lost.
 """

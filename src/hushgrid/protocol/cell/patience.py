@@ -68,8 +68,8 @@ class Pace(NamedTuple):
 
 
 def slack_s(near_misses: int, usual_s: float) -> float:
-    """Returns what every patience of a pass gains. Four near misses double a usual one."""
-    return usual_s * min(near_misses / 4, MUCH_AT_STAKE - 1)
+    """Returns what every patience of a pass gains. One host alone says nothing about the lines."""
+    return usual_s * min(max(0, near_misses - 1) / 4, MUCH_AT_STAKE - 1)
 
 
 def is_a_crowd(hosts: int, among: int) -> bool:

@@ -31,7 +31,6 @@ ENDS_THE_TERM: tuple[m.AuditRefusalReason, ...] = ("not_leading", "out_of_turn",
 _RENEWALS_COMPARED = 16
 _A_MOMENT_BEHIND: tuple[m.AuditRefusalReason, ...] = ("outside_its_time", "unproved")
 """Its clock may be just short of the gate, or a worker just short of the last proof."""
-_LEAST_RETRY_S = 0.005
 _ADVICE: dict[str, str] = {
     "outside_its_time": "its clock or its timetable disagrees with this coordinator's",
     "log_unavailable": "it can't use its log; check its disk, or its etcd",
@@ -210,7 +209,7 @@ class AuditorLink:
             another_may_have_them = reply.reason == "unproved" and len(self.replicas) > 1 and is_soon
             if reply.reason in _A_MOMENT_BEHIND:
                 self._retry_at = self._context.now() + max(
-                    self._context.now() - self._asked_at, _LEAST_RETRY_S
+                    self._context.now() - self._asked_at, timeouts.LEAST_RETRY_S
                 )
                 self._context.wake_by(self._retry_at)
             if reply.reason in _MAY_PASS or another_may_vouch or another_may_have_them:
