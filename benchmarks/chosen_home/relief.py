@@ -1,6 +1,6 @@
 """How many of a substation's homes stand out in a relief, and after it. A model: the closed-loop town.
 
-    .venv/bin/python -m benchmarks.chosen_home.relief [HOMES]      30,000 homes take a quarter of an hour
+    .venv/bin/python -m benchmarks.chosen_home.relief [HOMES]      10,000 homes take five minutes
 
 The substation has the last tenth of the homes. From each of eight times of day its homes give up all that the
 premium is worth, for three hours. The operator then leaves out all but one of them, and owns 30% of the other
@@ -33,7 +33,7 @@ class Shares(NamedTuple):
     shifted: float
     """The control."""
     fixed: float
-    """The most that respond to any price at all, in the relief or in the hours after it."""
+    """The most that respond to any price at all, in the relief or in the day after it."""
     after: float
     """Once they bid as others do again."""
 
@@ -65,7 +65,7 @@ def _share(bids: Bids, homes: int, own: np.ndarray) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("homes", type=int, nargs="?", default=30_000)
+    parser.add_argument("homes", type=int, nargs="?", default=10_000)
     market, found = Market(Day(homes=parser.parse_args().homes)), []
     market.play(DAY)
     for _ in range(8):

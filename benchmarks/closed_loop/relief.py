@@ -18,6 +18,7 @@ from benchmarks.closed_loop.substation import DELAY, LASTS, PREMIUM, Errors, Zon
 from benchmarks.closed_loop.week.play import LIMITS, clear
 from hushgrid.market.bids import Bids
 from hushgrid.market.controls import AtGate, Posted, Reading, Span
+from hushgrid.market.outlook import HOUR
 from hushgrid.market.reliefs import Relief
 from hushgrid.market.relieving import relieved
 
@@ -57,7 +58,7 @@ def others_kw(before: Zone, loop: Loop, is_relieved: bool) -> np.ndarray:
     rest, zone, season = before.copy(), loop.zone, before.season
     weights = [_SAMPLE / seasons.HOMES * homes / _FLEET for homes in (_FLEET - 7500, 7500)]
     posted, gate, price, scheduled_kw = Posted(), AtGate(), before.last_price, None
-    while (at := rest.interval) < loop.relief.fixed.stop:
+    while (at := rest.interval) < loop.relief.end + 12 * HOUR:
         if is_relieved:
             loop.close_the_gate(price)
         posted = posted.with_prices([Span(at, at + 1, float(season.prices[at]))], at)

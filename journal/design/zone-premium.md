@@ -1,6 +1,6 @@
 # Relief for one substation by one premium: a design that lost
 
-The product [steers by steps](../../docs/relief.md) instead.
+The product [steers by steps](relief.md) instead.
 
 ## The problem
 
@@ -42,4 +42,4 @@ These were on 750 homes, five reliefs, and the weeks from 2026-01-15 and 2026-04
 
 No rule that extrapolates the price's drift was tried, and the oracles don't bound one. But the control shows what does work: finding the zone's price within the interval,
 from its own bids. That opens a total for the zone alone, which the auditor's rules forbid, so it needs a privacy design of its own.
-A premium could also be offered as what it is, a cut of roughly the size asked for, with no promise of a limit. [Envelopes](../../docs/home-limits.md) remain the way to hold one.
+What was built instead sends a quantity, and needs no such total.

@@ -32,7 +32,7 @@ LIMITS = -1000.0, 3000.0
         ({"first": 30, "end": 30}, "end after it starts"),
         ({"first": 30, "end": 31 + 2 * HOUR}, "within 2 hours"),
         ({"first": 19, "end": 25}, "another relief then"),
-        ({"substation": 2, "first": 19 + 12 * HOUR, "end": 20 + 12 * HOUR}, "12 hours between"),
+        ({"substation": 2, "first": 19 + DAY, "end": 20 + DAY}, "a day between"),
         ({"limit_kw": float("nan")}, "the limit must be above 0"),
     ],
 )

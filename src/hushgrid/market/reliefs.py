@@ -19,8 +19,8 @@ from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
 
 MAX_SUBSTATION = 65_535
-FIXED_AFTER = 12 * HOUR
-"""For so long after a relief its homes' stores are emptier than others', which their bids would show."""
+FIXED_AFTER = DAY
+"""A relief leaves batteries emptier than others until the cheap hours, and their bids would show that."""
 _SHARE_THAT_MOVES = 0.6
 """Of a substation's homes, at a step. The loop is stable for any true share under twice this."""
 _WHOLE_PREMIUM_KW = -MAX_AGENT_KW
@@ -136,9 +136,7 @@ def called(reliefs: Reliefs, call: ReliefCall, interval: int, rules: EventRules,
         if old.substation == new.substation and _overlap(old.intervals, new.intervals):
             raise ValueError("that substation has another relief then, so end it first")
         if old.substation != new.substation and _overlap(old.fixed, new.fixed):
-            raise ValueError(
-                f"there must be 12 hours between it and the relief of substation {old.substation}"
-            )
+            raise ValueError(f"there must be a day between it and the relief of substation {old.substation}")
     for each in events:
         counting(rules, reliefs).check_month(each, new.first)
     if len(reliefs) >= MOST_LISTED:

@@ -1,4 +1,4 @@
-"""How a home bids while its substation is relieved, and for some hours after: as a fixed load.
+"""How a home bids while its substation is relieved, and for a day after: as a fixed load.
 
 A bid that a premium had shifted would respond at prices at which nobody else does, and so be seen. The load
 is what the home wants at the last price. In the relief its devices may also draw only a step more than they

@@ -14,6 +14,7 @@ from hushgrid.market.reliefs import ReliefCall
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.coordinator import coordinator
+from hushgrid.services.host.bidding import Bidding
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
@@ -100,18 +101,22 @@ def test_a_home_that_restarts_goes_on_from_what_it_last_drew(cluster):
     assert not len(cluster.ledger.records[4].left_out)
 
 
-@pytest.mark.parametrize("home", [0, 3], ids=["flexible", "inflexible"])
-@pytest.mark.parametrize("missed", [range(2), range(3, 4)], ids=["every record of it", "one step"])
-def test_a_home_that_lacked_the_last_record_at_the_gate_is_not_counted_whatever_it_bids(
-    cluster, home, missed
+@pytest.mark.parametrize(("gate", "known"), [(2, None), (4, 2)], ids=["no record of it", "an older step"])
+def test_a_home_of_its_that_lacked_the_last_record_at_the_gate_is_not_counted_whatever_it_bids(
+    cluster, monkeypatch, gate, known
 ):
-    host, gate_s = Peer("host", home), PERIOD_S * (missed.stop + 1)
-    play(cluster, range(missed.start))
-    paths = [(peer, host) for peer in cluster.nodes if peer != host]
-    cluster.network.cut(paths, gate_s + 0.001 - cluster.network.now)
-    cluster.network.run_until(lambda: False, gate_s + 2 * PERIOD_S - 2)
-    lacking, later = cluster.ledger.records[missed.stop :]
-    assert (lacking.status, lacking.left_out.tolist(), later.left_out.tolist()) == ("fresh", [home], [])
+    """Homes 0, 3 and 7 get that record only once they have frozen their bids. Home 7 is not behind it."""
+    close_gate = Bidding.close_gate
+
+    def without_it(bidding, job, head):
+        if job.interval == gate and job.agents[0] in (0, 3, 7):
+            head = known and cluster.ledger.records[known]
+        close_gate(bidding, job, head)
+
+    monkeypatch.setattr(Bidding, "close_gate", without_it)
+    play(cluster, range(gate + 2))
+    lacking, later = cluster.ledger.records[gate:]
+    assert (lacking.status, lacking.left_out.tolist(), later.left_out.tolist()) == ("fresh", [0, 3], [])
 
 
 def test_the_auditor_signs_no_relief_that_the_programme_lacks_room_for(cluster, monkeypatch):

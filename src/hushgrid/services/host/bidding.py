@@ -9,7 +9,7 @@
 - Unless the host is exempt, its bids come from the signed outlook, which is frozen with them.
 - Every home's bid is rewritten for the board's fee and its envelope, whose version is frozen with it.
   The log names those that pass their envelopes at any price, but none of their figures.
-- While its substation is relieved, and for some hours after, a home's bid is a fixed load. A host sits out
+- While its substation is relieved, and for a day after, a home's bid is a fixed load. A host sits out
   if it would have bid another, had the record before the gate come in time.
 - A full disk keeps a host out of new passes.
 """
