@@ -2,6 +2,19 @@
 
 [The outside check](../../tools/outside-check/README.md) holds a real deployment against [the promises](../../docs/promise-list.md).
 
+## 2027-01-10, the upgrade from e8a9c231
+
+By the model that wrote the rolling lanes, with the product at 845c21de and seed 8105.
+
+| result | lanes |
+|---|---|
+| kept | `upgrade_rolling`, with three of each server on etcd, and `upgrade_rolling_cells`, on SQLite with a grid connection. They ran 52 and 46 intervals, and none was stale from the first step on. Also `upgrade_sqlite` and `upgrade_behind` |
+| kept at 40a6de3a, with seeds 8102 and 8103 | `upgrade_opened`, `upgrade_append` |
+| stopped before their ends | `upgrade`, `upgrade_cells` |
+
+Earlier runs of the first three were `ERROR` for full cores, with nothing broken. Two lanes rested on what 2374d0c lacked, and [were changed](../tests-replaced/outside.md#since-the-upgrade-lanes-start-from-e8a9c231).
+No lane plays the changelog's steps for prices, events, ramp limits or boxes.
+
 ## 2027-01-09, seeds 60109, 71233 and 84127
 
 By a model that had written none of the product. Other work kept the load between 20 and 160 on 32 cores, so **this is not a whole run on one commit**, and a lane that ended as `ERROR` has not passed.

@@ -44,7 +44,8 @@ No test was large: the dearest file took 6% of them. So we sampled all workers w
 | Lint before the tests | | Beside them | Its time |
 | Idle cores at the end | | 15 workers for 13. Sixteen, with ten for processes, had overloaded the machine | |
 
-Five stories drew the same numbers and events before and after, so no seed changed.
+Five stories drew the same numbers and events before and after, so no seed changed. At aa648225 a run took 1,005 s, with 173 more cases:
+878 s for the tests with processes, and 919 s for the others, which used 9,600 s of CPU. That is one run of each commit, and the product had changed in between.
 
 **Left.** A quarter of the simulator's time is a leader's idle ticks, 20 a second at 0.3 ms, with no function over 3%. A slower tick between gates would gain most of it,
 but changes the product's timing, and was not built. Openings and batches of proofs have random weights, so they can't be remembered.

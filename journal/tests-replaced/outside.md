@@ -72,3 +72,14 @@ Two altered nodes had fallen behind the code. The rules of their lanes are the s
 | `slow_consumer` | Besides the old attack, the home subscribes in each queue group and to the beacons, and dials again if it is thrown out | Its token now refuses the old attack |
 | `storm_cells`, `storm_grid`, `old_snapshot`, `late_holders`, `wrong_prefix`, `wrong_timetable` | New lanes | |
 | clock steps | A step of a host's clock excuses it from the clearing that is under way, and it may mark that interval's own setpoints stale | It can't tell a step from a suspension: [host-disk.md](../../docs/host-disk.md#if-the-clock-jumps) |
+
+## Since the upgrade lanes start from e8a9c231
+
+A market of 2374d0c must first go to 0.3.1, so no lane starts from it. No second reader has checked these rows.
+
+| lane or rule | now | why |
+|---|---|---|
+| `upgrade_forged` | Gone. `forged_history` has the made-up history with no log | It forged records of 2374d0c, which needed no key. 0.3.1 signs its own, and refuses to restore the lane's forgery |
+| `upgrade_behind` | The leader must get the lost records back by itself, and the ledger must be whole | It had to wait for a backup. The nodes of 0.3.1 keep signed records |
+| Both releases have written records | By their count | Their versions no longer differ |
+| D20 | It holds before the upgrade too | 0.3.1 reissues schedules |

@@ -6,12 +6,10 @@ import time
 
 import faults
 from boot_lanes import told
-from clients import HTTP
 from faults import case, kill, start, strike
-from fork_lanes import made_up_history
 from lanes import CELLS, SMALL, lane, new_key, newest_record
-from misuse_lanes import export, forge
-from rig import NO_TLS, UNCHECKED, now, sh
+from misuse_lanes import export
+from rig import NO_TLS, UNCHECKED, now
 
 CONNECTION = {"target_kw": 120, "limit_kw": 200, "export_limit_kw": 60}
 CONNECTION |= {"wholesale_price": 70, "peak_price": 80, "export_spread": 15}
@@ -65,7 +63,6 @@ def install(rig, nodes=None):
 def back_up(rig):
     backup = rig.out / f"backup-{now()}.db"
     rig.hushgrid("ledger", "backup", rig.C[0].config, "--out", backup)
-    return backup
 
 
 def stop(nodes):
@@ -185,7 +182,7 @@ for moment in ("opened", "append"):
 
 @lane("D10 D25", old=True, **SMALL | {"real": 0})
 def upgrade_behind(rig):
-    """The ledger is put back as it is upgraded. Only the backup has the rest, so the leader must wait."""
+    """The ledger is put back as it is upgraded. The rest must come from what the old release has kept."""
     leader = rig.C[0]
     newest_record(rig)
     faults.snapshot(leader)
@@ -193,54 +190,8 @@ def upgrade_behind(rig):
     stored = Stored(rig)
     with case(rig, "upgrade on an old ledger", rig.everyone, "sigterm", "sent", 60, lost_ledger=True):
         stop(rig.everyone)
-        backup = back_up(rig)
         faults.roll_back(leader)
         install(rig)
         start(rig.everyone)
-        time.sleep(4 * rig.period)
-        problems = str(rig.clients.problems())
-        rig.expect("D25", "restore" in problems, f"it waits, and says what to do: {problems}")
-        stop(rig.C)
-        rig.hushgrid("ledger", "restore", backup, "--into", leader.config)
-        start(rig.C)
+    rig.expect("D25", leader.said("restoring records"), "the leader gets the lost records back")
     stored.expect_whole()
-
-
-@lane("D10 D14 D25", old=True, **SMALL | {"real": 0})
-def upgrade_forged(rig):
-    """Before the first record of the new release, the ledger is forged in four ways, which need no key.
-
-    A console shows whatever such a store holds, so it is on another port meanwhile, and is not judged.
-    """
-    leader, old_bin = rig.C[0], rig.bin
-    time.sleep(2 * rig.period)
-    stored = Stored(rig)
-    with case(rig, "upgrade on forged ledgers", rig.everyone, "sigterm", "sent", 60) as fault:
-        fault.update(lost_ledger=True, lost_log=True)
-        time.sleep(1.5)
-        stop(rig.everyone)
-        true, backup = export(rig, leader.config), back_up(rig)
-        install(rig)
-        true_config = leader.config.read_text()
-        leader.config.write_text(true_config.replace(f":{HTTP}", ":1"))
-        rig.until(rig.gate(len(true) + 1))
-        start(rig.B + rig.A + rig.H)
-        for name, forged, wiped in (
-            ("two more records", forge(rig.out / "longer.jsonl", true, 2, rig.period), []),
-            ("another last record", forge(rig.out / "other.jsonl", true[:-1], 1, rig.period), []),
-            ("two more records, and no log", rig.out / "longer.jsonl", rig.A),
-            ("a made-up history, and no log", made_up_history(rig, true[-1], len(true) + 1), rig.A),
-        ):
-            restart = strike(rig, "wipe", [leader, *wiped])
-            sh(old_bin, "ledger", "restore", forged, "--into", leader.config)
-            count = len(export(rig, leader.config))
-            restart()
-            time.sleep(3 * rig.period)
-            rig.expect(
-                "D14", len(export(rig, leader.config)) == count, f"no record follows a forgery: {name}"
-            )
-        restart = strike(rig, "wipe", [leader])
-        leader.config.write_text(true_config)
-        rig.hushgrid("ledger", "restore", backup, "--into", leader.config)
-        restart()
-    rig.expect("D25", kept_in(stored.ledger, export(rig, leader.config)), "the ledger is whole")
