@@ -21,12 +21,14 @@ class Squeeze:
         self.what = ""
         self._launcher = launcher
         self._all_cores = sorted(os.sched_getaffinity(0))
+        self._servers: list[psutil.Process] = []
         self._readings = [(0.0, 0.0)]
         """The time, and the servers' CPU seconds so far."""
 
     def read(self) -> None:
         """Call it all through the interval before `begin`."""
         if time.time() >= self._readings[-1][0] + _READ_EVERY_S:
+            self._servers = self._servers or [*self._find_the_servers()]
             self._readings.append((time.time(), self._cpu_s()))
 
     def begin(self, last: Record) -> None:
@@ -35,23 +37,24 @@ class Squeeze:
         used = (last_s - first_s) / (last.committed_at - last.gate_closed_at)
         given = max(1, round(_SHARE * used))
         self.is_on, self.what = True, f"cpu ({given} cores in place of {used:.1f}"
-        self._readings = [(time.time(), self._cpu_s())]
         self._confine(self._all_cores[:given])
+        self._readings = [(time.time(), self._cpu_s())]
 
     def end(self) -> None:
         [(began_at, began_s)], self.is_on = self._readings, False
         self.what += f", and they used {(self._cpu_s() - began_s) / (time.time() - began_at):.1f})"
         self._confine(self._all_cores)
+        self._servers = []
 
     def _cpu_s(self) -> float:
-        return sum(sum(each.cpu_times()[:2]) for each in self._servers())
+        return sum(sum(each.cpu_times()[:2]) for each in self._servers)
 
     def _confine(self, cores: list[int]) -> None:
-        for thread in (thread for process in self._servers() for thread in process.threads()):
+        for thread in (thread for process in self._servers for thread in process.threads()):
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(thread.id, cores)
 
-    def _servers(self) -> Iterator[psutil.Process]:
+    def _find_the_servers(self) -> Iterator[psutil.Process]:
         for program in self._launcher.programs.values():
             if program.role != "host" and (pid := self._launcher.nodes.pid(program.name)):
                 process = psutil.Process(pid)
