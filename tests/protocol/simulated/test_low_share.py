@@ -23,16 +23,16 @@ def a_small_fleet_has_two_intervals(monkeypatch):
     monkeypatch.setattr(evidence, "LOW_SHARE_INTERVALS", {HOMES: 2})
 
 
-def town(intervals: int, auditors: int):
+def town(intervals: int, auditors: int, cells: int = CELLS, period_s: float = PERIOD_S):
     market = steady(HOMES, intervals)
     host = np.concatenate([np.zeros(len(market.roles) - HOMES, int), 1 + np.arange(HOMES)])
     fleet = {
         "min_share": 0.75,
         "homes_with": tuple(dict.fromkeys(KINDS, 1).items()),
-        "host_cell": np.concatenate([[0], 1 + np.arange(HOMES) % CELLS]).astype(np.int32),
-        "cell_versions": (1,) * (1 + CELLS),
+        "host_cell": np.concatenate([[0], 1 + np.arange(HOMES) % cells]).astype(np.int32),
+        "cell_versions": (1,) * (1 + cells),
     }
-    timetable = Timetable(PERIOD_S, EPOCH + 20, 50.0, intervals)
+    timetable = Timetable(period_s, EPOCH + 20, 50.0, intervals)
     return cluster_for(
         market, host=host, fleet=fleet, timetable=timetable, concentrators=2, auditors=auditors
     )
@@ -71,3 +71,14 @@ def test_homes_whose_concentrator_has_died_are_waited_for_and_cost_no_interval_o
     cluster.run()
     assert outcomes(cluster) == [("fresh", set())] * 2
     assert health(cluster).low_share.left == 2
+
+
+@pytest.mark.slow
+def test_a_cell_that_has_lost_most_of_its_homes_waits_for_them_only_once():
+    cluster, away = town(4, auditors=1, cells=3, period_s=20.0), set(range(1, 1 + HOMES, 3)[:12])
+    play_until(cluster, 39.99)
+    for number in away:
+        cluster.network.processes[Peer("host", number)].pause(1000)
+    cluster.network.run_until(lambda: cluster.interval == 4, 200)
+    assert outcomes(cluster)[1:] == [("fresh", away)] * 3
+    assert max(clearing_s(cluster)[2:]) < 1

@@ -54,6 +54,8 @@ class Preparation:
         self._fleet = fleet
         self._pace = pace
         self._debtors = Debtors(context, fleet, pace.spare_s, cache(weakly(self._patience)))
+        self._controls = [h for h in sorted(fleet.carrying) if fleet.host_numbers[h] not in history.given_up]
+        """They get the echoes. A crowd in a long outage would stop the clock in every preparation."""
         self._absent: set[int] = set()
         self._absent_asked_at = self._tick_at = -math.inf
         self._trips = history.trips
@@ -95,7 +97,7 @@ class Preparation:
         if now < self._tick_at or (is_a_crowd and now < self.changed_at + 2 * timeouts.TICK_S):
             return
         present = self.invited - self._absent if self.awaited else set()
-        to_ask, absent = self._debtors.review(self.awaited, present)
+        to_ask, absent = self._debtors.review(self.awaited, present, self._controls)
         self._tick_at = self._debtors.next_step_at if self.awaited else now + timeouts.TICK_S
         for host in absent:
             self.doubt(host)
