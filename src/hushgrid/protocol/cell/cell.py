@@ -362,7 +362,7 @@ class Cell:
         if (
             orders.prepare_at is not None
             and self.delivery.time() >= orders.prepare_at
-            and not self.is_clearing
+            and not (self.is_clearing and self._summing)  # one that has just moved prepares as its hosts come
         ):
             self._summing_of(orders.next_interval, self._fleets[-1])
         if period_s and not orders.time_is_agreed and self._work is None:
