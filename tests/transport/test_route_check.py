@@ -78,6 +78,17 @@ def test_the_route_is_in_doubt_until_the_hosts_can_have_moved(away, hangs_up, do
     assert seconds_in_doubt(away, hangs_up) == [*range(math.ceil(doubt_s))]
 
 
+def test_a_node_that_was_stalled_itself_doubts_its_brokers_only_briefly_and_then_misses_a_dead_one():
+    returns, in_doubt = Returns(["a", "b"], 0.0, Whereabouts(lambda: range(100), lambda _: "a")), []
+    returns.note_own_stall(FAILS_AT, FAILS_AT)
+    for now in range(FAILS_AT, 200):
+        for broker in "ab" if now < 150 else "b":
+            returns.note_probe(broker, now)
+        in_doubt += [now - FAILS_AT] * (returns.route(now).sound_at < now < 150)
+        assert returns.misses_a_broker(now) == (now >= 150 + ANSWER_S)
+    assert in_doubt == [*range(math.ceil(WAY_AFTER_A_RETURN_S))]
+
+
 FOUND_IT_FROZEN = (8, 8.0)
 
 

@@ -71,11 +71,12 @@ class Broker:
         return None if alive_at is None else Move(self._address, time.monotonic() - alive_at)
 
     def log_in(self) -> None:
+        self._state = "logging in"
         options = {"jwt": self._enrolled.token, "verbose": False, "tls_required": True}
         native.write(self._box.seat, f"CONNECT {json.dumps(options)}\r\nPING\r\n".encode())
 
     def hear_pong(self, speak_first: Callable[[], None]) -> None:
-        if self._state != "dialling":
+        if self._state != "logging in":
             return
         self._state, self._group = "up", (self._group + 1) % QUEUE_GROUPS
         name = f"host-{self._enrolled.number}"
@@ -94,7 +95,7 @@ class Broker:
 
     def mind_the_quiet(self, heard_at: float, now: float) -> None:
         """Pings a broker that has been quiet, and leaves one that stays so."""
-        if self._pinged_at < heard_at:
+        if self._pinged_at < heard_at and self._state != "dialling":
             self._pinged_at = now
             if self.is_up:
                 self._choose_beacons(few=False)

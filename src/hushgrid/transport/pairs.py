@@ -87,6 +87,9 @@ class Pairs:
         """Whether messages from its hosts are waiting to be read, or its own for a broker to take them."""
         return any(links.is_behind for links in self._links.values())
 
+    def misses_a_broker(self) -> bool:
+        return any(check.misses_a_broker() for check in self._checks.values())
+
     def route_to(self, cell: int) -> Route:
         check = self._checks.get(self._pair(cell))
         return check.route() if check else DIRECT

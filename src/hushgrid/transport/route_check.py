@@ -61,6 +61,14 @@ class Returns:
         self._whereabouts.exodus.pop(broker, None)
         self._sent_at[broker] = max(self._sent_at[broker], sent_at)
 
+    def note_own_stall(self, stalled_s: float, now: float) -> None:
+        """It sent no probe for so long. That says nothing of the brokers, but hosts may have left them."""
+        self._sent_at = {broker: at + stalled_s for broker, at in self._sent_at.items()}
+        self._settled_at = max(self._settled_at, now + WAY_AFTER_A_RETURN_S)
+
+    def misses_a_broker(self, now: float) -> bool:
+        return now > min(self._sent_at.values()) + ANSWER_S
+
     def route(self, now: float) -> Route:
         sound_at = min(self._in_use().values()) if now >= self._settled_at else -math.inf
         return Route(sound_at, WAY_BACK_S, self._is_cut(now))
@@ -110,6 +118,9 @@ class RouteCheck:
         self._probe(timeouts.PROBE_LAG_S / 2)
         return self._returns.route(time.monotonic())
 
+    def misses_a_broker(self) -> bool:
+        return self._returns.misses_a_broker(time.monotonic())
+
     def tick(self) -> None:
         self._probe(_IDLE_PROBE_EVERY_S)
         for ear in self._ears:
@@ -130,6 +141,8 @@ class RouteCheck:
     def _probe(self, every_s: float) -> None:
         """Old probes are forgotten, so that a broker that thaws can't hide its absence by returning them."""
         now = time.monotonic()
+        if ANSWER_S < (stalled_s := now - self._probed_at) < math.inf:
+            self._returns.note_own_stall(stalled_s, now)
         if now >= self._probed_at + every_s:
             self._probes = {probe: at for probe, at in self._probes.items() if now < at + ANSWER_S}
             probe = secrets.token_bytes(8)

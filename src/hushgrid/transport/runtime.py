@@ -155,6 +155,10 @@ class NodeRuntime(abc.ABC):
         """Returns whether this coordinator leaves the market to a running copy of itself."""
         return isinstance(links := self._links["auditor"], Links) and links.stands_back
 
+    def misses_a_broker(self) -> bool:
+        """Returns whether this node's probes do not come back through some broker of its cells."""
+        return isinstance(links := self._links["host"], Pairs) and links.misses_a_broker()
+
     def send_beacon_while(self, leads: Callable[[], bool]) -> None:
         if isinstance(links := self._links["host"], Pairs):
             links.leads = leads

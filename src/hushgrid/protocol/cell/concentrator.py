@@ -106,6 +106,10 @@ class Concentrator:
         """Whether it is obeying the leader of a later term."""
         return self._orders is not None and orders.term < self._orders.term
 
+    @property
+    def has_orders(self) -> bool:
+        return self._orders is not None
+
     def pause(self) -> None:
         """Stops its cells' work until the next orders."""
         self._orders = None

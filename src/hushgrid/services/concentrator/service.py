@@ -20,4 +20,6 @@ def serve(config: ConcentratorConfig, build: Callable[[World, Membership], Node]
         if isinstance(node, ConcentratorNode):
             copies = stack.enter_context(closing(SavedCopies(node.concentrator.copies, config.data_dir)))
             runtime.every(SAVE_EVERY_S, copies.save)
+            # With no leader and a broker missing, its site may be cut off. Its beacon would keep homes there.
+            runtime.send_beacon_while(lambda: node.concentrator.has_orders or not runtime.misses_a_broker())
         runtime.run(node)
