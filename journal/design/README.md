@@ -100,6 +100,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [What a home costs its brokers and its concentrator](cost-of-a-home.md) | Sparse beacons, the guard's lists, threads, and the way of a message | |
 | [Overload costs time, and does not feed itself](overload.md) | Reading before asking again, a queue for hellos, and cells by their hosts | |
 | [A lost broker](a-lost-broker.md) | How long its cells wait for its homes | |
+| [A lost or slow concentrator](a-lost-concentrator.md) | Standbys that keep sessions, when one counts as dead, and moving cells off a slow one | |
 | [No look-up of a name is on a clearing's path](names.md) | A dead name server | |
 | [Revoking tokens at running brokers](revoking-at-brokers.md) | Revocation with no restart | |
 | [How a follower learns that a host has died](dead-hosts-on-a-follower.md) | The guard reports who leaves, since idle homes may say little | |

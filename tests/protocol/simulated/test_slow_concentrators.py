@@ -1,0 +1,72 @@
+"""A concentrator that freezes loses its cells soon, and one that is only slow loses them between gates."""
+
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid_testbed.simulator.audit import audit
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.cells import FRESH, PERIOD_S, cluster_of
+from tests.protocol.support import outcomes, play_until
+
+VICTIM, ITS_CELL, SPARE = Peer("concentrator", 1), 2, 3
+
+
+def gate_s(interval):
+    return 5 + interval * PERIOD_S
+
+
+def moves_in(cluster, caplog):
+    """Plays to the end. Returns each move's cell and its new concentrator."""
+    cluster.run()
+    assert (outcomes(cluster), audit(cluster)) == ([FRESH] * len(cluster.ledger.records), [])
+    return [(said.args[0], said.fields["concentrator"]) for said in caplog.records if "has moved" in said.msg]
+
+
+def pause_at_gates(cluster, pauses_s):
+    for interval, pause_s in pauses_s.items():
+        play_until(cluster, gate_s(interval) - 0.1)
+        cluster.network.processes[VICTIM].pause(pause_s + 0.1)
+
+
+def test_one_that_freezes_at_a_gate_costs_under_two_seconds_if_all_have_been_quick(caplog):
+    cluster = cluster_of(3, concentrators=3)
+    pause_at_gates(cluster, {2: 20.0})
+    assert moves_in(cluster, caplog)[0][0] == ITS_CELL
+    assert cluster.ledger.records[2].committed_at - EPOCH - gate_s(2) < 2.5
+
+
+def test_one_whose_answers_grow_slower_keeps_its_cell(caplog):
+    cluster = cluster_of(4, concentrators=3)
+    pause_at_gates(cluster, {1: 1.0, 2: 2.5, 3: 7.0})
+    assert moves_in(cluster, caplog) == []
+
+
+def test_none_loses_its_cell_when_most_are_suddenly_slow(caplog):
+    cluster = cluster_of(3, concentrators=3)
+    play_until(cluster, gate_s(2) - 0.1)
+    for number, pause_s in enumerate((0.0, 2.9, 6.0)):
+        cluster.network.processes[Peer("concentrator", number)].pause(pause_s)
+    assert moves_in(cluster, caplog) == []
+
+
+def test_one_that_was_given_up_in_error_gets_longer_the_next_time(caplog):
+    cluster = cluster_of(4, concentrators=3)
+    pause_at_gates(cluster, {2: 3.0, 3: 3.0})
+    there, back = moves_in(cluster, caplog)
+    assert (there[0], back) == (ITS_CELL, (ITS_CELL, VICTIM.number))
+
+
+@pytest.mark.parametrize(("concentrators", "moves"), [(4, [(ITS_CELL, SPARE)]), (3, [])])
+def test_one_that_is_always_slow_gives_its_cell_to_a_spare_for_good(concentrators, moves, caplog):
+    cluster = cluster_of(14, concentrators=concentrators)
+    cluster.network.extra_delay_s[VICTIM] = 0.15
+    assert moves_in(cluster, caplog) == moves
+    first, last = (cluster.ledger.records[n] for n in (1, -1))
+    gain_s = (first.committed_at - first.gate_closed_at) - (last.committed_at - last.gate_closed_at)
+    assert (gain_s > 0.3) == bool(moves)
+
+
+def test_a_cell_whose_homes_are_slow_tries_a_spare_once(caplog):
+    cluster = cluster_of(16, concentrators=5)
+    cluster.network.extra_delay_s |= dict.fromkeys(cluster.hosts[ITS_CELL::3], 0.15)
+    assert moves_in(cluster, caplog) == [(ITS_CELL, SPARE), (ITS_CELL, VICTIM.number)]
