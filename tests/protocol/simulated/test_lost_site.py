@@ -1,9 +1,12 @@
-"""The waits for the servers of a lost site run side by side."""
+"""The waits for the servers of a lost site run side by side, and cost no healthy host its place."""
 
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.cells import PERIOD_S, cluster_of
+from tests.protocol.simulated.support import leader_of
+from tests.protocol.street import ALL_IN, Street
 from tests.protocol.support import play_until
 
 GATE_S = 5 + PERIOD_S
@@ -13,7 +16,7 @@ def seconds_to_the_record(*lost):
     """Those servers lose power just before the second gate, so none of their links is closed."""
     cluster = cluster_of(2, coordinators=2)
     play_until(cluster, GATE_S - 0.1)
-    servers = {"leader": cluster.ledger.lease[0].now.__self__.peer, "concentrator": Peer("concentrator", 0)}
+    servers = {"leader": leader_of(cluster), "concentrator": Peer("concentrator", 0)}
     for name in lost:
         cluster.kill(servers[name], 1e6, power_loss=True)
     cluster.run()
@@ -25,3 +28,17 @@ def seconds_to_the_record(*lost):
 def test_a_leader_and_a_concentrator_together_cost_little_more_than_the_slower_of_them():
     alone_s = max(seconds_to_the_record("leader"), seconds_to_the_record("concentrator"))
     assert seconds_to_the_record("leader", "concentrator") < alone_s + 1.5
+
+
+def test_a_cell_that_has_moved_waits_for_hosts_that_are_still_calling_when_the_route_is_sound():
+    """Its standby is behind with their handshakes."""
+    street, gate_s = Street("cells", intervals=2, coordinators=2), 63.0
+    cluster, standby = street.cluster, Peer("concentrator", 0)
+    play_until(cluster, gate_s - 0.1)
+    for server in (leader_of(cluster), Peer("concentrator", 1)):
+        cluster.kill(server, 1e6, power_loss=True)
+    cluster.network.rerouted_at[standby] = gate_s + 10.5
+    for turn, host in enumerate(street.fleet.cell(2).host_numbers):
+        street.delay(host, 5 + 0.2 * turn, m.Hello)
+    assert street.outcomes == [ALL_IN] * 2
+    assert cluster.ledger.records[1].committed_at > EPOCH + gate_s + 10.5

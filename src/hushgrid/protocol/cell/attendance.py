@@ -136,12 +136,16 @@ class Attendance:
             return True
         if self._context.now() < self.listening_since + timeouts.REDIAL_S:
             has_moved = self._orders.is_serving and len(heard) >= _NEARLY_ALL * len(hosts)
-            return has_moved and self._context.now() - self._newcomer_at >= self._settings.silence_s
+            return has_moved and not self.are_still_coming()
         most = 2 * len(heard) > len(hosts)
         if most and len(heard) >= len(self.connected):
             return True  # we have long been listening, so the rest are down, and not just slow to dial
         wait_s = self._settings.takeover_s if most else self._settings.rejoin_s
         return bool(heard) and self._context.now() - self._newcomer_at >= wait_s
+
+    def are_still_coming(self) -> bool:
+        """Returns whether a host has just answered for the first time."""
+        return self._context.now() < self._newcomer_at + self._settings.silence_s
 
     def may_be_dialling(self, host: int) -> bool:
         """This node has just woken from a pause, or a new directory has just reset the host's link.

@@ -1,7 +1,8 @@
 """Which missing hosts a cell still waits for, because their silence may not be their own fault.
 
 - Any host is waited for until the `Route` shows that the brokers were sound while it was silent, or that
-  their hosts have had the time to move.
+  their hosts have had the time to move. After a long wait for that, a cell that is new here may be behind
+  with their handshakes, so it also waits until no more come.
 - So is one that may be saving a directory, until it has had the time that a slow disk needs.
 - A generator moves the price, and its own way to a broker may fail unseen. So it is waited for until it can
   have found another. That is once: it gets no more grace until it has taken part, or has connected anew.
@@ -101,6 +102,8 @@ class Grace:
 
     def _may_come(self, host: int, route: Route) -> bool:
         if route.sound_at < self._missed_at[host] - timeouts.PROBE_LAG_S:
+            return True
+        if self.given_s > timeouts.PAUSE_S and self._attendance.are_still_coming():
             return True
         fleet = self._fleet
         if self._attendance.history.may_be_adopting(fleet.host_numbers[host], self._context.now()):
