@@ -94,6 +94,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Cells](cells.md) | How the fleet is divided | in part, by [directory-by-cell.md](directory-by-cell.md), [record-lists.md](record-lists.md) and [sites-and-failover.md](sites-and-failover.md) |
 | [A leader that knows cells, and never homes](quiet-leader.md) | A leader whose work does not grow with the homes | |
 | [Where a cell runs, and what a failure costs](sites-and-failover.md) | Sites, first brokers and standbys | |
+| [The waits of a lost site](a-lost-site.md) | Which of them run side by side, and which remain | |
 | [When the leader is the one that is cut off](handing-over.md) | When a leader makes way | |
 | [The broker: homes that only dial out](broker.md) | NATS, with sessions encrypted from end to end | in part, by [revoking-at-brokers.md](revoking-at-brokers.md) |
 | [Useless brokers, and idle traffic](useless-brokers.md) | Beacons in place of pings | |
