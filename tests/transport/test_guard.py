@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from benchmarks.transport.guard import Trial
-from hushgrid.fleet.broker_access import QUEUE_GROUPS
-from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Reading, order_due
+from hushgrid.fleet.broker_access import QUEUE_GROUPS, subject
+from hushgrid.transport.guard import CUT_OFF_FOR_S, Debts, Guard, Reading, order_due
 
 HOME = Reading(connection=1, user="home", host=7, agents=1)
 
@@ -106,6 +106,31 @@ def test_a_server_is_listed_by_the_total_that_has_grown_too_much(since, connecti
     before = {"msgs_from": 10**7, "bytes_from": 10**10, "pending": 10**10}
     totals = {name: before[name] + more for name, more in zip(before, since, strict=True)}
     assert order_due(totals, before, connections) == order
+
+
+@pytest.mark.processes
+def test_a_busy_connection_is_still_read_once_its_server_is_too_quiet_for_a_list(tmp_path, monkeypatch):
+    """So its next burst has a fresh reading before it, and counts in full."""
+    read = set()
+    monkeypatch.setattr(Debts, "read", lambda _, reading, now: read.add(reading.messages) or ())
+
+    async def play():
+        trial = Trial(tmp_path, homes=2, seconds=0.0)
+        try:
+            guard = Guard(asyncio.get_running_loop(), tmp_path / "broker-0/nats.conf")
+            await trial.dialling()
+            guarding = asyncio.create_task(guard.run_while(lambda: 13_007 not in read))
+            for messages in (13_000, 7):
+                for home in trial._homes * messages:
+                    home.client.publish(subject(home.name, "host-0").encode(), b"")
+                while max(read, default=0) < 13_000:
+                    await asyncio.sleep(0.05)
+            await guarding
+        finally:
+            trial.close()
+
+    asyncio.run(asyncio.wait_for(play(), 30))
+    assert 13_007 in read
 
 
 def test_a_home_that_does_not_read_loses_that_connection_and_is_not_blamed():
