@@ -121,3 +121,58 @@ It would need a second copy of the rules for sessions and budgets, so I did not 
 
 No setting that I tried makes a message much cheaper, and an interval has about 25 for each home. So the brokers alone stay over the aim until
 there are fewer: seeds that last, and fewer echoes and asks. Homes that dial their concentrator cost 1.8 times less in a prototype.
+
+## A second profile
+
+    python -m benchmarks.field --swarm --homes 10000 --intervals 5 --period-s 15 --idle-s 0 --seed 5
+
+These are single runs on 14 busy Xeon cores, with 1.75 passes in the mean interval. The brokers were sampled by perf, and the concentrators by a timer on their CPU time.
+Totals move by a tenth with the machine's load, so each gain is that of the functions that it touched.
+
+| messages for a home | out | in | between homes |
+|---|---|---|---|
+| a pass | 1.06 `Begin`, 0.57 `Ask`, 0.79 `Echo` | 1.0 bids, 0.22 branches, 0.29 keys, 0.17 empty, 0.76 `Echo` | about 0.7 `Branch` |
+| the record | 1.16 `Commit`, 2.9 notices, 0.16 `Masses` | 1.0 `Acted`, 0.09 asks | about 1 `Ratio` |
+| the preparation | 1.13 `Prepare`, 0.33 `Echo` | 1.11 `Ready`, 0.33 `Echo` | seeds for the 2% that restarted |
+
+So a pass has 5.6 messages, of which 2.8 carry the bid and the row. The rest find and repair the dead, and come while the machine is otherwise waiting.
+
+| µs for a home and an interval | before | after |
+|---|---|---|
+| The guard lists a server only as its totals grow: the lists | 59 | 28 |
+| The same: Go's collector | 85 | 53 |
+| A bid's key comes from a list that is kept with the cell's directory | 29 | 10 |
+| A draft hashes no edge. An examination looks up the few that it needs | 40 | 27 |
+| The search for islands stops where it meets the mainland | 12 | 7 |
+| The cells' masses are added up once: an `AskMasses` with 161 cells, timed alone | 294 | 2 |
+
+**The guard.** Its lists went by the second, so a slow clearing paid for more of them. It now lists by one order when that total has grown by one home's limit,
+and by ten messages for each connection. A reading that is over 5 s old counts only in part, which is why it used to list while all was quiet.
+It now reads the last lists' connections one by one instead. A large server thus finds a new flooder after ten messages for each connection, and not at its next look.
+
+**Proofs wait for the crowd.** A cell checked each batch as it filled, and only then sent it to the auditor. That was 35 µs a home in the midst of reading its bids,
+and the time for dead homes counts only once seven eighths of those are in. A full batch now goes at once, and is checked while the cell waits. It saves no CPU, and I did not time it alone.
+A false proof makes a replica drop its whole batch, and the cell sends the true ones again when the replica says that it lacks them.
+
+### The rooflines, and what is between
+
+| µs for a home and a pass | now | roofline | what is between |
+|---|---|---|---|
+| a concentrator | 300 | 40 | reading and opening 80, the cell's answer to each message 55, sending 40, proofs 35, drafts 15, reviews of the debts 15, the testbed's faults 10 |
+| a broker, for each message | 30 | 13 | the kernel has 9. NATS matches each subject and checks each right afresh, and sets a deadline for each write |
+| a replica's workers | 83 | 30 | the equation 20, its hashes 10, two seals 23, the home's traits 10 |
+
+No entry is over a fifth of its role, and opening a packet takes 6 µs in a run against 1.5 in a loop. **So the aims of 0.5 and 0.3 ms can't be met by tuning.**
+With these brokers, the ten messages from the gate to the last act cost 0.3 ms there alone. Homes that dial their concentrator remain the one large step.
+
+| not built | why |
+|---|---|
+| Only one replica checks the proofs, and another asks for them if it must take over | It saves two thirds of the workers' 0.22 ms, and 1.7 GB a pass at 400,000 homes. But losing that replica would cost a pass about 1.5 s, by arithmetic, and cells would have to know which it is |
+| The cell trusts the auditor's check | A lying auditor and one home could then make a false total |
+| HMAC from `cryptography`, or from two hashes | 1.6 and 1.5 µs against 2.2, three times a proof |
+| No echoes while a cell's bids are in a queue | My wrong guess. Under overload a cell already sends only about 170 a second then, and 950 afterwards |
+
+### Overload
+
+The same fleet on two cores is as loaded as 160,000 homes on 32. An interval of one pass committed after 8.4 s, and one of two after 11.4 s, with no more messages in a pass than above.
+Two things grew. Every home asked for the masses, since the ratio came late. And in the first interval the leader moved a cell from a concentrator that was only busy, which made it take 26.5 s.
