@@ -154,6 +154,21 @@ It now reads the last lists' connections one by one instead. A large server thus
 and the time for dead homes counts only once seven eighths of those are in. A full batch now goes at once, and is checked while the cell waits. It saves no CPU, and I did not time it alone.
 A false proof makes a replica drop its whole batch, and the cell sends the true ones again when the replica says that it lacks them.
 
+### All of it, at 50,000 homes
+
+    python -m benchmarks.field --swarm --homes 50000 --intervals 3 --period-s 15 --idle-s 0 --seed 4711
+
+These are three runs of 40a6de3a with these changes and without, in turn on 32 AMD EPYC cores. Other tenants slowed the first run without. `check` was clean in all.
+
+| | without | with |
+|---|---|---|
+| brokers, ms a home from the gate to the last act | 0.52, 0.46, 0.46 | 0.43, 0.42, 0.44 |
+| concentrators, likewise | 0.47, 0.38, 0.38 | 0.38, 0.38, 0.37 |
+| both, before the gate | 0.71, 0.68, 0.70 | 0.71, 0.65, 0.65 |
+| the slowest interval, in seconds | 10.2, 6.2, 6.2 | 6.0, 7.1, 6.5 |
+
+So the brokers gain about 7%. The concentrators' gain is within the noise, and **no interval is measurably sooner.**
+
 ### The rooflines, and what is between
 
 | µs for a home and a pass | now | roofline | what is between |

@@ -36,6 +36,18 @@ The limit is 500 homes on the mean host. Under 25,000 homes nothing changes eith
 A large host then spent most on its curve, since it worked out every row at every price, twice. It now skips the rows that are level over each 128 prices.
 For 12,500 homes on the whole grid, that takes 111 ms in place of 965. Runs of 32, 64 and 256 prices took 96 to 119 ms.
 
+Then 400,000 homes on 32 hosts, with a period of 6 s, on 32 idle AMD EPYC cores without AVX-512. Each row is three runs on new seeds, and `check` was clean.
+The first two took turns, with eight intervals each. The third ran later, with five.
+
+| | median interval, s | slowest, s | CPU ms a home |
+|---|---|---|---|
+| windows | 5.5, 5.0, 4.9 | 8.4, 7.6, 7.2 | 0.029 to 0.033 |
+| the whole grid | 3.2, 3.1, 3.1 | 3.4, 3.2, 3.2 | 0.049 to 0.051 |
+| and the auditor commits to each generator's seal as its proof comes | 2.8, 2.8, 2.8 | 3.0, 2.9, 3.1 | 0.046 to 0.049 |
+
+Part of the first gain is the short period's: two passes left no time to prepare, so the slow host's stall for its seeds ran into the next interval. Without that, two passes took 4.9 to 5.2 s.
+The auditor had made all 60 commitments after the last bid, which took 0.17 s even with AVX-512. They now fall within the stall.
+
 ## What is left
 
 A host of 50 homes that stalls still holds up both passes. Only less patience with a host whose round trip is seconds long would mend that.

@@ -127,3 +127,4 @@ So a shortage itself is quick, and **the inelastic market misses its 8 s.** Its 
   In turn with e8a9c231, three runs with a period of 6 s gave medians of 4.9 to 5.0 s against 4.8 to 5.1, and slowest intervals of 6.4 to 7.5 s against 6.5 to 6.9. First passes grew from 2.3 to about 4 s in each run, probably because that period leaves too little time to prepare.
   Drawing a tenth of each host's homes would give it one.
   But that host has generators too, so the look would have to know of it beforehand and do without them. That would still take about 3.1 s, so it was not built.
+  Such a fleet now [sums the whole grid](large-hosts.md) instead.
