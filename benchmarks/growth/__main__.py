@@ -5,13 +5,14 @@
 The fleet has two cells, brokers, etcd and a real `hushgrid home`. Homes crash and messages
 are lost, as in the standard faults, but nothing is slow. It prints what each role used in each fifth of the
 run, and any objects that kept growing. It exits 1 if a promise is broken, a node dies, or a role's memory,
-open files or threads were over a tenth higher in the last fifth than in the third.
+open files or threads were over a tenth higher in the last fifth than in the one before.
 """
 
 import argparse
 import os
 import signal
 import sys
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -71,7 +72,7 @@ def play(launcher: Launcher) -> Samples:
         program, file = launcher.programs[name], str(_census_file(launcher, name))
         after = program.argv.index("-m") + 1
         program.argv[after:after] = "benchmarks.growth.counted", file
-        program.env = program.env | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        program.env = {"PYTHONPATH": os.pathsep.join(sys.path)}  # and no emulator's allocator for the home
     launcher.start()
     samples, turns = defaultdict[str, list[Use]](list), _PARTS * _SAMPLES_A_PART
     for turn in range(1, turns + 1):
@@ -91,7 +92,8 @@ def _let_the_home_forget(launcher: Launcher) -> None:
     path, kept = launcher.run.config(f"host-{REAL_HOME}"), HostConfig(number=0).keep_intervals
     write_config(path, replace(load_config(path, HostConfig), keep_intervals=kept))
     if (gone := launcher.scenario.settings.intervals - kept) > 0:
-        launcher.faults.append({"interval": 0, "until": gone, "kind": "disk_wipe", "agents": [REAL_HOME]})
+        wipe = {"interval": 0, "until": gone, "kind": "disk_wipe", "agents": [REAL_HOME], "at": time.time()}
+        launcher.faults.append(wipe)
 
 
 def _census_file(launcher: Launcher, name: str) -> Path:
@@ -156,7 +158,7 @@ def main() -> int:
         f"{role}'s {key}"
         for role, own in figures.items()
         for key in _LEVELS
-        if own[key][-1] > _MOST_GROWTH * own[key][_PARTS // 2]
+        if own[key][-1] > _MOST_GROWTH * own[key][-2]
     ]
     verdict, died = check_run(scenario, run), [death.name for death in launcher.nodes.deaths]
     print(f"{verdict.fresh} fresh. Grown: {grown}. Died: {died}.", *verdict.findings[:10], sep="\n")

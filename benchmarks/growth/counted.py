@@ -23,9 +23,14 @@ def _take_a_census(file: Path, *_: object) -> None:
         if not os.fork():  # the node need not wait for a grandchild
             os.closerange(3, os.sysconf("SC_OPEN_MAX"))
             gc.unfreeze()
+            gc.set_debug(gc.DEBUG_SAVEALL)
             gc.collect()
-            objects = gc.get_objects()
-            append_line(file, census([*filter(is_the_projects, objects), *sys.modules.values()]))
+            garbage = {"garbage": sum(map(sys.getsizeof, gc.garbage))}
+            gc.set_debug(0)
+            gc.garbage.clear()
+            gc.collect()
+            roots = [*filter(is_the_projects, gc.get_objects()), *sys.modules.values()]
+            append_line(file, {**census(roots), **garbage})
     finally:
         os._exit(0)
 

@@ -37,7 +37,7 @@ T = TypeVar("T")
 Verdict = Literal["genuine", "superseded", "revoked", "other_chain", "forged"]
 
 _CONTEXT = b"hushgrid post 1\0"
-_SMALL_BYTES = 1 << 15
+_SMALL_BYTES = 1 << 12  # or each version of a page of times would stay in the cache
 
 
 class Signed(msgspec.Struct, frozen=True, array_like=True):
