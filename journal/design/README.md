@@ -213,6 +213,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Playing large scenarios, and accounting for faults that nobody asked for](launcher.md) | Reading large scenarios, and kills from outside | |
 | [Measuring on many machines](real-machines.md) | Runs on up to 1,000 machines, with the earlier pass | |
 | [An inventory of machines](inventory.md) | One file for every server's place, folder and unit | |
+| [What grows](growth.md) | Memory, files and time over 2,000 intervals | |
 | [Where the time goes at 400,000 homes](where-the-time-goes.md) | The main job at full size, beside the hardware's limit | |
 | [Three sites on real machines](three-real-sites.md) | The prepared pass on real machines at three sites | |
 | [A stock machine](stock-machine.md) | Debian's own Python and etcd | |

@@ -184,4 +184,4 @@ The code was from between the first and the second run. The tunnels' own drops, 
 All were fresh, and at least 99.76% of the healthy homes took part. But in one interval the 23 that were left out moved the price from 62.54 to 62.21, which `check` does not allow.
 They were ordinary homes, and none was far. We infer that a second or third resend by TCP outlasts a cell's patience.
 
-Does a cell that lengthens its patience after near misses keep those homes, on a network that really drops packets?
+The next question is whether a cell that lengthens its patience after near misses keeps those homes, on such a network.
