@@ -57,7 +57,8 @@ def test_the_market_goes_on_at_a_second_replica_with_the_whole_log(tmp_path):
         config, old = enrolled.machine(AUDITOR) / "node.toml", enrolled.config(AUDITOR).log
         move = "ledger", "move-log", old.path, "--into", config
         enrolled.start()
-        enrolled.await_fresh(10)
+        for _ in range(2):  # so that the log has a finished interval before its newest
+            enrolled.await_fresh(10)
         assert "move it to etcd" in hushgrid("enroll", enrolled.grid, "auditor", "--address=127.0.0.1:1")[1]
         assert "[log] is not on etcd yet" in hushgrid(*move)[1]
 
