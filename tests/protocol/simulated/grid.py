@@ -36,7 +36,7 @@ def played(*arguments, **setup):
     return cluster
 
 
-def order(cluster, **settings) -> None:
+def order(cluster, at=1.0, **settings) -> None:
     recorded = cluster.ledger.records[-1].controls if cluster.ledger.records else None
     posted = Posted.from_bytes(cluster.ledger.notices.get("grid", b""))
-    cluster.ledger.notices["grid"] = posted.with_order(Order("ana", 1.0, **settings), recorded).to_bytes()
+    cluster.ledger.notices["grid"] = posted.with_order(Order("ana", at, **settings), recorded).to_bytes()

@@ -183,7 +183,8 @@ class Summing:
         self.announce = self.announcement(self._search.ladder(blurred_left), standing)
         self.passes = self.announce.number
         # The cells may have gone on with an earlier leader's pass. If it is the one that is due, it will do.
-        running = self._gate.running if self._own_passes == 1 and self.passes - 1 > newest_opened else None
+        is_the_first = self._own_passes == 1 and self.passes - 1 > newest_opened
+        running = self._gate.running if is_the_first and not self._gate.has_new_orders else None
         if running and running == replace(self.announce, number=self.passes - 1, pass_id=running.pass_id):
             self.announce, self.passes = running, running.number
         if exact := standing.exact_pass:  # no other can be opened

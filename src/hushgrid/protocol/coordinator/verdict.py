@@ -40,6 +40,12 @@ class Gate:
         return self.began_at + self.deadline_s
 
     @property
+    def has_new_orders(self) -> bool:
+        """Then an earlier leader may have begun its pass with other generators out."""
+        controls, recorded = self.operator.controls, self.previous.controls if self.previous else None
+        return controls is not None and (recorded is None or recorded.number != controls.number)
+
+    @property
     def generators_missed(self) -> tuple[int, ...]:
         """The generators that the last record left out."""
         numbers, lists = self.fleet.generator_numbers, self.previous.lists if self.previous else None
