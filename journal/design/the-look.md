@@ -87,6 +87,22 @@ Two of the later looks dropped about 24 homes, probably the emulated 1%, and eve
 A home whose row comes after its neighbours' keys can be read by the operator and the auditor together. Without trees that is any late home, and not only a late root.
 In the simulator, with the standard crashes and losses but no stalling homes, they read none of 2,985 homes in six looks. Lines that really lose packets were not tried.
 
+## Can it be shorter still?
+
+At 400,000 homes on three sites the pass began 1.84 s after the gate. The look's cells were asked after 0.65 s, took 0.9 s, and its two requests took the rest.
+[The first and the last are now shorter](trips-to-the-auditor.md#real-processes-at-three-sites). The cells' 0.9 s is 0.33 s for one thread to take 2,500 bids, 0.2 s for the dead, and a round of keys.
+**We found no design that shortens that and keeps the rules.** Only the first row was measured, and the others are arguments.
+
+| option | verdict |
+|---|---|
+| One request for two | Rejected. At 400,000 homes the pass has 166 prices for 70, and 3.8 exact openings for 3.5 (`benchmarks.clearing.ladder 400000 --markets jumps --intervals 25 --seed 23 --set look.REQUESTS=1`) |
+| Close as soon as seven eighths of the bids are in | Rejected. The other eighth are alive, so their rows come after their neighbours' keys, and the operator and the auditor together read each |
+| Begin the pass at the gate, and drop it if the look disagrees | Rejected. The drawn cells would still run it after their look, so nothing is gained unless they run both at once. Each jump then pays for the look and for a wasted pass |
+| Look a second before the gate | Rejected. It would hide the whole look, but a bid is read at its gate. The operator would also see the curve while it can still post |
+| Ten small groups in each cell, of which the token draws one | Not built. Most groups would have no dead home, so three quarters might be in after 0.3 s. It needs a second graph of seeds at every home, and shows the two parties sums of 250 homes |
+
+A slow disk's sync begins at the gate and takes 1.5 s, so the pass could not use more than about half a second of any such gain.
+
 ## Shorter ladders
 
 A pass after a look has about 110 prices at 50,000 homes, and 60 at 400,000. The weighed blur sets that: at 50,000 it is worth 26 steps of the grid either way at one deviation, and a miss costs a whole pass.

@@ -67,18 +67,49 @@ A missed pass has more blurred openings than before, so a fleet under 50,000 hom
 **One unproved cell ran the fleet again.** A cell goes on once any replica has its proofs, but the leader asks one. At 400,000 homes that one's worker was behind in one interval of seven.
 The leader then asked all 160 cells again, and 32 whose missing homes were back ran a new plan, which cost 6.6 s. Now the replica has a second to catch up, and after that only the cells that it lacks are asked.
 
+## Real processes at three sites
+
+[At 400,000 homes](where-the-time-goes.md#three-sites) the leader's calls still took 1.4 s. The model above had no links, so it missed most of that.
+`benchmarks.field --sites 3 --sites-apart-ms 30` now puts relays between the sites on one machine. A log of each call to etcd then showed these:
+
+| found | its cost by itself | the cure |
+|---|---|---|
+| The pass waited for the controls: a read of the ledger, and a new TLS call to every replica | 0.19 to 0.45 s | They are also read 2 s before the gate, and the pass begins with those. No pass is saved or opened until the read after the gate is in |
+| Every coordinator had wandered to another site's member of etcd, and stayed. One timeout does that, or a value that changes while two members are compared | A read took 127 ms for 34. Two of them in every 300 ms kept the save and the append waiting, so an append took up to 0.3 s for 0.04 | Between gates, the leader and the replica beside it go back to their own members |
+| etcd's lead was at any site | 30 ms for each of about ten writes, in two deployments of three | Between gates, those two draw the lead there. It needs several sites in the directory, so no test at one site meets a transfer |
+| The first opening waited for the save | One request, of 40 to 70 ms | A blurred opening goes beside the save. An exact one still waits for it |
+| A replica that was a moment short of the gate, or of a proof, was asked again after 150 ms | Not measured. The wait for the controls had hidden the first | It is asked again after as long as the request has taken so far |
+
+These are means of nine intervals, from three runs of each commit in turn on 32 AMD EPYC cores. Six of the nine had two passes. The runs were
+`benchmarks.field --swarm --homes 3000 --cell-hosts 1000 --sites 3 --sites-apart-ms 30 --intervals 4 --period-s 14 --idle-s 0 --slow-hosts 0 --seed 31`, less the first interval. `check` was clean.
+
+| seconds | controls | consulting | checking | saving and opening | signing | append | all, by run | the interval of one pass, by run |
+|---|---|---|---|---|---|---|---|---|
+| 6c6ff046 | 0.29 | 0.15 | 0.07 | 0.88 | 0.21 | 0.15 | 1.36, 2.04, 1.86 | 1.09, 1.71, 1.50 |
+| ac3e1959 | 0 | 0.12 | 0.07 | 0.59 | 0.19 | 0.06 | **1.01, 1.04, 1.06** | **0.81, 1.01, 0.97** |
+
+The spread before is probably the luck of where the leads and members were. **The aim was 0.5 s, and it is missed in this set-up.**
+
+**The testbed counts the distance twice.** A scenario's `delay_ms` is added to all that a coordinator sends, even to the replica at its own site. So a request takes 70 ms, of which etcd has 37.
+`--spare-servers` leaves that out. It is a change of set-up, and no gain. In one run each way with seed 11, an interval of one pass and three requests for openings had 0.55 s of these calls as usual, and 0.35 s with it.
+
+**What the cures cost.**
+
+- A generator that is taken out or brought back in the last 2 s costs that interval the start of a second pass. Any other late post costs nothing, since the pass does not depend on it.
+- A lost leader's site now always takes both etcds' leaders with it. That was the worst case before, and it is now the usual one.
+- The save no longer fences the first blurred opening. A leader must still have heard from the ledger within 1.5 s, and hold the auditor's term. One that dies in those 40 ms may leave a set fixed and no totals, so its successor sums again.
+- A replica does not go back to a member that has restarted, since that breaks its trace of the log. It draws the lead to the member that it uses, and each write takes two round trips.
+
 ## What was not built
 
 | option | would gain | why not |
 |---|---|---|
-| Move each etcd's lead to the leader's site | 260 ms, where it is elsewhere | A transfer drops writes in flight, and every fault test would meet it. It is the largest gain left |
+| Send the record out during the append | 1 write | Consoles read only the ledger: see [confirmed.md](confirmed.md#a-record-that-the-ledger-lacks-not-changed) |
 | Open exactly from memory, and log once | 3 writes | A crash would lose what was opened |
 | Open two neighbouring prices exactly at once | 1 or 2 writes | A wrong guess opens a total that was ruled out, and breaks the rule that openings close in |
 | Aim the first exact opening by the blurred ends alone | nothing | Tried at 400,000 homes. Exact openings went from 3.25 to 3.31 when calm, 3.54 to 3.70 with jumps, 4.66 to 5.07 on stairs, and 4.66 to 3.88 in the inelastic market |
-| Save while the ends are opened | 1 write | The save is fenced. Without it a leader that is cut off could fix a thin set, which binds its successor |
 | Save while the totals are checked | 1 trip, which is free at a near replica | A successor could open unchecked totals exactly, and lose the interval |
 | Show the generators with the last opening | 1 write | Only that opening's total shows that it is the last |
-| Ask for the token while the controls are read | 1 write, or 0.14 s at three real sites | The answer may be out of date if the ledger is slow, so it needs a rule for when to ask again |
 | Ask for the token before the gate | 1 write | It draws the look's cells, and 0.3.1 refuses a log whose interval began before its gate |
 
 ## CPU
