@@ -9,6 +9,7 @@ import math
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -99,7 +100,8 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
 
 def parcels_of(folder: Path, sources: Sequence[Path]) -> list[Parcel]:
     """The oldest comes first."""
-    return sorted(map(unpack, _paths(folder, sources)), key=lambda parcel: parcel.packed_at)
+    with ThreadPoolExecutor() as pool:
+        return sorted(pool.map(unpack, _paths(folder, sources)), key=lambda parcel: parcel.packed_at)
 
 
 def _paths(folder: Path, sources: Sequence[Path]) -> list[Path]:
