@@ -82,7 +82,11 @@ class CellSumming:
 
     @property
     def is_held_up(self) -> bool:
-        return self._grace.is_being_given or (self.current is not None and self.current.book.is_auditor_away)
+        """A crowd that has yet to get ready may be coming back from an outage, or be lost in one."""
+        preparation = self.planner.preparation
+        awaits_a_crowd = is_a_crowd(len(preparation.awaited), len(preparation.invited))
+        awaits_the_auditor = self.current is not None and self.current.book.is_auditor_away
+        return self._grace.is_being_given or awaits_a_crowd or awaits_the_auditor
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
         if isinstance(message, (m.Ready, m.Echo)):
