@@ -44,3 +44,9 @@ costs little more than one home. An invitation has about 1,800 characters, since
   that is beside a victim. It needs all of the victim's in-neighbours to gain by that. We have not measured it.
 - The operator can keep anyone from joining or renewing, as it can keep anyone from the market.
 - A home whose certificate has expired can't reach a broker, and needs `enroll renew` by hand.
+
+## In a running market
+
+With 50,000 homes at three sites on one machine, 500 joined and 100 left after each record. Those four intervals took 6.5 to 7.8 s, and the one before any change took 6.8 s.
+The new directory was taken up before the next gate, 30 s on, so the waterfall has no step for it: the look took 0.8 to 1.4 s, the cells 3.4 to 6.0 s, and delivery 0.9 to 1.9 s.
+The target of 6 s is missed by the usual clearing, and we changed nothing for joining.

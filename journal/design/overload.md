@@ -45,3 +45,22 @@ would do. Neighbours start many seconds apart, and each hello or knock at one th
 | Timing a reply by its arrival | The kernel dates only the bytes in its own buffer, and a long queue is at the broker. Bounding the queue makes the difference small |
 | A clock of "read up to here" for every retry | It needs a change in each of the protocol's timers, and the share of polls does the same in one place |
 | Keeping the sessions of a cell that has left | A host would have two live concentrators. Making them again should cost about 1.3 s a cell, once nothing loops |
+
+## A third of the CPU
+
+    python -m benchmarks.field --swarm --homes 10000 --intervals 5 --period-s 35 --idle-s 0 --seed 3 --kill cpu
+
+The servers had one core, where they had kept 2.3 to 2.6 busy. One more loop showed. All four concentrators paused at once, for 2 to 3 s in the run that we timed.
+If one passed 4 s its cell moved, and 2,500 handshakes joined the queue. These are single runs, beside other work:
+
+| | the slowest squeezed interval | healthy homes left out |
+|---|---|---|
+| no cell moved | 14.8 s | none |
+| one cell moved | 41 s, and 76 s in a longer squeeze | 57 and 62, so `check` failed |
+
+So a concentrator's silence must be judged against the others'. With a wait of three times their median pause, 50,000 homes on 3 cores in place of 10.3 took 13.3 s, and no cell moved.
+
+The rule that was built is of the same kind. Its one run here was beside a load of 150, so the servers' core was shared. Cells moved nine times, and there was no record after two minutes.
+So a squeeze that is hard enough still feeds itself.
+
+We did not squeeze by stopping and continuing each process. That takes nothing from a server that needs under a third of a core.

@@ -34,5 +34,12 @@ The first row is of a secret under which members' word happened to hold. `tests/
 
 - A kind that the board has not counted rests on members' word, as before.
 - The aim was a gain of under 1 point. At 0.45, owners of a car miss it at the worst hour: 1.3 among 20,000 homes, and 1.1 among 50,000.
-  Among 400,000 it was 0.4, in one interval.
+  Among 400,000 it was 0.4, in one interval. Among 20,000, four secrets gave 1.2 to 2.3. We tried two cures there, with the secret that gave 1.3:
+
+  | | gain | why not |
+  |---|---|---|
+  | No slack in the census | 0.5 | A refusal at the very limit would show a home's kind, and chance would refuse some losses of half |
+  | A share of 0.5 | 0.8 | It does not outlast a loss of half |
+
+  So the miss stands. Only the board's own command can bring 0.45 to a fleet under 200,000 homes.
 - [The low share](the-low-share.md) builds on these numbers.

@@ -29,8 +29,28 @@ These figures are from a model of the attacks, with the product's estimator, mad
 | What is the fleet's size? | The homes that have run | The enrolled, who may be no crowd yet |
 | When does the leader settle for it? | Once the cells that have answered lack too many by themselves | At once: a lost site's cells would be left out. After a fixed wait: each interval of an outage would pay it |
 
-A leader holds a pass with under 60% of the agents for 5 s, so that another coordinator can do better. That would have been paid in every interval of an outage.
-It now leaves out of that count the homes that an outage had already kept from the last record.
+## Making an outage's intervals quick
+
+We logged where each cell and the leader waited, while two fifths of the swarm's homes were frozen. With 5,000 homes the first interval took 37 s, and the
+next two took 21 and 20 s, against a usual 5. All runs were single, and on busy cores.
+
+| the wait | what it cost | the cure |
+|---|---|---|
+| The leader held a pass with under 60% of the agents, took its concentrators' reach for a chance to do better, and asked again | 19 s, in the first interval | A concentrator's total counts as its whole cell, since any other leader would get the same |
+| Each cell waited for the crowd again at every gate, for as long as its connections stood | 12 to 15 s an interval | A crowd that an earlier interval gave up is not waited for |
+| In a cell that had lost over half, the echoes of each preparation went to the lost, so its clock stood | 16 s an interval in the simulator | Echoes go to no host that was given up |
+| Such a cell needs 26 s to give them up at first, and the leader drops a cell at 25 s | The cell's healthy homes | Time in which a third of a cell's hosts are getting ready does not count against it |
+| Every look lacked its three quarters | A second pass at each price jump | Just after an interval with the low share, a look needs 0.45 too |
+
+The last is safe by argument alone. In the model, a look at the victim alone in every interval of a year adds 0.5 / 1.4 at 400,000 homes, and this is under a fiftieth of the intervals.
+
+**A wrong first cure** for the hold left out of its count the homes that the last record lacked. That did nothing for the first interval.
+
+**A wrong belief.** After the first two cures we took the work for done. Then a run of 50,000 homes with a period of 35 s took 31, 39 and 68 s, and left out 1,036 healthy homes in the outage's
+second interval and 5,145 as the rest came back. Some of its cells had lost half, and those of the run of 5,000 had not. That led to the third and fourth cures. We did not run that size again.
+
+**What is left.** A cell waits 15 s for a silent crowd, which may be changing brokers. If it has lost over half, only some rounds of echoes reach half, and each of those starts
+the wait for an outage anew. So its clock crawls, and the first interval misses its 25 s.
 
 ## Limits
 
