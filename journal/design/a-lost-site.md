@@ -23,7 +23,7 @@ What is left is mostly the 12.5 s that [homes need to leave a frozen broker](a-l
 | A standby coordinator pings the concentrators, and as leader counts their silence from the first ping that went unanswered | In the simulator, a leader and a concentrator that are lost together cost 4.4 s, and 6.6 before. It costs each standby three small messages a second for each concentrator |
 | A changed value in etcd is confirmed by a member that answers, and not by the next in turn | Reading the controls took 0.44 s with a frozen member, and takes 0.03 |
 | A replica's time for its copy of the posts counts from the first call that it left unanswered | With the default deadline, each gate waited 0.96 s for a silent replica. That is by the code: the benchmark's periods were not measured for it |
-| After a long wait for the route, a cell also waits until no new host has said hello for a second | It gains participation, and costs up to a second |
+| After a long wait for the route, a cell also waits until no new host has said hello for a second | In the simulator, 9 of a cell's 15 homes were left out before, and none after. It costs up to a second. The one run on processes since then was starved of CPU from its start, and shows nothing |
 
 The last came from 50,000 homes, where two runs of three left out enough healthy homes to move the price. With 20,000 it was 13 homes, all in the moved cells,
 and all among the last to log in. The route was sound by then, but their handshakes were still queued at the standby.

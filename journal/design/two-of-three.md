@@ -36,6 +36,10 @@ Only the last was built.
 
 They first wait 10 s for the third, since three disks need no trust. A member that still runs, with no quorum for as long, stops its etcd so that the logs can be compared.
 
+On processes, `benchmarks.field --kill blackout` with 5,000 homes had both etcds serving 12.7 s after the blackout, and that interval was fresh after 34 s.
+Of ten runs of `tests/etcd/test_lost_member.py`, two timed out as three members healed, while the machine was so starved that their status calls took over a second.
+Members then take each other to be out of reach, and stop their etcd more often than they did.
+
 ## What it changed for a founding
 
 A founding no longer shuts out every other start, so three things were added.
