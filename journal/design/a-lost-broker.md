@@ -38,6 +38,10 @@ its next beacon and a dial, and a home that is back is asked at once.
 [The manual](../../docs/performance.md#failures-of-servers) has them. In the command above the broker froze 0.9 s after the gate. The last crashed home was
 given up at 13.6 s, a second pass ended at 16.0 s, and the last home had acted at 18.3 s.
 
+At 50,000 homes and three sites, three runs took 18.6, 20.2 and 20.8 s, so **the target of 20 s is narrowly missed.** The slowest cell gave up its last crashed home
+14.3 to 15.0 s after the fault, and not 12.5. Seven eighths of its bids had come 6.9 s after a kill, and 10.9 and 11.9 s after a freeze. We infer that late logins
+kept the wait open, and did not trace it. From there to the last act took 2.5 to 4.4 s.
+
 ## Options that lost
 
 | | why not |

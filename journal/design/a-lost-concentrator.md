@@ -31,7 +31,7 @@ Such a standby is also connected to the cell's brokers. So when a site is lost i
 It costs each home one more session, and an answer to a knock every quarter of an hour. The protocol does not know of those sessions until the cell comes.
 With no period there is no time between gates, and a standby starts cold.
 
-What is left is a far home's three round trips, and one wait for the dead.
+What is left is a far home's three round trips, and one wait for the dead. [The manual](../../docs/performance.md#failures-of-servers) has the figures for 50,000 homes.
 
 | what we did not build | why not |
 |---|---|
@@ -68,4 +68,4 @@ share a slow machine, the rule mends only the concentrator's part, or gives the 
 
 - A concentrator that woke from a freeze took its own missing probes for an outage of both brokers, and gave crashed homes 30 s. It now gives them 8.
 - One whose site was cut off from the others went on sending beacons, which would have kept its homes from their standby. It now stops once it has no orders
-  and misses a broker.
+  and misses a broker. We found that by reading, and have not played such a cut.
