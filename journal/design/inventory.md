@@ -15,7 +15,7 @@ on real machines had three placements of its own, which no deployment could use.
 **A broker is first for two cells.** The authority allows three. With five cells on a pair, one broker has three and the other two, and machines with two brokers
 then carry four to six cells. With two each, 40 equal machines had exactly four.
 
-**The verdict** comes from [the runs of 400,000 homes](where-the-time-goes.md). In the first, the servers had about two thirds of 320 cores, so 2,000 homes a core.
+**The verdict** comes from [the runs of 400,000 homes](first-runs-of-400000.md). In the first, the servers had about two thirds of 320 cores, so 2,000 homes a core.
 A broker took 830 MB for 5,000 homes and a concentrator 310 MB for 2,500, so 3,000 homes a GB leaves a little over. The largest concentrator of a later, longer run took 446 MB, which would leave nothing. A replica had 16 cores, which were about 90% busy
 while the bids came. Too few machines cost time and no answer, so `init` warns and goes on. An auditor on a machine of the operator's costs privacy, so that is refused.
 

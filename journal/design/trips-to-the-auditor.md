@@ -69,7 +69,7 @@ The leader then asked all 160 cells again, and 32 whose missing homes were back 
 
 ## Real processes at three sites
 
-[At 400,000 homes](where-the-time-goes.md#three-sites) the leader's calls still took 1.4 s. The model above had no links, so it missed most of that.
+[At 400,000 homes](first-runs-of-400000.md#three-sites) the leader's calls still took 1.4 s. The model above had no links, so it missed most of that.
 `benchmarks.field --sites 3 --sites-apart-ms 30` now puts relays between the sites on one machine. A log of each call to etcd then showed these:
 
 | found | its cost by itself | the cure |
