@@ -29,5 +29,5 @@ with no more live objects. The benchmark had given it the emulators' settings fo
 | The ledger | None, [by design](archive.md) |
 | The leader's own log, by 0.4 kB an interval | Whatever takes its standard error must rotate it |
 
-**Not shown.** The run of 2,000 had only the first two fixes, and its `check` did not run, for a bug in the benchmark. The simulator's 2,000 were all fresh.
+**Not shown.** The run of 2,000 had only the first two fixes, and its `check` did not run, for a bug in the benchmark. A quarter of its intervals were stale, as when the price leaves that narrow range. A later run of 300 had `check` clean. The simulator's 2,000 were all fresh.
 Two thousand intervals are a week, so no bound of several weeks was reached. The run has no console, and its clock moves by less than an hour.
