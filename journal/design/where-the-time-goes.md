@@ -17,6 +17,44 @@ The machines were also borrowed anew, and each cell now has two of the swarm's p
 **The question** was whether 60 intervals stay within 5 s, and what 256 cores, a lost carrier and a lost site cost. One machine can't hold the fleet.
 The newest run had the standard faults, seed 87 and a period of 15 s. Each cell's homes were on its broker's machine, so their packets crossed no network.
 
+## The median interval
+
+Over the 60, the typical home acted after 4.2 s and the slowest 1% after 4.5 s, at the median. The CPU that a clearing took would fill all cores for 0.9 s.
+The shares are of the cells' machines, from one phase's 90% to the next's. *Sending* is the kernel's time and the tunnels'. [The full tables](../../benchmarks/results/400k-sixty.md) have the rest.
+
+| phase | cells: half, 90%, last | machines: half, 90%, last | computing | sending | disk | stolen | waiting | for what |
+|---|---|---|---|---|---|---|---|---|
+| the look's cells are asked | 0.09, 0.10, 0.10 | 0.09, 0.10, 0.10 | 4% | 4% | 0% | 3% | 90% | the auditor |
+| all their bids | 0.66, 0.77, 0.96 | 0.65, 0.77, 0.96 | 3% | 3% | 0% | 1% | 93% | the other cells have no work |
+| their rows and keys | 0.97, 1.09, 1.17 | 0.97, 1.09, 1.17 | 2% | 3% | 0% | 1% | 94% | the neighbours of those left out |
+| the pass: seven eighths of the bids | 1.57, 1.71, 1.91 | 1.59, 1.75, 1.91 | 35% | 16% | 0% | 6% | 43% | each concentrator has one thread |
+| all bids | 2.27, 2.48, 2.94 | 2.37, 2.53, 2.94 | 11% | 7% | 0% | 4% | 78% | crashed, stalling and far homes |
+| all rows and keys | 2.43, 2.91, 3.45 | 2.58, 3.00, 3.45 | 4% | 4% | 0% | 2% | 90% | their neighbours, and further crashes |
+| the record is committed | 3.77 | 3.77 | 2% | 3% | 0% | 2% | 94% | the last cell for 0.6 s, then the auditor |
+| all homes have acted | 4.32, 4.46, 4.85 | 4.35, 4.49, 4.85 | 25% | 11% | 0% | 5% | 59% | signing and the append, then far homes |
+
+**Why the last were last.** Of that pass's last 16 cells, 14 waited longest for a home that had crashed or stalled. In 26 of the 60 intervals the last cell was on a machine
+with over 20% stolen, and in 26 so was the last home. The slowest interval was a fault's: 90% of its cells were done after 2.8 s, and the last after 6.8 s, on a quiet machine.
+Its longest wait was for a crashed home's bid. In that pass every cell had its bids after 3.4 s, so the rest went on rows and keys.
+
+**What stands in the way.** The machines mostly wait. These are the leader's steps over the 60 intervals.
+
+| | median | range | what could be done |
+|---|---|---|---|
+| the look | 0.9 s | 0.8 to 1.5 | [It was kept](the-look.md), since a missed price costs a whole pass |
+| the pass | 2.5 s | 2.1 to 5.7 | A cell's waits for dead homes follow each other, and the worst of 160 cells decides |
+| the calls to the auditor and the ledger | 0.45 s | | Little. They were 1.4 s |
+| the delivery | 1.0 s | 0.9 to 2.0 | A far home is 0.3 s away. The rest is CPU, and slow machines |
+
+| role | processes | cores: given, held | CPU ms a home: before the gate, after | most memory of one, with the faults | a machine's traffic in a clearing |
+|---|---|---|---|---|---|
+| brokers | 82 | 640 with the homes, 160 | 0.40, 0.46 | 1,718 MB | |
+| concentrators | 162 | the same cores | 0.41, 0.42 | 375 MB | 64 MB out, for two cells |
+| workers, of all three replicas | 108 | 108, 72 | 0.02, 0.22 | 148 MB | 80 MB in, for three |
+| coordinators, replicas and both etcds | 12 | 24, 24 | 0.05, 0.02 | 245 MB | 8 MB out |
+
+With the homes apart, a broker's machine also showed their traffic: in all, 79 MB in and 149 MB out for two cells.
+
 ## Faults
 
 They followed the 60 intervals. Every interval was fresh. The period is a twentieth of a real one, so the market fell behind, and the later faults met it before it had caught up.
