@@ -36,6 +36,7 @@ The shares are of the cells' machines, from one phase's 90% to the next's. *Send
 **Why the last were last.** Of that pass's last 16 cells, 14 waited longest for a home that had crashed or stalled. In 26 of the 60 intervals the last cell was on a machine
 with over 20% stolen, and in 26 so was the last home. The slowest interval was a fault's: 90% of its cells were done after 2.8 s, and the last after 6.8 s, on a quiet machine.
 Its longest wait was for a crashed home's bid. In that pass every cell had its bids after 3.4 s, so the rest went on rows and keys.
+Three crashed homes were waited for in turn, each for 1.5 s. That is the most that [near misses](counted-rounds.md#packets-that-are-really-lost) allow, so we infer that they made this interval the slowest.
 
 **What stands in the way.** The machines mostly wait. These are the leader's steps over the 60 intervals.
 
@@ -57,7 +58,7 @@ With the homes apart, a broker's machine also showed their traffic: in all, 79 M
 
 ## Faults
 
-They followed the 60 intervals. Every interval was fresh. The period is a twentieth of a real one, so the market fell behind, and the later faults met it before it had caught up.
+They followed the 60 intervals. Every interval was fresh, but `check` failed in three of the outage, whose `not_acted` listed homes that had acted. The period is a twentieth of a real one, so the market fell behind, and the later faults met it before it had caught up.
 
 | | the commit | the last home | why |
 |---|---|---|---|
