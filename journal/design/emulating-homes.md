@@ -30,7 +30,7 @@ machine that other work kept at a load of 20 to 60.
 
 ### Where the time goes
 
-Most of a pass is spent waiting for homes that have died in silence, and [the timing rule](../../docs/protocol.md#timing) fixes how long that takes.
+Most of a pass is spent waiting for homes that have died in silence, and [the timing rule](../../docs/waiting.md) fixes how long that takes.
 With a patience of 1 s:
 
 | wait | takes | of which the rule fixes |

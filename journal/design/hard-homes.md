@@ -5,7 +5,7 @@
 Promise 5 says that no healthy home is left out again and again. A wait that is too tight breaks it in the worst way, because it
 leaves out the same homes every time. Before the lean pass, a home with a 2 Mbit/s uplink never took part in a fleet under 5,000.
 
-A host of one home has about 3.1 s for its first reply in a pass, and 1.1 s for each later one, or more if it [has rows to send](../bugs/N172-thin-line-in-the-recovery.md) ([the timing rule](../../docs/protocol.md#timing)).
+A host of one home has about 3.1 s for its first reply in a pass, and 1.1 s for each later one, or more if it [has rows to send](../bugs/N172-thin-line-in-the-recovery.md) ([the timing rule](../../docs/waiting.md)).
 
 | home | what it needs | what makes it fit |
 |---|---|---|

@@ -9,7 +9,7 @@ At 567e67d a home that was its own host sent 267 to 904 messages an interval, ni
 answered, and notices of who was gone. Each had been added for one fault ([stalled hosts](stalled-hosts.md), [one bad home](one-bad-home.md),
 [lost messages](lost-control-messages.md)). One home that spoiled a canary cost five more passes.
 
-The pass now has [one timing rule](../../docs/protocol.md#timing), one secret message an edge, and a repair. A home sends under 15 messages in a pass.
+The pass now has [one timing rule](../../docs/waiting.md), one secret message an edge, and a repair. A home sends under 15 messages in a pass.
 The manual at 2374d0c has the measurements. This page is about the choices.
 
 ## Waiting
