@@ -80,7 +80,7 @@ def _tables(issues: Issues, marks: Marks, ordinary: bool, heading: str) -> Itera
     for title, some in issues.items():
         if rows := [_row(issue, marks) for issue in some if issue.ordinary == ordinary]:
             yield f"\n{heading} {title}\n\n"
-            yield "| symptom | what it takes | what to do | test |\n|---|---|---|---|\n"
+            yield "| what you see | when | what to do | test |\n|---|---|---|---|\n"
             yield from rows
 
 
