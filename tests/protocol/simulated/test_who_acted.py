@@ -297,6 +297,22 @@ def test_a_home_that_has_not_acted_is_still_listed(down_s, interval):
     assert cluster.ledger.records[interval + 1].not_acted.tolist() == idle
 
 
+@pytest.mark.parametrize("times", [1, 3])
+def test_a_home_whose_receipt_is_lost_is_not_listed_though_the_next_interval_is_overdue(times):
+    lost = []
+
+    def lose(world, peer, message):
+        is_lost = isinstance(message, m.Acted) and message.next_interval == 1 and len(lost) < times
+        return lost.append(message) if is_lost else world.send([peer], message)
+
+    cluster = cluster_of(2, timetable=Timetable(2.0, EPOCH + 5, 25.0, 2), wrap=sending_through(IDLE, lose))
+    once_at(cluster, "before appending", 0, lambda: setattr(cluster.ledger, "down_until", 7.1))
+    cluster.run()
+    first, second = cluster.ledger.records
+    assert (first.status, second.status, len(lost)) == ("fresh", "fresh", times)
+    assert second.not_acted.tolist() == []
+
+
 def test_a_concentrator_that_has_gone_cannot_have_spoken_for_a_later_interval():
     def speak_ahead(world, peer, message):
         if isinstance(message, m.CellStates) and cluster.interval:

@@ -206,3 +206,14 @@ def test_it_acts_no_sooner_than_a_real_home_could_and_passes_on_only_the_true_ra
     assert bench.answers(m.Ratio(41, b"false"), sender=2) == []
     assert bench.answers(m.Ratio(41, b"true"), sender=2) == [(OUT[0], m.Ratio(41, b"true"))]
     assert bench.acts.own_price[0] == 61.5
+
+
+@pytest.mark.parametrize(("after_damage", "next_interval"), [(False, 1), (True, 3)])
+def test_it_passes_over_a_record_only_if_that_is_damaged(after_damage: bool, next_interval: int) -> None:
+    bench = Bench()
+    bench.answers(m.Commit([b"record"], True, LIFE, 1.0, 0.0))
+    bench.record.interval = 2
+
+    ((_, acted),) = bench.answers(m.Commit([b"later"], True, LIFE, 2.0, 0.0, after_damage))
+
+    assert acted.next_interval == next_interval

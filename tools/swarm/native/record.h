@@ -164,16 +164,22 @@ static void hear_commit(home *h, int server, reader r) {
     double clock = read_double(&r);
     if (clock == m->last_commit_clock) return;
     m->last_commit_clock = clock;
+    read_packed(&r);
+    bool may_pass_over = read_bool(&r) || !h->head; /* as in `Chain.follow` */
+    read_packed(&r);
+    double quiet_s = is_for_this_life ? read_double(&r) : 0;
     for (int left = read_count(&records); left && m->life == life; left--) {
         piece body = read_bytes(&records);
         excerpt *record = view_of(PyObject_CallFunction(h->cell->excerpt, "y#", body.data, body.size));
-        if (m->life == life && is_for_this_life && record->interval >= next_interval(h))
+        int skipped = record->interval - next_interval(h);
+        if (skipped > 0 && !may_pass_over) quiet_s = 0; /* it says at once where it stands */
+        else if (m->life == life && is_for_this_life && skipped >= 0) {
             act(h, server, record, is_newest && left == 1);
+            may_pass_over = false;
+        }
         let_go(record);
     }
     if (m->life != life) return; /* it has crashed just before the record came */
-    for (int unused = 0; unused < 3; unused++) read_packed(&r);
-    double quiet_s = is_for_this_life ? read_double(&r) : 0;
     m->answer_at = h->now + quiet_s;
     later(h, quiet_s, acknowledge)->peer = server;
 }

@@ -279,6 +279,7 @@ class Cell:
     def receive(self, host: int, message: HostMessage) -> None:
         if isinstance(message, m.HandIn):
             self._attendance.history.note_hand_in(host, self._context.now())
+            self.delivery.hear_a_bid(host)
         if isinstance(message, m.Hello):
             self._is_stirred = True
             if self._trace:
@@ -355,6 +356,7 @@ class Cell:
         if not orders.is_serving:
             return
         self.delivery.tell_the_time()
+        self.delivery.ask_for_lost_answers()
         if self._work and isinstance(self._request, m.Deliver):
             self.delivery.catch_up(self._request)
         if self.delivery.has_had_its_time():
@@ -528,7 +530,9 @@ class Cell:
         yield from until(lambda: not self._is_settling() and returning.is_over())
         self._spread_directory()  # only a host that has been sent it can be invited
         summing = self._summing_of(request.announce.interval, cell)
-        return (yield from summing.sum(request, self.delivery.orders.offset_s, asked_at))
+        summed = yield from summing.sum(request, self.delivery.orders.offset_s, asked_at)
+        yield from until(lambda: request.prompt_only or not self.delivery.ask_for_lost_answers())
+        return summed
 
     def _is_expected_back(self, host: int) -> bool:
         """With intervals back to back, the gate would have waited for one that went just after it."""

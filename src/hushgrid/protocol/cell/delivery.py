@@ -82,6 +82,8 @@ class Delivery:
         self._may_lack_the_time: set[int] = set()
         self.newest = Broadcast(context, orders.next_interval, 0.0, 0.0)
         """Of the newest record. A host that has restarted or gone since is not among its missing."""
+        self._lost_answers: dict[int, tuple[float, Resend]] = {}
+        """By host that has bid, though its answer to the last record is missing: when it first did so."""
         self._records: _Records | None = None
         """The last that were sent, with their excerpts."""
         self._may_lack_directory: set[int] = set()
@@ -170,6 +172,25 @@ class Delivery:
         if standing.acted >= standing.told:
             self.newest.hear_answer(host, said_at - said.acted_ago_s)
             standing.told, standing.records_again = standing.acted, Resend(now)
+
+    def hear_a_bid(self, host: int) -> None:
+        """A host answers a record before it bids again, so an answer that is missing by then was lost."""
+        if self._owes_an_answer(host):
+            self._lost_answers.setdefault(host, (self._context.now(), Resend()))
+
+    def ask_for_lost_answers(self) -> bool:
+        """Returns whether one is still worth a wait. Without it, the next record says the host was idle."""
+        now, is_awaited = self._context.now(), False
+        for host, (missed_at, again) in self._lost_answers.items():
+            if self._owes_an_answer(host) and now < missed_at + self.orders.settings.silence_s:
+                is_awaited = True
+                if now >= again.due_at:
+                    again.sent(now)
+                    self._send(host, [], False)
+        return is_awaited
+
+    def _owes_an_answer(self, host: int) -> bool:
+        return host in self.hosts and self.hosts[host].acted < self.orders.next_interval
 
     def has_wrong_clock(self, host: int) -> bool:
         """It would read its bids at another time than the gate. A slow link only makes it seem behind."""
@@ -308,6 +329,7 @@ class Delivery:
         """`trips_s` says, by far host, how much longer its round trip is than the usual one."""
         records, now = self._records_of(deliver), self._context.now()
         assert records.first == records.last
+        self._lost_answers.clear()
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
         quiet_s = max(0.0, min(timeouts.QUEUE_S_A_HOST * len(due), timeouts.SPARE_SHARE * deliver.wait_s))
         self.newest = Broadcast(self._context, records.last, quiet_s, self.orders.settings.silence_s)
