@@ -32,4 +32,4 @@ Paths are under `tests/protocol/`. The tests of `timing/test_returning_hosts.py`
 | 94000082, 94000249, 94200179 | A clock stepped before the first record | `clocks/test_before_the_first_record.py` |
 | The other 35 | No record says which fault each had. Most were in passes that have since been replaced | None |
 
-No second reader has checked this table.
+[A second reader](review-of-134c14e6-to-8b08a12e.md) has since put back the seeds that have no script.

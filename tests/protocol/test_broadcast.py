@@ -78,7 +78,7 @@ def test_a_record_reaches_every_home_in_one_far_trip_although_messages_are_lost(
 
 
 def test_a_queue_that_moves_gets_no_copies():
-    assert play(0, sending_s=5e-4).commits < 1.25 * HOMES
+    assert play(0, sending_s=2e-3).commits < 1.25 * HOMES
 
 
 def test_a_crowd_that_is_dead_gets_single_copies_ever_more_rarely():

@@ -8,6 +8,7 @@ import pytest
 from benchmarks.clearing.never_stale import Updated
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell import lasting_seeds
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.scenario.markets import HARD_MARKETS, one_after_another
 from hushgrid_testbed.simulator.audit import audit
@@ -89,10 +90,23 @@ def test_agents_that_are_enrolled_after_the_bids_were_frozen_take_part_with_thei
 
 @pytest.mark.parametrize(
     "moment",
-    ["Prepare", "Ready", "Begin", "HandIn", "Branch", "Proofs", "AskSeals", "AskCellSums", "AskOpening"],
+    [
+        "Prepare",
+        "Seed",
+        "Ready",
+        "Begin",
+        "HandIn",
+        "Branch",
+        "Proofs",
+        "AskSeals",
+        "AskCellSums",
+        "AskOpening",
+    ],
 )
 def test_a_directory_that_resets_links_in_mid_clearing_costs_nobody_its_place(monkeypatch, moment):
     """As one that revokes the leader's old certificate does."""
+    if moment == "Seed":
+        monkeypatch.setattr(lasting_seeds, "MOST_RENEWALS", 1)
     timetable = Timetable(10.0, EPOCH + 1, 9.0, 2)
     cluster, publish = publishing(
         monkeypatch, lambda: cluster_for(steady(120, 2), _HOSTS, timetable=timetable)

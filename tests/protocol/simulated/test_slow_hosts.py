@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell import lasting_seeds
 from hushgrid.protocol.device.jobs import CloseGate, NotePass
 from hushgrid.protocol.timeouts import REDIAL_S, SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
@@ -100,11 +101,14 @@ def test_on_a_narrow_ladder_a_far_home_with_a_slow_disk_is_never_left_out(saving
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("moment", ["sending Prepare", "sending Begin", "sending HandIn"])
-def test_generators_that_stall_once_cause_no_shortage(moment):
-    cluster = fleet_with(lambda generators, _: generators)
-    once_at(cluster, moment, 2, lambda: cluster.network.processes[ODD].pause(2.5))
+@pytest.mark.parametrize("moment", ["Prepare", "Seed", "Begin", "HandIn"])
+def test_generators_that_stall_once_cause_no_shortage(monkeypatch, moment):
+    if moment == "Seed":
+        monkeypatch.setattr(lasting_seeds, "MOST_RENEWALS", 1)
+    cluster, stalls = fleet_with(lambda generators, _: generators), []
+    once_at(cluster, f"sending {moment}", 2, lambda: stalls.append(cluster.network.processes[ODD].pause(2.5)))
     cluster.run()
+    assert stalls
     assert outcomes(cluster) == [ALL_IN] * INTERVALS
 
 

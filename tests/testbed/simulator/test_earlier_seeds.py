@@ -1,4 +1,4 @@
-"""Seeds that reach lines which the first do not, more of the first, and stories that run back to back."""
+"""Seeds that once failed, more of the first seeds, and stories whose intervals run back to back."""
 
 import dataclasses
 
@@ -14,16 +14,24 @@ from hushgrid_testbed.simulator.stories import draw_story
 pytestmark = pytest.mark.slow
 
 FAR_REACHING = [
-    *((seed, False) for seed in (1352, 2864, 3314, 30359, 31748, 101489, 300684, 94000082, 94000249)),
-    *((seed, True) for seed in (301307, 62000163, 62000219, 62000514, 94100187)),
+    *((seed, "") for seed in (1352, 2864, 3314, 30359, 31748, 101489, 300684, 94000082, 94000249)),
+    *((seed, "--cells") for seed in (301307, 62000163, 62000219, 62000514, 94100187)),
 ]
-"""None pins a fault, so add no more: see journal/tests-replaced/pinned-seeds.md."""
+WITH_NO_SCRIPT = [
+    *((seed, "") for seed in (77, 108, 161, 261, 281, 320, 413, 482, 531, 740, 797, 847, 861, 1648, 1921)),
+    *((seed, "") for seed in (1956, 2179, 2243, 2385, 2738, 3040, 3267, 3343, 4063, 4172, 4514, 4928)),
+    *((seed, "") for seed in (20201, 27669, 60102, 100498, 104336)),
+    *((seed, "--grid") for seed in (219107, 94200040)),
+]
+"""None of these still pins its fault, so add no more: see journal/tests-replaced/pinned-seeds.md."""
 
 
-@pytest.mark.parametrize(("seed", "cells"), [*FAR_REACHING, *((seed, False) for seed in range(60, 76))])
-def test_every_promise_is_kept(seed, cells):
-    played = play(draw_story(seed, cells=cells))
-    assert played.findings == [], f"hushgrid simulate --plain --seed {seed}{' --cells' * cells}"
+@pytest.mark.parametrize(
+    ("seed", "flags"), [*FAR_REACHING, *WITH_NO_SCRIPT, *((seed, "") for seed in range(60, 76))]
+)
+def test_every_promise_is_kept(seed, flags):
+    played = play(draw_story(seed, cells=flags == "--cells", grid=flags == "--grid"))
+    assert played.findings == [], f"hushgrid simulate --plain --seed {seed} {flags}"
     assert played.struck
 
 
