@@ -20,6 +20,7 @@ if [ "${1:-test}" = build ]; then
 else
     need_program etcd etcd-server
     need_program mosquitto mosquitto
+    need_program ss iproute2
     need_program chromium chromium
     need_program chromedriver chromium-driver
     need_program promtool prometheus

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the wheel, installs it outside the clone with no extras on the system's own Python, and has it run a home.
-# Then it runs every role from a wheel, from a git URL and from the images' commands.
+# Then it runs every role from a wheel, from a git URL and from the images' commands, and the walk-through from the first two.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 bin=$1

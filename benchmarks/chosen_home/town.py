@@ -30,7 +30,8 @@ from hushgrid.system.files import replace_file
 from hushgrid_testbed.cluster import tether
 from hushgrid_testbed.cluster.ports import Ports
 from hushgrid_testbed.cluster.provision import provision
-from tests.devices.support import MqttPeer, mosquitto
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from tests.devices.support import mosquitto
 
 LIMITS = -1000.0, 17500.0
 GENERATOR, VICTIM_AGENT = 120, 121

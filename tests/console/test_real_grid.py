@@ -8,9 +8,10 @@ import pytest
 import tomlkit
 
 from hushgrid.ledger.source import records_at
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.console.support import answers, bearer
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
 
 GENERATOR = 5

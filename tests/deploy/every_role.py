@@ -23,6 +23,7 @@ from tests.authority.enrolled import BID_HEADER
 from tests.deploy.support import ADD_ON, ROOT, build_image, check_dashboard, compose_services
 from tests.support import eventually, free_broker, free_port
 from tests.upgrades.releases import web_server
+from tests.walkthrough import run_page
 
 pytestmark = pytest.mark.processes
 
@@ -128,8 +129,9 @@ def set_up(machine, releases_url):
     return consoles
 
 
-@pytest.mark.parametrize("install", [from_a_wheel, from_a_git_url, from_the_images])
-def test_every_role_clears_a_market_and_the_home_updates_itself(tmp_path, install):
+@pytest.fixture
+def source(tmp_path):
+    """A git repository of what gets installed. Its wheels are in `wheels`, beside it."""
     source = tmp_path / "source"
     source.mkdir()
     wanted = "pyproject.toml requirements*.txt src deploy"
@@ -137,6 +139,21 @@ def test_every_role_clears_a_market_and_the_home_updates_itself(tmp_path, instal
     shell("git init -q && git add . && git -c user.name=test -c user.email=test commit -qm source", source)
     shell("/usr/bin/python3 -m venv ../builder", source)
     shell("../builder/bin/pip wheel -q -c requirements.txt -w ../wheels .", source)
+    return source
+
+
+@pytest.mark.parametrize("origin", ["a wheel", "a git URL"])
+def test_the_whole_walkthrough_runs(tmp_path, source, origin):
+    (wheel,) = tmp_path.glob("wheels/hushgrid-*.whl")
+    where = f"file://localhost{wheel}" if origin == "a wheel" else f"git+file://localhost{source}"
+    installed(tmp_path / ".venv", f"hushgrid[broker,testbed] @ {where}")
+    shutil.rmtree(source)
+    output = run_page(tmp_path / "walk", tmp_path / ".venv")
+    assert re.search(r"battery follows .* charger follows .*battery on its own", output, re.DOTALL)
+
+
+@pytest.mark.parametrize("install", [from_a_wheel, from_a_git_url, from_the_images])
+def test_every_role_clears_a_market_and_the_home_updates_itself(tmp_path, source, install):
     servers, home = install(source, tmp_path)
     shutil.rmtree(source)
 

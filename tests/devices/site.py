@@ -11,8 +11,9 @@ import httpx
 import pytest
 import tomlkit
 
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.authority.enrolled import give_standing_bids, hushgrid
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import PATIENCE_S, free_port
 
 CHEAP, DEAR, NEGATIVE = 5, 600, -200

@@ -1,28 +1,18 @@
-"""A real MQTT broker, a battery that speaks to it, and a charger built on the `ocpp` library."""
+"""A real MQTT broker, and patches to the clients that speak to it."""
 
-import asyncio
 import contextlib
-import datetime
-import json
 import selectors
 import shutil
 import socket
 import subprocess
-import threading
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
 
 import aiomqtt
 import paho.mqtt.client as paho
-from ocpp.routing import after, on
-from ocpp.v16 import ChargePoint, call, call_result
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.reasoncodes import ReasonCode
-from websockets import WebSocketException
-from websockets.asyncio.client import connect
-from websockets.headers import build_authorization_basic
 
 from tests.support import eventually
 
@@ -77,157 +67,3 @@ def _select(readers: list, writers: list, _: list, timeout_s: float) -> tuple[li
 
 
 paho.select = SimpleNamespace(select=_select)
-
-
-class MqttPeer:
-    """Hears everything on the broker, and repeats `readings` (values or functions) a few times a second."""
-
-    def __init__(self, port: int, readings: dict[str, object] | None = None) -> None:
-        self.readings = dict(readings or {})
-        self.heard: dict[str, list[bytes]] = {}
-        self.client = paho.Client(paho.CallbackAPIVersion.VERSION2)
-        self.client.on_connect = lambda client, *_: client.subscribe("#")
-        self.client.on_message = lambda _, __, got: self.heard.setdefault(got.topic, []).append(got.payload)
-        self.client.reconnect_delay_set(1, 1)
-        self.client.connect_async("127.0.0.1", port)
-        self._closed = threading.Event()
-
-    def __enter__(self) -> "MqttPeer":
-        self.client.loop_start()
-        threading.Thread(target=self._repeat, daemon=True).start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._closed.set()
-        self.client.disconnect()
-        self.client.loop_stop()
-
-    def last(self, topic: str) -> bytes | None:
-        return self.heard.get(topic, [None])[-1]
-
-    def last_json(self, topic: str) -> dict:
-        return json.loads(self.last(topic) or "{}")
-
-    def _repeat(self) -> None:
-        while not self._closed.wait(0.2):
-            for topic, value in list(self.readings.items()):
-                self.client.publish(topic, str(value() if callable(value) else value))
-
-
-class Wallbox:
-    """A 32 A charger with a car plugged in. It obeys its profile while that is valid, else runs flat out."""
-
-    DEFAULT_AMPS = 32.0
-
-    def __init__(self, port: int, charger_id: str, password: str) -> None:
-        self.profile: dict | None = None
-        self.accepts_profiles = True
-        self.status = "Charging"
-        self.register_wh = 50_000.0
-        self.keeps_its_transaction = self.has_begun = False
-        """Otherwise it begins a new one each time it connects."""
-        self._url = f"ws://127.0.0.1:{port}/{charger_id}"
-        self._id, self._authorization = charger_id, build_authorization_basic(charger_id, password)
-        self._closed = threading.Event()
-        self._thread = threading.Thread(target=lambda: asyncio.run(self._run()), daemon=True)
-
-    def __enter__(self) -> "Wallbox":
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._closed.set()
-        self._thread.join(30)
-
-    def amps(self, wall_s: float | None = None) -> float:
-        limit_amps = self.limit_amps(wall_s or time.time())
-        return self.DEFAULT_AMPS if limit_amps is None else limit_amps
-
-    def limit_amps(self, wall_s: float) -> float | None:
-        if (profile := self.profile) is None:
-            return None
-        schedule = profile["charging_schedule"]
-        into_s = wall_s - datetime.datetime.fromisoformat(schedule["start_schedule"]).timestamp()
-        begun = [
-            period for period in schedule["charging_schedule_period"] if period["start_period"] <= into_s
-        ]
-        return float(begun[-1]["limit"]) if begun and into_s < schedule["duration"] else None
-
-    async def _run(self) -> None:
-        headers = {"Authorization": self._authorization}
-        while not self._closed.is_set():
-            try:
-                async with (
-                    connect(
-                        self._url, subprotocols=["ocpp1.6"], additional_headers=headers, proxy=None
-                    ) as link,
-                    asyncio.TaskGroup() as tasks,
-                ):
-                    point = _ChargePoint(self, self._id, link)
-                    listening = tasks.create_task(point.start())
-                    await point.charge(self._closed)
-                    listening.cancel()
-            except* (OSError, WebSocketException):
-                await asyncio.sleep(0.2)
-
-
-class _ChargePoint(ChargePoint):
-    def __init__(self, box: Wallbox, charger_id: str, link: object) -> None:
-        super().__init__(charger_id, link)
-        self._box, self._told = box, None
-
-    async def charge(self, closed: threading.Event) -> None:
-        box, now = self._box, datetime.datetime.now(datetime.UTC).isoformat()
-        assert (await self.call(call.BootNotification("box", "tests"))).status == "Accepted"
-        assert (await self.call(call.Authorize("tag"))).id_tag_info["status"] == "Accepted"
-        if not (box.keeps_its_transaction and box.has_begun):
-            await self.call(call.StartTransaction(1, "tag", int(box.register_wh), now), suppress=False)
-            box.has_begun = True
-        while not closed.is_set():
-            if box.status != self._told:
-                self._told = box.status
-                await self.call(call.StatusNotification(1, "NoError", self._told), suppress=False)
-            power_w = box.amps() * 230 if box.status == "Charging" else 0.0
-            box.register_wh += power_w * 0.2 / 3600
-            samples = [
-                {"value": f"{box.register_wh:.0f}"},
-                {"value": f"{power_w / 1000:.3f}", "measurand": "Power.Active.Import", "unit": "kW"},
-            ]
-            await self.call(
-                call.MeterValues(1, [{"timestamp": now, "sampled_value": samples}]), suppress=False
-            )
-            await asyncio.sleep(0.2)
-
-    @on("SetChargingProfile")
-    def on_set_profile(self, connector_id: int, cs_charging_profiles: dict):
-        if not self._box.accepts_profiles:
-            return call_result.SetChargingProfile("Rejected")
-        self._box.profile = cs_charging_profiles
-        return call_result.SetChargingProfile("Accepted")
-
-    @on("ClearChargingProfile")
-    def on_clear_profile(self, id: int):
-        known = self._box.profile is not None and self._box.profile["charging_profile_id"] == id
-        if known:
-            self._box.profile = None
-        return call_result.ClearChargingProfile("Accepted" if known else "Unknown")
-
-    @on("GetCompositeSchedule")
-    def on_get_schedule(self, **_: object):
-        return call_result.GetCompositeSchedule("Rejected")
-
-    @on("GetConfiguration")
-    def on_get_configuration(self, key: list[str]):
-        return call_result.GetConfiguration(unknown_key=key)
-
-    @on("ChangeConfiguration")
-    def on_configure(self, **_: object):
-        return call_result.ChangeConfiguration("NotSupported")
-
-    @on("TriggerMessage")
-    def on_trigger(self, **_: object):
-        return call_result.TriggerMessage("Accepted")
-
-    @after("TriggerMessage")
-    def after_trigger(self, **_: object):
-        self._told = None

@@ -21,6 +21,8 @@ from hushgrid.devices.adapters.charging_session import ChargingSession
 from hushgrid.devices.adapters.settings import OcppConfig, parse_device
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.cluster.ports import Ports
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from hushgrid_testbed.wallbox import Wallbox
 from tests.devices.adapters import (
     AVAILABILITY,
     PASSWORD,
@@ -32,7 +34,7 @@ from tests.devices.adapters import (
     reading,
     running,
 )
-from tests.devices.support import MqttPeer, Wallbox, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually
 
 

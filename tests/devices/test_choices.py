@@ -13,8 +13,9 @@ from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.services.home.costs import Costs, Spent
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.owner import AGENT, CHARGER, EVENING, TABLES, Home
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
 
 

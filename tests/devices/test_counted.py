@@ -8,9 +8,9 @@ import math
 import pytest
 
 from hushgrid_testbed.sunspec import SimulatedBattery, SimulatedInverter
+from hushgrid_testbed.wallbox import Wallbox
 from tests.devices.homes import FUSE
 from tests.devices.site import CHEAP, DEAR, NEGATIVE, PASSWORD, TOPIC, Site, car, sunspec
-from tests.devices.support import Wallbox
 from tests.support import eventually
 
 pytestmark = pytest.mark.processes(minutes=3)

@@ -15,9 +15,10 @@ from hushgrid.devices.adapters.sources import Source, Sum
 from hushgrid.devices.household import Household
 from hushgrid.devices.trace import Sample
 from hushgrid.services.home.config import load_home
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.adapters import running
 from tests.devices.homes import BATTERY, SOLAR
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
 
 WATTS = {"site/homePower": 500, "loadpoints/1/chargePower": 7000, "loadpoints/2/chargePower": 2000}

@@ -16,9 +16,10 @@ from hushgrid.devices.adapters import central_system
 from hushgrid.devices.adapters.adapters import Adapters
 from hushgrid.devices.adapters.settings import OcppConfig, parse_device
 from hushgrid.services.home.page import server
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.adapters import PASSWORD, POWER, problem, reading, running
 from tests.devices.chargers import Box, car, dial
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.services.page.support import Home
 from tests.support import PATIENCE_S, eventually, free_port
 

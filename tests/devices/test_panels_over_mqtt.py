@@ -6,10 +6,11 @@ import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.market.terms import NO_TERMS
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.adapters import command, running
 from tests.devices.homes import envelope
 from tests.devices.simulated_home import CHEAP, NEGATIVE, Device, SimulatedHome
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
 
 

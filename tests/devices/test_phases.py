@@ -13,9 +13,9 @@ from hushgrid.services.home.config import load_home
 from hushgrid.services.home.first_file import first_file
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.sunspec import SimulatedHybrid
+from hushgrid_testbed.wallbox import Wallbox
 from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump, inverter
 from tests.devices.site import PASSWORD, TOPIC, Site, car, sunspec
-from tests.devices.support import Wallbox
 from tests.support import eventually
 
 KW_PER_AMP = 0.23

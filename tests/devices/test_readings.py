@@ -11,8 +11,9 @@ from hushgrid.devices.adapters.settings import parse_device
 from hushgrid.devices.adapters.sources import Source
 from hushgrid.devices.household import Household
 from hushgrid.system.errors import BadInput
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.adapters import problem, reading, running
-from tests.devices.support import MqttPeer, mosquitto, refusing
+from tests.devices.support import mosquitto, refusing
 from tests.support import eventually, free_port
 
 BATTERY = {"capacity_kwh": 10, "max_kw": 5}

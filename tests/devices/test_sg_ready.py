@@ -11,9 +11,10 @@ from hushgrid.devices.adapters.port import Command
 from hushgrid.devices.adapters.settings import MqttConfig
 from hushgrid.devices.adapters.sg_ready import Relays
 from hushgrid.devices.models.model import Outlook, limits_kw
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.adapters import command, reading, running
 from tests.devices.pumps import STATES, STEP_S, pump, spells
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
 
 

@@ -15,12 +15,13 @@ from hushgrid.devices.adapters.sg_ready import Relays
 from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.household import GRACE_S, Household
 from hushgrid.market.setpoints import Setpoints
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from hushgrid_testbed.sunspec import SimulatedBattery
 from tests.devices.adapters import POWER, SETPOINT, SOC, command, reading, running
 from tests.devices.chargers import FLAT_OUT, Box, car
 from tests.devices.inverters import connected
 from tests.devices.pumps import pump
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
 
 SILENT_AFTER_S = 3

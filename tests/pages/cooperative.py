@@ -17,10 +17,12 @@ from pathlib import Path
 import httpx
 import tomli_w
 
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from hushgrid_testbed.wallbox import Wallbox
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.authority.joining import Board
 from tests.console.support import answers, bearer
-from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
+from tests.devices.support import listening, mosquitto
 from tests.pages.support import LAPTOP, Screen
 from tests.support import PATIENCE_S, eventually, free_port
 

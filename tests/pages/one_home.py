@@ -11,9 +11,11 @@ from unittest import mock
 import httpx
 
 from hushgrid.market.outlook import HOUR
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from hushgrid_testbed.wallbox import Wallbox
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.console.support import answers, bearer
-from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
+from tests.devices.support import listening, mosquitto
 from tests.pages.cooperative import change_config
 from tests.services.page.support import PASSWORD
 from tests.support import PATIENCE_S, eventually, free_port

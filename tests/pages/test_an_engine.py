@@ -13,11 +13,12 @@ import tomli_w
 from selenium.webdriver.support.select import Select
 
 from hushgrid_testbed.engine import Controller, Machine
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid, output_of
 from tests.console.browser import open_browser
 from tests.console.support import answers, bearer
 from tests.devices.engines import registers
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.pages.cooperative import signed_in, start_with_a_console
 from tests.support import eventually, free_port
 

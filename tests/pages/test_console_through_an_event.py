@@ -11,11 +11,12 @@ import httpx
 import pytest
 
 from hushgrid.market.outlook import HOUR
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled
 from tests.console.browser import open_browser
 from tests.console.support import bearer
 from tests.console.vtn import serving_vtn, supplier_event
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.pages.cooperative import change_config, signed_in, start_with_a_console
 from tests.support import PATIENCE_S, eventually, free_port
 

@@ -12,10 +12,11 @@ from pathlib import Path
 import httpx
 import pytest
 
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.authority.enrolled import COORDINATOR, Enrolled, output_of
 from tests.console.browser import open_browser
 from tests.console.support import answers, bearer
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.pages.cooperative import change_config, signed_in, start_with_a_console
 from tests.support import PATIENCE_S, eventually, free_port
 

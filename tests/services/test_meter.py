@@ -15,8 +15,9 @@ from hushgrid.ledger.stored_posts import Stored, post_in
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import MeterMqtt
 from hushgrid.services.coordinator.meter import MqttMeter
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.console.support import Site
-from tests.devices.support import MqttPeer, mosquitto, refusing
+from tests.devices.support import mosquitto, refusing
 from tests.support import eventually, free_port
 
 pytestmark = pytest.mark.processes

@@ -8,9 +8,10 @@ from hushgrid.market.bids import Bids, Row
 from hushgrid.market.terms import NO_TERMS
 from hushgrid.protocol.clocks import NO_DEADLINE
 from hushgrid.services.host.journal import FileJournal
+from hushgrid_testbed.mqtt_peer import MqttPeer
 from hushgrid_testbed.scenario.markets import Market
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
-from tests.devices.support import MqttPeer, mosquitto
+from tests.devices.support import mosquitto
 from tests.privacy.support import HomeRead, still_open
 from tests.protocol.simulated.support import cluster_for
 from tests.services.host.support import worker_of

@@ -1,12 +1,7 @@
-"""Runs the shell blocks of docs/walkthrough.md, changing only its folder, its ports and its period."""
+"""docs/walkthrough.md does what it says."""
 
-import contextlib
 import json
-import os
-import random
 import re
-import signal
-import subprocess
 import sys
 from pathlib import Path
 
@@ -15,49 +10,14 @@ import pytest
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.services.host.journal import FileJournal
 from tests.cli.support import committed_kw
-from tests.support import free_port
+from tests.walkthrough import run_page
 
-ROOT = Path(__file__).parents[2]
 HOME_AGENT = 201
-
-
-def free_hundred() -> int:
-    """A hundred ports in a row, below those that the kernel hands out and the demo's in CI."""
-    for hundred in random.sample(range(110, 200), 50):
-        with contextlib.suppress(OSError):
-            for port in range(100 * hundred, 100 * hundred + 100):
-                free_port(port)
-            return hundred
-    raise AssertionError("no free ports")
-
-
-def run_page(folder: Path) -> str:
-    script = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/walkthrough.md").read_text(), re.DOTALL))
-    script = re.sub(r"\b74(?=\d\d\b)", str(free_hundred()), script)
-    for old, new in (
-        ("/tmp/hushgrid-walkthrough", folder),
-        ("$PWD/.venv/bin", Path(sys.executable).parent),
-        ("--period-s 10", "--period-s 5"),
-    ):
-        assert old in script
-        script = script.replace(old, str(new))
-    output = folder.with_name("output")
-    with output.open("w") as file:
-        shell = subprocess.Popen(["bash", "-ec", script], cwd=ROOT, stdout=file, stderr=file, process_group=0)
-        try:
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                shell.wait(300)
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(shell.pid, signal.SIGKILL)
-    logs = "".join(f"\n--- {log.name}\n{log.read_text()[-1500:]}" for log in sorted(folder.glob("logs/*")))
-    assert shell.wait() == 0, output.read_text() + logs
-    return output.read_text()
 
 
 @pytest.mark.processes
 def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpoint(tmp_path):
-    output = run_page(folder := tmp_path / "walk")
+    output = run_page(folder := tmp_path / "walk", Path(sys.prefix))
 
     followed = re.search(r"battery follows (\S+) kW, charger follows (\S+) A", output)
     battery_kw, charger_kw = float(followed[1]), float(followed[2]) * 0.23
@@ -87,6 +47,6 @@ def test_a_home_joins_a_running_cluster_and_its_devices_follow_a_committed_setpo
     assert any(-1e-9 <= charger_kw - committed < 0.024 for committed in cars_kw)  # up to 0.1 A more
 
     assert re.search(r"to \w+-\d: .*masked sum", output) and re.search(r"to coordinator-\d: .*proof", output)
-    ports = json.loads(re.search(r"Listening on (.*)", output)[1])
+    ports = map(int, re.findall(r"^LISTEN .*?:(\d+) ", output, re.MULTILINE))
     assert sorted(port % 100 for port in ports) == [70, 90]
     assert "Traceback" not in "".join(log.read_text() for log in folder.glob("logs/*"))

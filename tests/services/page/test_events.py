@@ -11,10 +11,12 @@ from selenium.webdriver.common.by import By
 
 from hushgrid.ledger.location import open_reader
 from hushgrid.market.outlook import HOUR
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from hushgrid_testbed.wallbox import Wallbox
 from tests.authority.enrolled import COORDINATOR, Enrolled, hushgrid
 from tests.console.browser import click, open_browser
 from tests.console.support import answers
-from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
+from tests.devices.support import listening, mosquitto
 from tests.services.page.support import PASSWORD, Phone
 from tests.support import eventually, free_port
 

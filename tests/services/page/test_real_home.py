@@ -11,9 +11,11 @@ import psutil
 import pytest
 
 from hushgrid.devices.household import GRACE_S
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from hushgrid_testbed.wallbox import Wallbox
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, hushgrid
 from tests.console.browser import open_browser
-from tests.devices.support import MqttPeer, Wallbox, listening, mosquitto
+from tests.devices.support import listening, mosquitto
 from tests.services.page.support import PASSWORD, Phone
 from tests.support import eventually, free_port
 

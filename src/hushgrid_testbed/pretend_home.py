@@ -1,12 +1,13 @@
 """A pretend battery and charger for docs/walkthrough.md. Prints what they do, each time that it changes.
 
-python -m tests.devices.pretend BROKER_PORT OCPP_PORT CHARGER_ID PASSWORD
+python -m hushgrid_testbed.pretend_home BROKER_PORT OCPP_PORT CHARGER_ID PASSWORD
 """
 
 import sys
 import time
 
-from tests.devices.support import MqttPeer, Wallbox
+from hushgrid_testbed.mqtt_peer import MqttPeer
+from hushgrid_testbed.wallbox import Wallbox
 
 _TOPIC = "hushgrid/home"
 _CAPACITY_KWH = 13.5
