@@ -3,6 +3,7 @@
 import gc
 import os
 import secrets
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -57,3 +58,18 @@ def cluster(_shared_cluster):
     prefix = f"/{secrets.token_hex(4)}/"
     _shared_cluster.ledger = msgspec.structs.replace(_shared_cluster.ledger, prefix=prefix)
     return _shared_cluster
+
+
+@pytest.fixture
+def unstarted_cluster(tmp_path):
+    """Three members over TLS, for one test alone. None is started."""
+    with closing(Cluster(tmp_path / "etcd")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    """Three serving members without TLS, for a test that damages their disks."""
+    with closing(Cluster(tmp_path / "etcd", tls=False)) as cluster:
+        cluster.heal()
+        yield cluster

@@ -1,7 +1,6 @@
 """A replica of the auditor can be shut out of the log's etcd only if its key to that is its own."""
 
 import shutil
-from contextlib import closing
 
 import pytest
 
@@ -15,16 +14,15 @@ from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from tests.authority.enrolled import AUDITOR, COORDINATOR, Enrolled, output_of
 from tests.etcd.support import can_write, let_in_by
-from tests.ledger.support import ALL, Cluster
+from tests.ledger.support import ALL
 from tests.support import eventually, free_port
 
 STOLEN = "auditor-1"
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with closing(Cluster(tmp_path / "etcd")) as cluster:
-        yield cluster
+def cluster(unstarted_cluster):
+    return unstarted_cluster
 
 
 @pytest.fixture

@@ -5,7 +5,6 @@ import shutil
 import socket
 import threading
 import time
-from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +15,7 @@ from hushgrid_etcd.config import MemberConfig
 from hushgrid_etcd.disk import Disk
 from hushgrid_etcd.process import PROGRAM_VARIABLE, find_etcd
 from hushgrid_etcd.status import ask
-from tests.ledger.support import ALL, Cluster, chain, contents, fill
+from tests.ledger.support import ALL, chain, contents, fill
 from tests.support import eventually
 
 pytestmark = pytest.mark.processes(minutes=2)
@@ -25,10 +24,8 @@ RECORDS = chain(13)
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with closing(Cluster(tmp_path / "etcd", tls=False)) as cluster:
-        cluster.heal()
-        yield cluster
+def cluster(own_cluster):
+    return own_cluster
 
 
 def config_of(cluster, number):

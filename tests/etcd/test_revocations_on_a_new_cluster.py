@@ -3,7 +3,6 @@
 import re
 import shutil
 import time
-from contextlib import closing
 from itertools import product
 from unittest import mock
 
@@ -18,7 +17,7 @@ from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
 from tests.authority.enrolled import Enrolled, hushgrid, output_of
 from tests.etcd.support import HONEST, STOLEN, deployment, let_in_by
-from tests.ledger.support import ALL, Cluster
+from tests.ledger.support import ALL
 from tests.support import eventually, free_port
 
 pytestmark = pytest.mark.processes
@@ -27,10 +26,8 @@ DAY_S = 86_400
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    """No member is started."""
-    with closing(Cluster(tmp_path / "etcd")) as cluster:
-        yield cluster
+def cluster(unstarted_cluster):
+    return unstarted_cluster
 
 
 @pytest.fixture

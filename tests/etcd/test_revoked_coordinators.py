@@ -33,14 +33,13 @@ from hushgrid_etcd.provision import provision
 from hushgrid_etcd.rules import Status
 from tests.authority.enrolled import AUDITOR, Enrolled, hushgrid
 from tests.etcd.support import HONEST, HOSTS, STOLEN, archives_open_to, can_write, deployment, let_in_by, log
-from tests.ledger.support import ALL, Cluster, chain, contents, fill
+from tests.ledger.support import ALL, chain, contents, fill
 from tests.support import eventually
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with closing(Cluster(tmp_path / "etcd")) as cluster:
-        yield cluster
+def cluster(unstarted_cluster):
+    return unstarted_cluster
 
 
 @pytest.mark.processes(minutes=2)

@@ -29,10 +29,8 @@ RECORDS = chain(2100)
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with closing(Cluster(tmp_path / "etcd", tls=False)) as cluster:
-        cluster.heal()
-        yield cluster
+def cluster(own_cluster):
+    return own_cluster
 
 
 def flip_a_bit_of_the_price(file: Path, record: Record) -> bool:

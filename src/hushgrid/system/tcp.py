@@ -10,9 +10,11 @@ import ipaddress
 import socket
 import ssl
 import struct
+from pathlib import Path
 
 from hushgrid.system import lookups
 from hushgrid.system.addresses import parse_address
+from hushgrid.system.errors import BadInput
 
 _BACKLOG = 2048  # a few seconds of handshakes: in a longer queue, callers give up before their turn
 _CONNECT_S = 2.5  # the kernel's own retries grow too far apart after this
@@ -29,6 +31,19 @@ def listen(host: str, port: int) -> socket.socket:
     listener = socket.create_server((host, port), family=family, backlog=_BACKLOG, dualstack_ipv6=both)
     listener.setblocking(False)
     return listener
+
+
+def server_tls(certificate_file: Path | None, setting: str) -> ssl.SSLContext | None:
+    """Returns a listener's TLS context, if it has a certificate. `setting` names that file in a config."""
+    if certificate_file is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(certificate_file)
+    except OSError as error:
+        where = f"{certificate_file}: `{setting}`"
+        raise BadInput(f"{where} must hold a certificate and its key, in PEM: {error}") from error
+    return context
 
 
 def silent_for_s(tcp: socket.socket) -> float | None:

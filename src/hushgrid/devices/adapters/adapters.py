@@ -17,6 +17,7 @@ from hushgrid.devices.adapters.settings import Device, MqttConfig, OcppConfig
 from hushgrid.devices.adapters.sunspec import links_to
 from hushgrid.devices.choices import Choices
 from hushgrid.system.errors import BadInput
+from hushgrid.system.tcp import server_tls
 
 _SIGN_OFF_S = 5.0
 _CATCH_UP_S = 0.5
@@ -45,7 +46,7 @@ class Adapters:
             self._bridge = Bridge(mqtt, devices, lambda: self._status, _client_tls(mqtt), choices)
         self._central_system = None
         if any(device.wiring.ocpp for device in devices):
-            tls = _server_tls(ocpp)
+            tls = server_tls(ocpp.certificate_file, "ocpp.certificate_file")
             self._central_system = CentralSystem(_listen(ocpp), devices, tls)
         self._links = links_to(devices)
         self._ticked_at = math.inf
@@ -122,15 +123,3 @@ def _client_tls(config: MqttConfig) -> ssl.SSLContext | None:
         return ssl.create_default_context(cafile=config.ca_file) if config.ca_file else None
     except OSError as error:
         raise BadInput(f"{config.ca_file}: `mqtt.ca_file` is not a readable PEM file: {error}") from error
-
-
-def _server_tls(config: OcppConfig) -> ssl.SSLContext | None:
-    if config.certificate_file is None:
-        return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(config.certificate_file)
-    except OSError as error:
-        where = f"{config.certificate_file}: `ocpp.certificate_file`"
-        raise BadInput(f"{where} must hold a certificate and its key, in PEM: {error}") from error
-    return context

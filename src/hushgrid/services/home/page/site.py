@@ -8,7 +8,6 @@
 
 import logging
 import socket
-import ssl
 import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
@@ -63,7 +62,7 @@ class Site:
         self._status = status
         self._sessions = Sessions(config.password)
         self._scheme = "https" if config.certificate_file else "http"
-        tls = _tls(config)
+        tls = tcp.server_tls(config.certificate_file, "page.certificate_file")
         self._server = Server(_listen(config), tls, self.answer)
 
     @property
@@ -160,15 +159,3 @@ def _listen(config: PageConfig) -> socket.socket:
         return tcp.listen(*parse_address(config.listen))
     except OSError as error:
         raise BadInput(f"[page]: can't listen on {config.listen}: {error.strerror}; set `listen`") from error
-
-
-def _tls(config: PageConfig) -> ssl.SSLContext | None:
-    if config.certificate_file is None:
-        return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(config.certificate_file)
-    except OSError as error:
-        where = f"{config.certificate_file}: `page.certificate_file`"
-        raise BadInput(f"{where} must hold a certificate and its key, in PEM: {error}") from error
-    return context
