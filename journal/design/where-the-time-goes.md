@@ -78,3 +78,11 @@ While the bids came, the tunnels took 15% of the cores and the hypervisor 12 to 
 and the last after 5.8 s. The last cell was mostly on a machine that lost about 40% of its time. We can't say how much of the difference from the newest run is the tunnels', the hosts' or the code's.
 
 The carrier's outage took 39 s. In its second interval one cell was lost, on a machine with 62% stolen. So 0.63% of the healthy homes were left out, and **`check` failed.** The lost site's commit came after 45 s.
+
+## The next questions
+
+One machine can't hold the fleet, and the slowest of 160 cells can't be seen among 20.
+
+1. Nine small machines can say whether the bundle starts, and how long it takes to copy and to fetch.
+2. Did the new rule for waiting shrink the tail, and what do the last cells and homes wait for now? That needs the whole fleet, for 20 intervals.
+3. Does the final code keep 60 intervals within 5 s, and what do 256 cores, a lost site and a lost carrier cost when the market has caught up between them?
