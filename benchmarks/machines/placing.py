@@ -79,7 +79,7 @@ def beside_their_brokers(
 ) -> list[Machine]:
     """Moves the concentrators, within their sites. `at_broker` is, by cell, its first broker's machine."""
     placed = {number: n for n, machine in enumerate(machines) for number in machine.concentrators}
-    for cell in fleet.cells[1:]:
+    for cell in fleet.cells[1:] if placed else ():
         number = fleet.cell_concentrators[cell][0]
         if machines[placed[number]].site == machines[at_broker[cell]].site:
             placed[number] = at_broker[cell]
