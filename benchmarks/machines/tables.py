@@ -35,6 +35,7 @@ def tables(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
     ).tolist()
     yield from _every_interval(run)
     yield from _steps(run, ranked)
+    yield from _waits(run, ranked)
     for interval in intervals or dict.fromkeys([ranked[(len(ranked) - 1) // 2], ranked[-1]]):
         yield f"## Interval {interval}, which took {run.clearing_s[interval]:.2f} s\n"
         if times := run.times.get(interval):
@@ -83,6 +84,20 @@ def _steps(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
             took_s[step.name][interval] += step.took_s
     rows = ((name, len(own), *np.quantile([*own.values()], [0, 0.5, 1])) for name, own in took_s.items())
     return _table(("the leader's step", "intervals", "least", "median", "most"), rows)
+
+
+def _waits(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
+    """Counts each cell's longest wait in each interval's last pass."""
+    ended_s, of_the_last = defaultdict[str, list[float]](list), Counter[str]()
+    for interval in intervals:
+        for replies in run.answers(interval)[-1:]:
+            for reply in replies:
+                after_s = reply.at - run.records[interval].gate_closed_at
+                ended_s[_waited_for(run, interval, reply)].append(after_s)
+            of_the_last[_waited_for(run, interval, max(replies, key=lambda reply: reply.at))] += 1
+    commonest_first = sorted(ended_s.items(), key=lambda each: -len(each[1]))
+    rows = ((what, len(own), of_the_last[what], _spread(own)) for what, own in commonest_first)
+    return _table(("a cell's longest wait", "cells", "last cells", "their sums: half, 90%, last"), rows)
 
 
 def _machine(run: Measured, number: int, interval: int) -> str:

@@ -83,6 +83,8 @@ def test_a_swarm_in_cells_makes_its_own_keys_and_its_times_are_tabled(tmp_path: 
     tables = machines("tables", tmp_path / "trial", tmp_path / "results").communicate()[0]
     rows = {line.split(" | ")[0][2:]: line.split(" | ")[1:] for line in tables.splitlines()[::-1]}
     assert {"all bids", "**the leader has 2 sums**", "all homes have acted"} <= rows.keys()
+    waits = [row for what, row in rows.items() if what.endswith((")", "no one host")) and row]
+    assert [sum(int(row[column]) for row in waits) for column in (0, 1)] == [2, 1]
     assert all(float(rows[role][2]) > 0 for role in ("broker", "concentrator", "worker", "swarm"))
 
 
@@ -130,6 +132,13 @@ def test_servers_are_at_their_sites_and_a_cell_is_on_its_first_brokers_machine(t
 class _Nodes(list):
     def __getattr__(self, action: str):
         return lambda name: self.append((action, name))
+
+
+def test_a_fleet_that_is_too_small_for_a_concentrator_is_placed(tmp_path: Path) -> None:
+    run = provision_here(tmp_path, inventory(tmp_path, 160, [*CENTRE, "cells homes"]), "--cell-hosts 100")
+    machine = read_layout(run.setup).machines[3]
+    assert machine.emulators
+    assert not machine.concentrators
 
 
 def test_a_strike_takes_the_leaders_servers_or_two_fifths_of_every_cell(tmp_path: Path) -> None:
