@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.graph import to_bitmap
-from hushgrid.proof import Commitment
+from hushgrid.proof import Commitment, commit_sealed
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.record import pack_flags
 from tests.protocol.auditor.support import (
@@ -60,6 +60,22 @@ def test_nor_for_other_commitments_than_were_proved():
     request = auditor.opening(auditor.announce(), EVERYONE)
     assert refused(auditor.ask(replace(request, inputs=bytes(32)))) == "unproved"
     assert not refused(auditor.ask(request))
+
+
+def test_a_cell_that_asks_again_for_each_homes_seal_costs_the_auditor_no_more_commitments(monkeypatch):
+    """Those of 2,500 homes take about a second, so repeats would queue up ahead of the leader's requests."""
+    auditor, made = Auditor(FLEET), []
+    announce = auditor.announce()
+    proofs, _ = proofs_of(FLEET, announce, EVERYONE)
+    auditor.receive(proofs)
+    monkeypatch.setattr(
+        "hushgrid.protocol.auditor.proofs.commit_sealed", lambda row: made.append(row) or commit_sealed(row)
+    )
+    ask = m.AskSeals(announce, 0, proofs.plan, 1, to_bitmap(EVERYONE), one_by_one=True)
+    first, at_first = auditor.ask(ask), len(made)
+    assert at_first > 1
+    assert auditor.ask(replace(ask, number=2)).each == first.each
+    assert len(made) == at_first
 
 
 def test_a_replica_without_the_proofs_opens_a_set_that_is_in_the_log_alike():

@@ -101,6 +101,8 @@ class CellProofs:
         self._homes_seal = Row.sum(self._context.probes, [])
         self._own_seals: dict[int, tuple[Row, Commitment]] = {}
         """By generator. On a long ladder their commitments take longer than all the rest of a set."""
+        self._one_by_one: dict[int, bytes] = {}
+        """By the number of a member that has homes: the commitment to its seal, once a liar is sought."""
         self._salts: dict[int, bytes] = {}
         """By the number of a member that has homes."""
         self._salted = Row.sum(self._context.probes, [])
@@ -166,7 +168,10 @@ class CellProofs:
         return self._last
 
     def seals_one_by_one(self) -> dict[int, bytes]:
-        return {each.number: commit_sealed(self._sure_seal(host, each)).data for host, each in self._homes}
+        """Each is worked out once. A cell's take longer than it waits before it asks again."""
+        for host, member in self._homes[len(self._one_by_one) :]:
+            self._one_by_one[member.number] = commit_sealed(self._sure_seal(host, member)).data
+        return self._one_by_one
 
     def seals_of(self, bitmap: bytes) -> list[Row]:
         """Returns the `seals` of a set that is in the log, whether or not this replica has its proofs."""
