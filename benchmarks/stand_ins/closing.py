@@ -41,8 +41,10 @@ TROUBLES = {
     "pause": "a quarter of the homes pause for 1.2 s",
     "uneven": "each of 8 groups of homes is behind by up to 0.5 s, for a while",
     "freeze": "all lines stop for 12 s, and come back over 3 s",
-    "carrier": "40% of the homes are cut off for good",
+    "carrier": "a share of the homes is cut off for good",
     "stolen": "the cell's process stops for up to 80 ms at a time, for about a third of the time",
+    "starved": "the homes' three processes stop for up to 0.25 s at a time, for a third of the time",
+    "tcp": "3% of packets are lost, and are sent again after 0.27 s, and then ever more slowly",
     "overload": "the cell's process is ten times slower",
 }
 _SENDING_S, _READING_S, _READING_A_BID_S = 1.5e-5, 2.5e-5, 1e-4
@@ -85,6 +87,8 @@ class Home:
             return None
         if self.away[0] <= cell.time < self.away[1]:
             return cell.at(self.away[1], self.hear, message)
+        if (runs_at := cell.runs_at(self.number)) > cell.time:
+            return cell.at(runs_at, self.hear, message)
         match message:
             case m.Echo():
                 self._send(message)
@@ -145,7 +149,8 @@ class Home:
         sending_s = 8 * len(m.encode(message)) / 500_000 if self.is_thin else 0.0
         self.line_free_at = max(self.line_free_at, cell.time) + sending_s
         deliver = parent.hear if parent else partial(cell.queue, self.number)
-        cell.carry(self.line_free_at + self.one_way_s, deliver, message)
+        arrives_at = cell.over(("from", self.number), self.line_free_at + self.one_way_s)
+        cell.carry(cell.over(("to", parent.number), arrives_at) if parent else arrives_at, deliver, message)
 
 
 class Cell:
@@ -159,6 +164,8 @@ class Cell:
         self._cost = 10 if terms.trouble == "overload" else 1
         self._struck_at = terms.look_s + self.draw.choice([0.0, self.draw.random()])
         self._lags_s = [0.5 * self.draw.random() for _ in range(8)]
+        self._lines_clear_at: dict[tuple[str, int], float] = {}
+        self._stops = [(0.0, 0.0)] * 3
         self.homes = [Home(self, number) for number in range(HOMES)]
         self.row, self.proof = Row.sum(terms.probes, []).data, bytes(28 * terms.probes)
         self._context = Context(
@@ -175,9 +182,29 @@ class Cell:
             "pause": 1.2 * (chance < 0.25),
             "uneven": self._lags_s[home % 8],
             "freeze": 12 + 3 * chance,
-            "carrier": math.inf if chance < 0.4 else 0.0,
+            "carrier": math.inf if chance < self.terms.carrier else 0.0,
         }
         return at, at + seconds.get(self.terms.trouble, 0.0)
+
+    def runs_at(self, home: int) -> float:
+        """Returns when the process of that home next has a core."""
+        if self.terms.trouble != "starved":
+            return 0.0
+        process = home % 2 if home % 100 else 2
+        while (stop := self._stops[process])[1] < self.time:
+            start = stop[1] + self.draw.expovariate(4)
+            self._stops[process] = start, start + 0.25 * self.draw.random()
+        return stop[1] if stop[0] <= self.time else 0.0
+
+    def over(self, line: tuple[str, int], arrives_at: float) -> float:
+        """Returns when a packet really arrives. A lost one holds up all that follow it."""
+        if self.terms.trouble != "tcp":
+            return arrives_at
+        again_s = 0.27
+        while self.draw.random() < 0.03:
+            arrives_at, again_s = arrives_at + again_s, 2 * again_s
+        self._lines_clear_at[line] = max(arrives_at, self._lines_clear_at.get(line, 0.0))
+        return self._lines_clear_at[line]
 
     def _make_a_pass(self) -> CellPass:
         fleet, homes, terms = _fleet(), self.homes, self.terms
@@ -233,7 +260,8 @@ class Cell:
                 for peers, message in self._context.end_step().send:
                     for home in (self.homes[peer.number] for peer in peers):
                         self.time += self._cost * _SENDING_S
-                        self.carry(self.time + home.one_way_s, home.hear, message)
+                        arrives_at = self.over(("to", home.number), self.time + home.one_way_s)
+                        self.carry(arrives_at, home.hear, message)
                 busy_until = self.time + 0.002 * (not self._inbox)
                 if self.terms.trouble == "stolen" and self.draw.random() < 0.03:
                     busy_until += 0.08 * self.draw.random()
@@ -281,6 +309,7 @@ def main() -> None:
         default="none",
         help="\n".join(map(": ".join, [*TROUBLES.items()][1:])).replace("%", "%%"),
     )
+    add("--carrier", type=float, default=0.4, help="the share that it takes")
     add("--seed", type=int, default=0)
     terms = parser.parse_args()
     seeds = range(terms.seed << 20, (terms.seed << 20) + terms.cells * terms.intervals)

@@ -86,6 +86,11 @@ def test_it_does_not_stand_for_ever_and_asks_do_not_pile_up_meanwhile():
     assert 3 <= len(asked_at) < 15
 
 
+def test_nor_does_it_start_again_with_each_round_that_half_of_the_hosts_return():
+    after_s, _ = given_up(lambda host, now: host > 17 or (host > 10 and now % 1 < 0.02))
+    assert after_s < 2.0 + timeouts.OUTAGE_S
+
+
 def test_a_host_has_its_whole_patience_once_a_crowd_has_paid():
     after_s, asked_at = given_up(others_owe=lambda now: HOSTS if now < 1.0 else set())
     assert after_s > 1.95 and sum(at < 1.0 for at in asked_at) <= 2
@@ -128,8 +133,15 @@ def test_hosts_that_lost_a_packet_once_win_time_for_one_that_lost_it_twice():
 
 
 @pytest.mark.parametrize(
-    ("stragglers", "gained_s"), [([0.1] * 11, 0.0), ([0.3], 0.0), ([0.3] * 8, 0.7), ([0.3] * 20, 1.1)]
+    ("stragglers", "gained_s"),
+    [
+        pytest.param([0.1] * 11, 0.0, id="prompt"),
+        pytest.param([0.3], 0.0, id="one alone"),
+        pytest.param([0.3] * 20, 0.45, id="a short pause of many"),
+        pytest.param([0.3, 0.3, 0.6], 0.75, id="one after another"),
+        pytest.param([0.2 * turn for turn in range(1, 20)], 1.1, id="taking turns"),
+    ],
 )
-def test_a_dead_host_is_waited_for_a_little_longer_with_each_near_miss_up_to_a_limit(stragglers, gained_s):
+def test_a_dead_host_is_waited_for_while_late_answers_keep_coming_up_to_a_limit(stragglers, gained_s):
     usually_s = stragglers_left_out([])[1]
     assert stragglers_left_out(stragglers)[1] - usually_s == pytest.approx(gained_s, abs=0.06)

@@ -6,7 +6,8 @@ nearly all of the hosts that were drawn have returned. So a broker, a line or a 
 time, and no host its place. Asks go by the same clock, so overload makes no retries.
 
 Lines that really lose packets hold up one host at a time, which no round shows. They cause *near misses*:
-answers that come late in a patience. Each but the first lengthens every patience of that pass a little.
+answers that come late in a patience. Others may be on their way too, so nobody is absent until those
+have stopped coming.
 
 journal/design/counted-rounds.md has the rules that lost.
 """
@@ -22,6 +23,10 @@ FEW_HOSTS = 2
 _CROWD_SHARE = 1 / 8
 _PROMPT_ASKS = 3
 """They follow each other by a tick, so that a few lost messages leave time for an answer."""
+AFTER_A_NEAR_MISS = 1.5
+"""In usual patiences. It outlasts TCP's wait before it sends a packet for the third time."""
+_LATEST_MISS = 1.25
+"""In usual patiences, past a host's own."""
 
 
 class Turnout(IntEnum):
@@ -47,7 +52,7 @@ class Clock(NamedTuple):
     crowd_s: float = 0.0
     """For how long a crowd has been missing, less the time for which none has been."""
     outage_s: float = 0.0
-    """For how long most hosts have been missing."""
+    """For how long most hosts have been missing, since nearly all last answered."""
 
 
 def after(clock: Clock, echoed: Turnout, passed_s: float, spare_s: float) -> Clock:
@@ -55,17 +60,16 @@ def after(clock: Clock, echoed: Turnout, passed_s: float, spare_s: float) -> Clo
 
     `echoed` is the best turnout that a round has newly reached. A crowd that is missing is waited for during
     `CROWD_S`, and most of a round during `OUTAGE_S`. After that they are taken to be down, and time counts
-    without them.
+    without them. A round that happens to draw fewer of them does not end an outage.
     """
-    crowd_s, outage_s = clock.crowd_s, 0.0
+    crowd_s, outage_s = clock.crowd_s, clock.outage_s
     if echoed is Turnout.FEW:
-        outage_s = clock.outage_s + passed_s
-        counts = outage_s > min(OUTAGE_S, spare_s)
+        outage_s, counts = outage_s + passed_s, False
     elif echoed is Turnout.NEARLY_ALL:
-        crowd_s, counts = max(0.0, crowd_s - TICK_S), True
+        crowd_s, outage_s, counts = max(0.0, crowd_s - TICK_S), 0.0, True
     else:
         crowd_s, counts = min(crowd_s, CROWD_S) + TICK_S, crowd_s >= min(CROWD_S, spare_s)
-    counted_s = TICK_S * counts
+    counted_s = TICK_S * (counts or outage_s > min(OUTAGE_S, spare_s))
     stood_s = max(0.0, passed_s - counted_s)
     return Clock(clock.counted_s + counted_s, clock.stood_s + stood_s, crowd_s, outage_s)
 
@@ -104,9 +108,12 @@ def verdict(debt: Debt, patience: Patience, counted_s: float, anew_at_s: float) 
 
 
 def is_a_near_miss(debt: Debt, patience: Patience, counted_s: float, usual_s: float) -> bool:
-    """Returns whether a host that answers now had under two thirds of a usual patience left."""
+    """Returns whether a host that answers now had under two thirds of a usual patience left.
+
+    One that is far later than that does not count, so hosts that take turns can't hold up a pass for long.
+    """
     silent_s = -math.inf if debt.silent_since_s is None else counted_s - debt.silent_since_s
-    return patience.silence_s - silent_s < 2 / 3 * usual_s
+    return -_LATEST_MISS * usual_s < patience.silence_s - silent_s < 2 / 3 * usual_s
 
 
 def begun_by(debt: Debt, latest_s: float) -> Debt:

@@ -18,7 +18,6 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell import closing
 from hushgrid.protocol.cell.closing import Clock, Debt, Patience, Turnout, Verdict
 from hushgrid.protocol.cell.echoes import Echoes
-from hushgrid.protocol.cell.patience import slack_s
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.timeouts import TICK_S
 
@@ -60,8 +59,9 @@ class Debtors:
         self._absent: dict[int, Verdict] = {}
         self._usual_s = usual_s
         self._near_misses: set[int] = set()
-        self._anew_at_s = -math.inf
+        self._anew_at_s = self._quiet_at_s = -math.inf
         self._stepped_at = self._echoed_at = -math.inf
+        self._no_news_s = 0.0
         self._late_s = 0.0
         """The next step makes up for that."""
 
@@ -93,13 +93,19 @@ class Debtors:
         clock, patience = self.clock, self._patience(host)
         if closing.has_come_back(debt, clock, patience) or (has_paid and host in self._absent):
             self._anew_at_s = clock.counted_s
-        if host in self._whole_crowd and closing.is_a_near_miss(
-            debt, patience, clock.counted_s, self._usual_s
-        ):
-            self._near_misses.add(host)
+        if self._is_another_near_miss(host, debt, patience):
+            self._quiet_at_s = clock.counted_s + min(closing.AFTER_A_NEAR_MISS * self._usual_s, self.spare_s)
         if not has_paid:
             pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, patience)
             self._debts[host] = Debt(debt.since_s, None, 0, clock.counted_s + pause_s, clock.stood_s)
+
+    def _is_another_near_miss(self, host: int, debt: Debt, patience: Patience) -> bool:
+        """Each host counts once, and one alone says nothing about the lines."""
+        may_count = host in self._whole_crowd and host not in self._near_misses
+        if not (may_count and closing.is_a_near_miss(debt, patience, self.clock.counted_s, self._usual_s)):
+            return False
+        self._near_misses.add(host)
+        return len(self._near_misses) > 1
 
     def hear_an_echo(self, host: int, echo: m.Echo) -> None:
         """It ends the silence that a debtor has brought from a doubt. An ask needs its own answer."""
@@ -174,12 +180,13 @@ class Debtors:
             passed_s, self._late_s = TICK_S, 0.0
         echoed, missing = self._echoes.take_news()
         self.doubt(missing & present)
+        self._no_news_s = 0.0 if echoed else self._no_news_s + passed_s
         return closing.after(self.clock, echoed, passed_s, self.spare_s)
 
     def _send_echoes(self, present: Set[int], controls: Collection[int]) -> None:
         """In an outage they get rarer, since they may only be joining a queue."""
         now = self._context.now()
-        if now >= self._echoed_at + min(self.clock.outage_s / 4, timeouts.A_HOMES_SILENCE):
+        if now >= self._echoed_at + min(self._no_news_s / 4, timeouts.A_HOMES_SILENCE):
             self._echoed_at = now
             self._echoes.send_a_round([host for host in controls if host in present] or sorted(present))
 
@@ -205,8 +212,9 @@ class Debtors:
         return due
 
     def _judge(self, hosts: Iterable[int]) -> dict[int, Verdict]:
-        gained_s = min(slack_s(len(self._near_misses), self._usual_s), max(0.0, self.spare_s))
-        counted_s, anew_at_s = self.clock.counted_s - gained_s, self._anew_at_s
+        counted_s, anew_at_s = self.clock.counted_s, self._anew_at_s
+        if counted_s < self._quiet_at_s:
+            return {}
         found = ((h, closing.verdict(self._debts[h], self._patience(h), counted_s, anew_at_s)) for h in hosts)
         return {host: why for host, why in found if why}
 

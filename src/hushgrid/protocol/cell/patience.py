@@ -67,11 +67,6 @@ class Pace(NamedTuple):
         return Patience(silence_s, max(silence_s, work_s + usual_s + trip_s + sending_s), trip_s)
 
 
-def slack_s(near_misses: int, usual_s: float) -> float:
-    """Returns what every patience of a pass gains. One host alone says nothing about the lines."""
-    return usual_s * min(max(0, near_misses - 1) / 4, MUCH_AT_STAKE - 1)
-
-
 def is_a_crowd(hosts: int, among: int) -> bool:
     """Returns whether so many hosts are more likely to share a cause than to have failed one by one."""
     return hosts > max(FEW_HOSTS, among / 3)
