@@ -151,3 +151,34 @@ Nothing is kept for the next pass, since a hiccup says little about five minutes
 | with near misses | 4 | 4.8 s |
 
 A longer patience for everyone would cost each round of repair 0.4 s or more on good lines too. The model above puts a floor of 1 s at 2.4 s an interval.
+
+## Near misses, again
+
+At 400,000 homes the slowest of 60 intervals waited for three dead homes in turn, each for 1.5 s. One short pause of a process that plays 25 homes gives
+25 near misses, which lengthened every patience of that pass to the limit. So the count says nothing about how long to wait.
+
+A near miss now puts off all verdicts by 0.6 s from when it came, and lengthens no patience. That outlasts TCP's next wait, and a chain of dead hosts pays it once.
+An answer that is over 0.5 s past its patience does not count, so hosts that take turns gain about 1.1 s at most.
+
+The model got two more troubles: `--trouble tcp` loses 3% of the packets and has no fast retransmission, so it is harsher than real lines, and `starved` stops the homes' processes.
+Each figure is 160 cells, in seconds.
+
+| | `tcp`: half, 99% | healthy homes left out | `starved`: half, 99% |
+|---|---|---|---|
+| near misses are ignored | 1.79, 2.96 | 0.41% | 1.55, 2.59 |
+| each lengthens every patience | 3.98, 5.58 | 0.006% | 1.56, 2.77 |
+| each starts every patience anew | 2.90, 5.00 | 0.043% | 1.56, 2.59 |
+| each puts off verdicts by 0.4 s | 2.47, 3.56 | 0.056% | 1.55, 2.59 |
+| **by 0.6 s,** with only a host's first debt counting | 2.90, 4.49 | 0.036% | 1.56, 2.61 |
+
+Starting anew lost because a dead far host then has its whole second again. With 0.4 s, a packet that is lost twice comes too late, which a test showed.
+Counting only first debts changed little at 0.4 s, so the product counts any. On real processes, in the run of 7,500 homes above, 11 of the swarm's 36,098 homes were left out, and the median pass took 3.8 s.
+So some of the protection has been traded for time, and it is still well within promise 5.
+
+**Sounding a suspect's neighbours in every tick** was then built. It moved the 99th centile from 2.02 to 1.98 s, for 0.43 more echoes a home, and was taken out.
+Of the 14 slowest cells in 480, 12 waited for a far host. The worst have one that died between its bid and the ask for its key, and no rule can know that in under 1.1 s.
+
+## A cell that has lost most of its hosts
+
+With three fifths of its hosts cut off, a cell took 57 s at the median in the model (`--trouble carrier --carrier 0.6`). About one round in six happens to draw a live majority,
+and each such round began the wait for an outage again. That wait now ends only with a round that nearly all return, and the cell takes 15.7 s, as it does with two fifths gone.

@@ -38,3 +38,7 @@ The list of messages differs only by the echoes and the ratio's chain, as design
 `test_closing.py` now tells `Debtors` which hosts are a crowd, since the clock no longer stands for unpaid bids. Its limits are unchanged.
 
 A model that did not write the change has read that last one. It is as strict, and tells `Debtors` only what `CellPass.run` does.
+
+`test_a_dead_host_is_waited_for_a_little_longer_with_each_near_miss_up_to_a_limit` pinned a gain for each near miss, which is no longer the rule.
+`test_a_dead_host_is_waited_for_while_late_answers_keep_coming_up_to_a_limit` keeps its two cases of no gain, and its limit of 1.1 s.
+The test of a packet that is lost twice is unchanged.
