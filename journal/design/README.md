@@ -1,7 +1,8 @@
 # Design decisions
 
 Start with [the prepared pass](prepared-pass.md), [the commit](commit.md) and [the directory](directory-by-cell.md), which describe
-today's core. A superseded entry is kept for its options and its mistakes, and says at its top what has replaced it.
+today's core. For speed, start with [where the time goes at 400,000 homes](where-the-time-goes.md), which leads to [counted rounds](counted-rounds.md),
+[the look](the-look.md), [lasting seeds](lasting-seeds.md), [delivery](delivery.md) and [overload](overload.md). A superseded entry is kept for its options and its mistakes, and says at its top what has replaced it.
 
 ## The pass
 
@@ -34,9 +35,10 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [One home that hangs or lies](one-bad-home.md) | Limits on waiting, and the first inspection | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [How long to wait for a silent host](stalled-hosts.md) | Heartbeats and suspicion | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [Lost, late and duplicated control messages](lost-control-messages.md) | A message that showed gaps | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
-| [A safe default for homes and gateways](a-safe-default-for-homes.md) | | |
-| [A home repeats its receipt until a record has it](late-receipts.md) | | |
-| [The core under faults, at db8e1cb5](a-record-under-faults.md) | | |
+| [A host gets grace while its silence may be a server's fault](grace.md) | A broker's fault must not change the price | |
+| [After an outage, the leader waits for the rest](after-an-outage.md) | Why the first totals with enough homes are not taken | |
+| [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | A patience that depends on the last pass | in part, by [counted-rounds.md](counted-rounds.md) |
+| [Backup neighbours in a cell that grows](backups-in-a-growing-cell.md) | A list of backups for each tripling | |
 
 ## The proof
 
@@ -64,6 +66,11 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [Seals, against an operator that cheats](seals-under-attack.md) | Games against the real hosts and auditor | in part, by [attacks-on-the-pass.md](attacks-on-the-pass.md) |
 | [Attacks that won, and attacks that lost](attacks.md) | What leaked before there were seals | by [seals.md](seals.md) and [attacks-on-the-pass.md](attacks-on-the-pass.md) |
 | [The price search: short ladders, and few openings](price-search.md) | The search under an allowance of sets | by [one-exact-set.md](one-exact-set.md) |
+| [The auditor counts homes by their kind](kinds-of-home.md) | A set needs enough owners of each device | |
+| [The board signs how many homes there are of each kind](the-boards-count-of-kinds.md) | Why homes' own claims are not enough | |
+| [The share falls by itself in an outage](the-low-share.md) | Going on through a carrier's outage, and what that gives a cheat | |
+| [Budgets for openings, which cost no interval](budgets.md) | Limits on openings that leak only over days | |
+| [A coarse residual, where it changes nothing](coarse-residual.md) | Rounding the import to hide homes that were left out | |
 
 ## The commit and the ledger
 
@@ -81,11 +88,13 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A flipped bit in the ledger](ledger-damage.md) | Finding and healing damage in the store | |
 | [Who may append](ledger-leadership.md) | Leases and fencing in the store | in part, by [commit.md](commit.md) |
 | [Clocks](clocks.md) | The market's time is the middle of three clocks | in part, by [what-devices-are-told.md](what-devices-are-told.md) |
-| [A post starts at a gate](posts-start-at-a-gate.md) | | |
-| [Posts at the auditor, and keys that are only superseded](posts-at-the-auditor.md) | | |
-| [A mirror of a SQLite ledger at the auditor](a-mirror-at-the-auditor.md) | | |
-| [A replica believes a shared log only as far as it can trace it](tracing-the-shared-log.md) | | |
 | [Confirmed means that a second machine has it](confirmed.md) | Pending prices, accounts and joins, and the console's time | |
+| [A post starts at a gate](posts-start-at-a-gate.md) | Why a late leader takes no later posts | |
+| [Posts at the auditor, and keys that are only superseded](posts-at-the-auditor.md) | Prices that outlive a disk or a key | |
+| [A mirror of a SQLite ledger at the auditor](a-mirror-at-the-auditor.md) | A second copy of a ledger on one disk | |
+| [A replica believes a shared log only as far as it can trace it](tracing-the-shared-log.md) | Noticing that the auditor's etcd was rolled back | |
+| [Whose word counts once the servers have lost their past](a-lost-past.md) | Which hosts must answer after both stores are lost | |
+| [A home repeats its receipt until a record has it](late-receipts.md) | Paying a home whose receipt was lost | |
 
 ## Cells, brokers and links
 
@@ -126,9 +135,9 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [How the outer layer skips what it does not know](outer-layer.md) | How two releases talk | |
 | [Boxes that update themselves, and cells that switch](self-updating-boxes.md) | Getting a release into homes, and out again | |
 | [Members' accounts, and their pay](members.md) | Whose home an agent is, and credits for events | |
-| [What a restored authority knows](restoring.md) | | |
-| [One time zone](time-zone.md) | | |
-| [Keys to etcd that can always be ended](keys-to-etcd.md) | | |
+| [What a restored authority knows](restoring.md) | Accounts and pay after a restore | |
+| [One time zone](time-zone.md) | One zone for terms, events and pay | |
+| [Keys to etcd that can always be ended](keys-to-etcd.md) | Revoking a key that a restored authority has forgotten | |
 
 ## Hosts and gateways
 
@@ -138,6 +147,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A check for each bid](a-check-for-each-bid.md) | A checksum in place of guesses at damage | |
 | [One reader for CSV files, and what it will not guess](one-csv-reader.md) | Files as spreadsheets save them | |
 | [One bad row, one agent](bad-bids.md) | Parsing each line by itself, and ratings | in part, by [a-check-for-each-bid.md](a-check-for-each-bid.md) |
+| [After a jump of its clock, a host asks three others for the time](time-after-a-jump.md) | Telling a clock that was set from a suspension | |
 
 ## Homes and devices
 
@@ -156,11 +166,9 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [More real devices: public reports that the rewrite had not seen](more-real-devices.md) | A second set of field reports | |
 | [Devices: who keeps them safe](devices.md) | Any power within a bid is safe | in part, by [limits-and-measured-bids.md](limits-and-measured-bids.md) |
 | [Real devices without glue](real-devices.md) | The first adapters, and their libraries | in part, by [chargers.md](chargers.md) and [sunspec.md](sunspec.md) |
-| [Only measured power counts](only-measured-power.md) | | |
-| [Lasting choices](lasting-choices.md) | | |
-| [The auditor counts homes by their kind](kinds-of-home.md) | | |
-| [The board signs how many homes there are of each kind](the-boards-count-of-kinds.md) | | |
-| [The share falls by itself in an outage](the-low-share.md) | | |
+| [A safe default for homes and gateways](a-safe-default-for-homes.md) | What to assume when a home's file leaves something out | in part, by [required-facts-of-a-home.md](required-facts-of-a-home.md) |
+| [Only measured power counts](only-measured-power.md) | A command counts under the fuse only once it shows | |
+| [Lasting choices](lasting-choices.md) | An owner's choices outlast a lost disk | |
 
 ## The market and the grid
 
@@ -173,17 +181,7 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [The first runs of the closed loop](closed-loop.md) | A town's day, and a winter week on three grids | in part, by [the manual's figures](../../docs/closed-loop.md) |
 | [Herding: what makes a fleet of like devices misbehave](herding.md) | Which defences against oscillation are needed | |
 | [Peak events](peak-events.md) | Ways of calling an event, compared | |
-| [Following a supplier's events](following-a-supplier.md) | | |
-| [A host gets grace while its silence may be a server's fault](grace.md) | | |
-| [Whose word counts once the servers have lost their past](a-lost-past.md) | | |
-| [After a jump of its clock, a host asks three others for the time](time-after-a-jump.md) | | |
-| [Budgets for openings, which cost no interval](budgets.md) | | |
-| [Backup neighbours in a cell that grows](backups-in-a-growing-cell.md) | A list of backups for each tripling | |
-| [A coarse residual, where it changes nothing](coarse-residual.md) | | |
-| [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | | |
-| [A review of eight claims that no fix is possible](review-of-what-has-no-fix.md) | | |
-| [What the fixes since ead538d1 cost](what-the-fixes-cost.md) | | |
-| [After an outage, the leader waits for the rest](after-an-outage.md) | | |
+| [Following a supplier's events](following-a-supplier.md) | Keeping events in step with a supplier's list | |
 
 ## The pages
 
@@ -220,3 +218,6 @@ today's core. A superseded entry is kept for its options and its mistakes, and s
 | [A stock machine](stock-machine.md) | Debian's own Python and etcd | |
 | [The baseline](baseline.md) | The first version that cleared 50,000 homes | |
 | [What the fixes cost in time](cost-of-the-fixes.md) | Clearing times of the earlier pass, from fix to fix | by [speed-of-the-pass.md](speed-of-the-pass.md) |
+| [The core under faults, at db8e1cb5](a-record-under-faults.md) | An outside record of what clients sent and got | |
+| [A review of eight claims that no fix is possible](review-of-what-has-no-fix.md) | A model's check of each argument | |
+| [What the fixes since ead538d1 cost](what-the-fixes-cost.md) | Clearing times before and after them | |

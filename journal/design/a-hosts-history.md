@@ -1,5 +1,7 @@
 # A cell remembers which hosts have stalled, and which never bid
 
+Superseded in part by [counted rounds](counted-rounds.md), under which a cell remembers only who missed its last pass.
+
 **The problem.** With no history, one patience had to serve a lossy line, which needs seconds ([K63](../bugs/K63-a-lossy-line-is-left-out.md)),
 and a hung host, which should get none ([K64](../bugs/K64-one-slow-host-delays-all.md)). Figures are of the simulator.
 

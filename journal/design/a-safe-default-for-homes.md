@@ -1,5 +1,7 @@
 # A safe default for homes and gateways
 
+Superseded in part by [the facts that a home's file must give](required-facts-of-a-home.md).
+
 **The problem.** A file could leave out what the fuse or the ledger depends on: the fuse's phases, what a meter includes, or a bid's check. The docs of 0.3.0
 allow all three, and boxes upgrade themselves. A home that refused to start would keep no fuse at all.
 

@@ -284,7 +284,7 @@ Reviewed by an independent tester. No limit, timing or seed changed.
 | `Enrolled.enroll`, the outside check's `authority`, and three tests in `cli/test_enroll.py` | They gave `--trust-clock` | Eased, and that hid N570. Put back as they were |
 | N22's `a_true_override_outlasts` | It has two more cases, for N522 | As strict: its own case is unchanged |
 
-N570 then changed tests that this round had added. Those of a refusal by a silent auditor now have one that disagrees, with the same commands and checks. So does `not_asked_about`, or it could not fail.
+N570 then changed tests that had only just been added. Those of a refusal by a silent auditor now have one that disagrees, with the same commands and checks. So does `not_asked_about`, or it could not fail.
 N520's `keys_end_back` asked for a refusal, and now asks that the end stays although the slow `recover` goes through. Another independent tester has reviewed these: they are as strict, and no limit, timing or seed changed.
 `keys_end_back` is stricter, and has a second case. `no_auditor_answers` has its first assertion again, and its expected failure is in the README. The rigs and `cli/test_enroll.py` give no `--trust-clock`.
 N550 and N551 changed no older test.
