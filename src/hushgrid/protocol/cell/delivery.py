@@ -166,7 +166,8 @@ class Delivery:
             return  # overtaken by a later one
         now, said_at = self._context.now(), self._note(host, said)
         if said.next_interval <= standing.acted:
-            standing.put_off_until = now + timeouts.WRONG_CLOCK_SHARE * (self._period_s or 0.0)
+            rest_s = timeouts.WRONG_CLOCK_SHARE * (self._period_s or 0.0)
+            standing.put_off_until = 0.0 if said.jump else now + rest_s  # a jump may have set it right
             return
         standing.acted, standing.put_off_until = said.next_interval, 0.0
         if standing.acted >= standing.told:
